@@ -119,7 +119,7 @@ impl Blocks {
         }
         self.noted.insert((answer.group, standing), epoch);
         if !self.list.news_in(&only(answer.clone())).is_empty() {
-            // A forged keep costs nobody a group, and there are thousands of those.
+            // A forged keep costs nobody a group, and makes nobody a contact.
             let is_kept = standing == Standing::Kept;
             self.edit(&only(if is_kept { answer } else { cx.identity.sign_answer(answer) }), cx);
         }

@@ -5,7 +5,7 @@
 //! else is a *stranger*. A group that a stranger adds the device to is a [`GroupRequest`]: it is
 //! joined and read as usual, but only within a [`Quota`].
 
-use hawser_protocol::DeviceId;
+use hawser_protocol::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -109,6 +109,9 @@ pub(crate) struct Pending {
     /// Whether its Entry has been fetched and turned down.
     #[serde(skip)]
     pub(crate) is_examined: bool,
+    /// The admins that this Entry showed.
+    #[serde(skip)]
+    pub(crate) admins: Vec<AccountId>,
     #[serde(skip)]
     pub(crate) visibility: Visibility,
 }
@@ -146,6 +149,7 @@ impl Consent {
             is_origin: false,
             is_proven: false,
             is_examined: false,
+            admins: Vec::new(),
             visibility: Visibility::Shown,
         };
         Self::Pending(Box::new(pending))

@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::event::GroupEvent;
 use crate::group::Group;
 use crate::peer::Peer;
+use crate::store::Key;
 
 /// So many times as many requests are joined for people who have [waited](waiting).
 const AFTER_WAITING: usize = 8;
@@ -43,6 +44,8 @@ pub(crate) struct Inbox {
     entering: Option<GroupId>,
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
+    /// The kept groups that this device has chosen to leave, and has not entered since.
+    pub(crate) left: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
     pub(crate) unopened: Unopened,
     /// When the next person or request will have waited long enough.
@@ -136,6 +139,13 @@ impl Inbox {
 
     pub(crate) fn requests(&self) -> impl Iterator<Item = GroupId> {
         self.requests.iter().copied()
+    }
+
+    pub(crate) fn set_left(&mut self, id: GroupId, is_left: bool, cx: &mut Context) {
+        let is_news = if is_left { self.left.insert(id) } else { self.left.remove(&id) };
+        if is_news {
+            cx.output.touch(Key::Left(id));
+        }
     }
 
     /// Must follow every change to a group.

@@ -174,7 +174,9 @@ fn heading(records: &[Record]) -> Result<Option<(usize, usize)>, BadList> {
     if !above.is_empty() && headings.filled().count() == 1 {
         return Ok(None);
     }
-    if headings.cells.iter().filter(|it| is_heading(it)).count() > 1 {
+    // Spreadsheets number a repeated heading, as in `Handle2`, `Handle.1` or `Handle (2)`.
+    let words = headings.cells.iter().map(|it| it.trim_matches(|it: char| !it.is_alphabetic()));
+    if words.filter(|it| is_heading(it)).count() > 1 {
         return Err(BadList::TwoColumns(headings.number));
     }
     let is_handle = |it: &String| handle::check(&fold_handle(it)) != Err(BadCredential::BadHandle);
@@ -265,6 +267,8 @@ mod tests {
             ("ana\n\nM\u{fffd}ller\n", BadList::Encoding(3)),
             ("PK\u{3}\u{4},x", BadList::Encoding(1)),
             ("Handle,Shift,Handle,Shift\nbram,day,cho,night\n", BadList::TwoColumns(1)),
+            ("Handle,Shift,Handle2\nbram,day,cho\n", BadList::TwoColumns(1)),
+            ("Handle,Shift,Handle.1\nbram,day,cho\n", BadList::TwoColumns(1)),
             ("ana\nbram,cho\n", BadList::Columns(2)),
             ("name,handle\nSilva, Ana,ana2\n", BadList::Ragged(2)),
             ("handle,note\nana,\"tall\nbram,short\n", BadList::Quote(2)),

@@ -11,12 +11,18 @@ use crate::statement::Statement;
 use crate::wire::{AccountId, Answer, Block, BlockList, Certificate, GroupId, Standing};
 
 const SIGNATURE_BYTES: usize = 64;
-const STANDINGS: [Standing; 3] = [Standing::Kept, Standing::Declined, Standing::Unanswered];
+const STANDINGS: [Standing; 4] =
+    [Standing::Accepted, Standing::Kept, Standing::Declined, Standing::Unanswered];
 
 impl Standing {
     /// How many Answers of this kind a list holds.
     pub fn limit(self) -> usize {
-        if self == Self::Kept { KEPT_PLACES } else { OTHER_PLACES }
+        if self.is_kept() { KEPT_PLACES } else { OTHER_PLACES }
+    }
+
+    /// Whether the place is an ordinary group on one of the person's devices.
+    pub fn is_kept(self) -> bool {
+        matches!(self, Self::Kept | Self::Accepted)
     }
 }
 
@@ -69,7 +75,9 @@ impl Epochs {
     fn cover(&self, answer: &Answer) -> bool {
         let (group, own) = answer.key();
         let covers = |it| self.0.get(&(group, it)).is_some_and(|epoch| *epoch >= answer.epoch);
-        covers(own) || (own == Standing::Unanswered && STANDINGS.into_iter().any(covers))
+        covers(own)
+            || (own == Standing::Kept && covers(Standing::Accepted))
+            || (own == Standing::Unanswered && STANDINGS.into_iter().any(covers))
     }
 }
 
@@ -117,7 +125,9 @@ impl BlockList {
 
     /// Whether the person keeps a place that began at this epoch.
     pub fn keeps(&self, group: GroupId, since: u64) -> bool {
-        self.answer(group, since, Standing::Kept).is_some()
+        self.answers
+            .iter()
+            .any(|it| it.group == group && it.epoch >= since && it.standing().is_kept())
     }
 
     /// What another list would add to this one.

@@ -77,7 +77,7 @@ impl Payload {
     }
 
     fn of(kind: Kind) -> Self {
-        Self { version: VERSION, kind: Some(kind), not_mentioned: Vec::new() }
+        Self { version: VERSION, kind: Some(kind), ..Self::default() }
     }
 }
 

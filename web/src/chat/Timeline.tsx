@@ -58,6 +58,8 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
   /** The reader has seen all up to here, or has chosen to pass it. */
   const seen = useRef(group.unread > 0 ? group.read : (group.last?.position ?? 0));
   const see = (position = 0) => void (seen.current = Math.max(seen.current, position));
+  /** The first stretch has yet to come, and the preview has shown its end. */
+  const isFromPreview = useRef(followsPreview);
   const last = stretch?.rows.at(-1)?.position ?? 0;
   const backlog = usePlace(group);
   const mention = useMention(group.id, view, stretch);
@@ -120,7 +122,9 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
   };
 
   const stopAtUnseen = () => {
-    if (isAhead || anchor.current || !stretch || stretch === stale.current) return;
+    if (anchor.current || !stretch || stretch === stale.current) return;
+    if (isFromPreview.current) see(last);
+    isFromPreview.current = false;
     const index = stretch.rows.findIndex((it) => it.position > seen.current && isIncoming(it));
     const isCutOff = stretch.earlier && stretch.rows[0].position > seen.current;
     const { scrollHeight, clientHeight } = view.current!;
@@ -149,8 +153,9 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
   useEffect(() => {
     const mark = () => {
       // The anchor is set a render before `following` is.
-      if (isAhead || !following || anchor.current || !isInSight()) return;
-      if (last > group.read) call("read", { group: group.id, position: last }).catch(console.warn);
+      if (!following || anchor.current || !isInSight()) return;
+      if (!isAhead && last > group.read)
+        call("read", { group: group.id, position: last }).catch(console.warn);
       setTimeout(() => see(last), SEEN_MS);
     };
     mark();

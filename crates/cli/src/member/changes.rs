@@ -275,5 +275,9 @@ pub(super) async fn relabel(
     topic: Option<&str>,
     session: &Session,
 ) -> Result<Ticket> {
-    Ok(session.client.rename(group, &Label::edit(name, topic)).await?)
+    let ticket = session.client.rename(group, &Label::edit(name, topic)).await?;
+    if let Some(name) = name {
+        super::naming::approve(group, name, session).await?;
+    }
+    Ok(ticket)
 }

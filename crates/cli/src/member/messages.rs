@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_client::Device;
 use hawser_client::conversation::{EMOJI_BYTES, Item};
+use hawser_client::{Device, GroupView};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::json;
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::json as shape;
 use super::naming::Which;
-use super::session::Session;
+use super::session::{POLL, Session};
 use super::showing;
 use super::text::{self, DIM};
 use crate::exit::usage;
@@ -170,7 +170,15 @@ pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
     if is_own {
         return post(group, Payload::deletion(number), session).await;
     }
-    let me = session.client.inspect(Device::account).await?;
+    let (me, device) = session.client.inspect(|it| (it.account(), it.id())).await?;
+    let may_succeed = move |it: GroupView| it.awaits_succession() && it.is_staying(device);
+    let succession = async {
+        while session.client.inspect_group(group, may_succeed).await? {
+            sleep(POLL).await;
+        }
+        Ok(())
+    };
+    session.ask(succession).await?;
     if !session.view(group, move |it| it.policy().is_some_and(|it| it.is_admin(me))).await? {
         return Err(usage(format!("message #{number} is not yours, and you are not an admin")));
     }

@@ -1,7 +1,7 @@
 //! Which group a command names. Anyone can give a group any name, at any time.
 
 use anyhow::Result;
-use hawser_client::native::CatchUp;
+use hawser_client::native::{CatchUp, Mark};
 use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
@@ -86,6 +86,18 @@ impl Which {
         let found = self.stored(session).await?;
         session.named.set(found.first().copied());
         let name = &self.group;
+        let wanted = fold(name);
+        let former = move |device: &Device| {
+            let had_it = |it: &GroupView| it.unverified_name().is_some_and(|it| fold(it) == wanted);
+            device.groups().find(had_it).map(|it| it.id())
+        };
+        if found.is_empty()
+            && let Some(id) = session.client.inspect(former).await?
+        {
+            return Err(usage(format!(
+                "\"{name}\" has been renamed, and this device has yet to learn to what; its id is {id}"
+            )));
+        }
         match found[..] {
             [group] => Ok(group),
             [] => Err(usage(format!("you have no group \"{name}\"; `hawser groups` lists them"))),
@@ -191,4 +203,22 @@ pub(super) fn matching(device: &Device, typed: &str) -> Vec<GroupId> {
         found.retain(is_spelt);
     }
     found.iter().map(GroupView::id).collect()
+}
+
+/// Records that the user means this group by this name, which she has accepted or given herself.
+pub(super) async fn approve(group: GroupId, name: &str, session: &Session) -> Result<()> {
+    Ok(session.client.set_mark(Mark::ApprovedName(group), tag(name, session).await?).await?)
+}
+
+/// Whether this is the name that the user last [approved](approve) for the group.
+pub(super) async fn is_approved(group: GroupId, name: &str, session: &Session) -> Result<bool> {
+    Ok(session.client.mark(Mark::ApprovedName(group)).await? == tag(name, session).await?)
+}
+
+/// A number for a name, which only this device can compute: Ed25519 signatures are deterministic.
+async fn tag(name: &str, session: &Session) -> Result<u64> {
+    let name = fold(name);
+    let sign = move |it: &Device| it.identity().key().sign("hawser approved name", name.as_bytes());
+    let signature = session.client.inspect(sign).await?;
+    Ok(signature.iter().take(7).fold(0, |tag, byte| tag << 8 | u64::from(*byte)))
 }

@@ -2,13 +2,12 @@
 
 use anyhow::Result;
 use hawser_client::native::CatchUp;
-use hawser_client::native::Mark;
 use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
 use serde_json::json;
 
-use super::naming::Which;
+use super::naming::{self, Which};
 use super::session::{POLL, Session};
 use super::text::{self, count, line, short, table};
 
@@ -62,12 +61,18 @@ pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
 }
 
 pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
+    // A paused request is fetched only once it is accepted, and catching up may bring a later seat.
+    if session.view(group, |it| it.status() != Status::Removed).await? {
+        session.client.accept(group).await?;
+    }
+    if session.try_catch_up(CatchUp::Welcomes).await? {
+        session.freshen().await?;
+    }
     session.client.accept(group).await?;
-    session.freshen().await?;
-    let newest = session.client.newest().await?;
-    let (object, title) =
-        session.view(group, |it| (super::json::group(it), text::title(it))).await?;
-    session.client.set_mark(Mark::Accepted(group), newest).await?;
+    let look =
+        |it: GroupView| (super::json::group(it), text::title(it), it.latest_name().to_owned());
+    let (object, title, name) = session.view(group, look).await?;
+    naming::approve(group, &name, session).await?;
     session.say(object, format!("Accepted \"{title}\" ({}).", short(group)))
 }
 

@@ -172,7 +172,7 @@ async fn read_histories(
                 && read.insert(group.id)
             {
                 group.read_history(&session.client).await?;
-                if group.has_unaccepted_name(&session.client).await? {
+                if !group.is_own() && !super::naming::is_approved(group.id, name, session).await? {
                     *entry = Err(
                         "somebody else has given a group that name; if it is the right one, `hawser accept` it",
                     );

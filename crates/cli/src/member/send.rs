@@ -88,13 +88,14 @@ impl Manner {
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let group = args.which.find_seat_to_send(!args.manner.no_wait, session).await?;
     let (mut lines, mut tickets) = (lines(args.text, args.manner.once.is_some()), Vec::new());
-    let blank = args.manner.blank(group, session).await?;
-    let payload = |body| Text { body, ..blank.clone() }.into();
     let (mut batch, mut failure, mut queued) = (Vec::new(), None, Vec::new());
     while failure.is_none() && lines.recv_many(&mut batch, BATCH).await > 0 {
         let key = |number| args.manner.once.as_ref().map(|key| format!("{key}/{number}"));
         let numbered = (tickets.len() + 1..).zip(batch.drain(..));
         let queueing = async {
+            // `disappear` may have been run since the last line.
+            let blank = args.manner.blank(group, session).await?;
+            let payload = |body| Text { body, ..blank.clone() }.into();
             let mut messages = Vec::new();
             let reading = numbered.into_iter().try_for_each(|(number, body)| {
                 body.map(|body| messages.push((key(number), payload(body))))

@@ -328,3 +328,22 @@ fn a_group_in_which_anyone_may_remove_keeps_its_name_its_rules_and_an_admin() {
         ["bram", "anyone", "admins"]
     );
 }
+
+/// Bug VC4.
+#[test]
+fn a_running_send_takes_up_a_new_lifetime() {
+    use std::io::Write;
+    use std::process::Stdio;
+
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|it| Member::enrol(&fleet, it, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    let mut send = ada.command(&["send", "Quay"]);
+    let mut send = send.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    writeln!(send.stdin.as_ref().unwrap(), "before").unwrap();
+    bram.expect("Quay", &["ada: before"]);
+    ada.ok(&["disappear", "Quay", "1h"]);
+    writeln!(send.stdin.take().unwrap(), "after").unwrap();
+    assert!(send.wait().unwrap().success());
+    assert!(bram.timeline("Quay").iter().any(|it| it["lifetime_s"] == 3600));
+}

@@ -1,7 +1,7 @@
 //! A group's name is resolved as it stands now, and to exactly one group.
 
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use crate::fleet::Fleet;
 use crate::member::{Member, said, text};
@@ -55,4 +55,36 @@ fn a_name_is_checked_with_a_relay_that_answers_late() {
     assert!(send.wait().unwrap().success());
     assert_eq!(said(&ana.timeline(&new)), ["ben: we strike"]);
     assert!(said(&eve.timeline(&old)).is_empty());
+}
+
+/// Bugs JC1 and JC4.
+#[test]
+fn a_name_that_is_known_to_be_replaced_picks_no_group() {
+    let fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let group = create(&ana, &["Crew", "ben"]);
+    ben.ok(&["accept", "Crew"]);
+    let backup = ben.home.with_extension("backup");
+    assert!(Command::new("cp").arg("-a").args([&ben.home, &backup]).status().unwrap().success());
+    ben.ok(&["rotate", &group]);
+    ana.ok(&["rename", &group, "Old crew"]);
+    std::fs::remove_dir_all(&ben.home).unwrap();
+    std::fs::rename(&backup, &ben.home).unwrap();
+    ben.fails(&["send", "Crew", "secret"], 2, "has been renamed");
+    assert!(said(&ana.timeline(&group)).is_empty());
+}
+
+/// Bug VC2.
+#[test]
+fn accepting_by_an_id_accepts_the_latest_seat_or_fails() {
+    let fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let group = create(&ana, &["Quay", "ben"]);
+    ben.ok(&["accept", "Quay"]);
+    ana.ok(&["remove", &group, "ben"]);
+    ben.ok(&["status"]);
+    assert!(!ben.command(&["accept", &group]).output().unwrap().status.success());
+    ana.ok(&["add", &group, "ben"]);
+    ben.ok(&["accept", &group]);
+    assert!(ben.ok(&["requests"]).is_empty());
 }

@@ -299,3 +299,22 @@ fn a_roster_fills_no_group_that_a_worker_has_renamed_until_the_clerk_accepts_it(
     eve.ok(&["topic", "Payroll", "Wages"]);
     hr.ok(&["roster", "apply", &file]);
 }
+
+/// Bug JC3.
+#[test]
+fn a_roster_fills_no_group_that_was_renamed_while_the_clerk_was_out_of_it() {
+    let fleet = Fleet::start(1, "");
+    let [hr, eve, pia] = ["hr", "eve", "pia"].map(|it| Member::enrol(&fleet, it, 0));
+    eve.ok(&["create", "Football", "hr"]);
+    hr.ok(&["accept", "Football"]);
+    eve.ok(&["remove", "Football", "hr"]);
+    eve.ok(&["rename", "Football", "Payroll"]);
+    eve.ok(&["add", "Payroll", "hr"]);
+    eve.ok(&["policy", "Payroll", "--promote", "hr"]);
+    let file = write(&fleet, "crew.csv", "handle,group\npia,Payroll\n");
+    hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+    assert!(pia.ok(&["groups"]).is_empty());
+    hr.ok(&["rename", "Payroll", "Wages"]);
+    write(&fleet, "crew.csv", "handle,group\npia,Wages\n");
+    hr.ok(&["roster", "apply", &file]);
+}

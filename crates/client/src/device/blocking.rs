@@ -13,6 +13,7 @@ use super::Device;
 use super::commands::check_length;
 use crate::consent::Consent;
 use crate::error::CommandError;
+use crate::group::Group;
 use crate::peer::{Peer, Person};
 use crate::roster::Roster;
 
@@ -89,11 +90,68 @@ impl Device {
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
             self.stirred.extend(self.inbox.requests());
+            Vec::from_iter(self.accepted_groups())
+                .into_iter()
+                .for_each(|id| self.adopt_acceptance(id));
         }
+    }
+
+    /// The groups that the list calls accepted, whether or not this device has them.
+    fn accepted_groups(&self) -> impl Iterator<Item = GroupId> {
+        let answers = self.blocks.list().answers.iter();
+        answers.filter(|it| it.standing() == Standing::Accepted).map(|it| it.group)
+    }
+
+    /// Accepts a group if any device that the user has had has signed that she did.
+    fn adopt_acceptance(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get(&id) else { return };
+        let is_open = matches!(group.consent, Consent::Implied(_) | Consent::Pending(_));
+        if !is_open || !group.has_member(self.id()) {
+            return;
+        }
+        let answer =
+            self.blocks.list().answer(id, group.place_since(self.account()), Standing::Accepted);
+        if answer.is_some_and(|it| self.has_given(it)) {
+            self.make_contacts(id);
+        }
+    }
+
+    /// Whether the user may have contacts in a group whose members this device does not know.
+    fn may_lack_contacts(&self, besides: GroupId) -> bool {
+        let has_sibling = self.account.list().valid_devices().count() > 1;
+        let is_known = |it: &Group| match it.is_over() {
+            true => !has_sibling,
+            false => it.has_member(self.id()),
+        };
+        let mut groups = self.accepted_groups().filter(|id| *id != besides);
+        groups.any(|id| !self.groups.get(&id).is_some_and(|it| is_known(it)))
+    }
+
+    /// Remembers a leave, as the user's place may outlast it through another device.
+    pub(super) fn note_leaving(&mut self, id: GroupId) {
+        if self.blocks.list().keeps(id, 0) {
+            self.inbox.set_left(id, true, &mut self.cx);
+        }
+    }
+
+    /// The epoch from which an answer keeps a seat. One from before this device left does not
+    /// cover a blocked person's putting it back.
+    pub(super) fn answered_from(
+        &self,
+        id: GroupId,
+        (since, epoch): (u64, u64),
+        adder: AccountId,
+    ) -> u64 {
+        if self.undoes_leave(id, adder) { epoch } else { since }
+    }
+
+    fn undoes_leave(&self, id: GroupId, adder: AccountId) -> bool {
+        self.inbox.left.contains(&id) && self.blocks.list().blocks(adder)
     }
 
     /// Acts on the verdict on a request, or records that an ordinary group is kept.
     pub(super) fn apply_answers(&mut self, id: GroupId) {
+        self.adopt_acceptance(id);
         let Some(verdict) = self.judge_request(id) else { return self.note_if_kept(id) };
         match verdict {
             Verdict::Keep => {
@@ -134,8 +192,11 @@ impl Device {
     /// Whether any device that the user has had has shown a place as this person's request.
     fn was_shown_as(&self, person: AccountId, group: GroupId, since: u64) -> bool {
         let answer = self.blocks.list().answer(group, since, Standing::Unanswered);
-        let mut devices = self.account.list().devices().iter().map(|it| &it.certificate);
-        answer.is_some_and(|it| it.account == person && devices.any(|by| it.is_signed_by(by)))
+        answer.is_some_and(|it| it.account == person && self.has_given(it))
+    }
+
+    fn has_given(&self, answer: &Answer) -> bool {
+        self.account.list().devices().iter().any(|it| answer.is_signed_by(&it.certificate))
     }
 
     fn is_by_valid_device(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
@@ -160,21 +221,26 @@ impl Device {
 
     fn judge(&self, request: &Evidence) -> Verdict {
         let (list, Evidence { group, adder, admins, .. }) = (self.blocks.list(), *request);
-        let is_theirs = |is_blocked: &dyn Fn(AccountId) -> bool| {
-            is_blocked(adder) || (!admins.is_empty() && admins.iter().all(|it| is_blocked(*it)))
+        let are_admins = |is_blocked: &dyn Fn(AccountId) -> bool| {
+            !admins.is_empty() && admins.iter().all(|it| is_blocked(*it))
         };
         let is_hers = |it: &Block| self.is_by_valid_device(|device| it.is_signed_by(device));
         let is_firmly_blocked = |person| self.firm_blocks(person).any(is_hers);
         let mut declines = list.entries.iter().filter(|it| it.group == Some(group));
         let declined = list.answer(group, request.epoch, Standing::Declined);
-        if list.keeps(group, request.since) {
+        let bars_strangers =
+            declines.any(is_hers) || (request.is_proven && are_admins(&is_firmly_blocked));
+        if list.keeps(group, self.answered_from(group, (request.since, request.epoch), adder)) {
             Verdict::Keep
-        } else if (!request.may_be_contact && declines.any(is_hers))
+        } else if (bars_strangers && !request.may_be_contact && !self.may_lack_contacts(group))
             || declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device)))
-            || (request.is_proven && is_theirs(&is_firmly_blocked))
+            || (request.is_proven && is_firmly_blocked(adder))
         {
             Verdict::Leave
-        } else if list.has_declined(group) || is_theirs(&|person| list.blocks(person)) {
+        } else if list.has_declined(group)
+            || list.blocks(adder)
+            || are_admins(&|it| list.blocks(it))
+        {
             Verdict::Hide
         } else {
             Verdict::Ask
@@ -203,11 +269,10 @@ impl Device {
             let bytes = entry.tree.len() + entry.welcome.len() + entry.group_info.len();
             self.blocks.charge(offered.adder.account, bytes, &mut self.cx);
         }
-        let is_blocked = |it: AccountId| self.blocks.list().blocks(it);
-        let admin = admins.first().filter(|it| !is_blocked(adder) && is_blocked(**it));
-        let named = admin.and_then(|it| roster.roll().place(*it)).map_or(request, Peer::absent);
         let mut is_last = false;
-        self.tell(id, |group, _| is_last = group.turn_down_entry(named, since, is_proven));
+        self.tell(id, |group, _| {
+            is_last = group.turn_down_entry(request, admins, since, is_proven)
+        });
         if verdict == Verdict::Leave && is_last {
             self.leave_unseen(id);
         }
@@ -219,7 +284,7 @@ impl Device {
     fn as_request(&self, entry: &Entry, roster: &Roster) -> Option<(Peer, u64, bool)> {
         let (id, me, list) = (entry.group, self.account(), self.blocks.list());
         let (place, signer) = (roster.roll().place(me)?, roster.signer_of(&entry.group_info)?);
-        let proven = match place.since < roster.epoch() {
+        let proven = match place.since < roster.epoch() && !self.inbox.left.contains(&id) {
             true => place.adder.and_then(|it| roster.peer(it)),
             false => Some(signer.clone()),
         };
@@ -240,7 +305,9 @@ impl Device {
                 let owner = *admins.first().unwrap_or(&signer.account);
                 let is_theirs = list.blocks(owner) && admins.iter().all(|it| list.blocks(*it));
                 let place = roster.roll().place(owner);
-                Peer::absent(place.filter(|_| is_theirs && list.count(Standing::Kept) > 0)?)
+                Peer::absent(place.filter(|_| {
+                    is_theirs && list.answers.iter().any(|it| it.standing().is_kept())
+                })?)
             }
             origin => origin.unwrap_or(signer),
         };
@@ -279,7 +346,9 @@ impl Device {
         };
         // Without a quota nothing is a request, so only a block needs the exception.
         if is_kept && (self.cx.config.unaccepted.is_some() || !self.blocks().is_empty()) {
-            let answer = Answer::new(id, group.place_since(self.account()), Standing::Kept);
+            let is_accepted = group.consent.is_given() && self.cx.config.unaccepted.is_some();
+            let standing = if is_accepted { Standing::Accepted } else { Standing::Kept };
+            let answer = Answer::new(id, group.place_since(self.account()), standing);
             self.blocks.note(answer, &mut self.cx);
         }
     }

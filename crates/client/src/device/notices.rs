@@ -272,6 +272,7 @@ impl Device {
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });
         }
+        self.groups.iter_mut().for_each(|(id, it)| it.date_changes(&mut self.cx.scope(*id)));
         self.cx.learn_retention(ready.retention);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);

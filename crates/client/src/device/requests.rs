@@ -27,9 +27,15 @@ pub(super) struct Cursors {
 
 impl Device {
     /// Lifts the [`Quota`](crate::Quota) from a group, and makes its members contacts. Sending
-    /// there does the same. It is then no request on the user's other devices either.
+    /// there does the same, and either counts on all the user's devices. It fails if the device is out of
+    /// the group and has no request there, so catch up first if it may have been added again.
     pub fn accept(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
-        self.command(group, now_ms, |_, _| Ok(()))?;
+        self.command(group, now_ms, |group, _| {
+            match group.is_over() && group.consent.request().is_none() {
+                true => Err(CommandError::NotAMember),
+                false => Ok(()),
+            }
+        })?;
         self.give_consent(group);
         Ok(())
     }
@@ -54,6 +60,7 @@ impl Device {
             Ok(())
         })?;
         self.inbox.backlog.note_declined(self.cx.now_ms);
+        self.note_leaving(group);
         self.settle();
         Ok(())
     }
@@ -72,13 +79,21 @@ impl Device {
     }
 
     pub(super) fn give_consent(&mut self, id: GroupId) {
-        if self.stir(id).is_some_and(|(group, mut cx)| group.accept(&mut cx)) {
-            let kept = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Kept);
-            self.blocks.note(kept, &mut self.cx);
-            // The user has new contacts, whose requests need no answer any more.
-            Vec::from_iter(self.inbox.requests()).into_iter().for_each(|id| self.reconsider(id));
+        if self.make_contacts(id) {
+            let answer = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Accepted);
+            self.blocks.note(answer, &mut self.cx);
             self.hurry();
         }
+    }
+
+    /// Accepts a group on this device. Returns whether that had yet to be done.
+    pub(super) fn make_contacts(&mut self, id: GroupId) -> bool {
+        let is_new = self.stir(id).is_some_and(|(group, mut cx)| group.accept(&mut cx));
+        if is_new {
+            // The requests of the new contacts need no answer any more.
+            Vec::from_iter(self.inbox.requests()).into_iter().for_each(|id| self.reconsider(id));
+        }
+        is_new
     }
 
     /// The consent for a place that began at `since`, in which this device has been given a seat at
@@ -93,12 +108,13 @@ impl Device {
         let list = self.blocks.list();
         let is_blocked =
             self.blocks.confirmed().any(|it| it.account == adder.account && it.group.is_none());
+        let is_kept = list.keeps(id, self.answered_from(id, (since, epoch), adder.account));
         let consent = match is_blocked || list.answer(id, epoch, Standing::Declined).is_some() {
             true => Consent::pending(adder, None),
             false => Inbox::classify(id, adder, verified, &self.groups, &self.cx),
         };
         match consent {
-            Consent::Pending(_) if list.keeps(id, since) => self.kept_consent(),
+            Consent::Pending(_) if is_kept => self.kept_consent(),
             consent => consent,
         }
     }
@@ -213,6 +229,7 @@ impl Device {
         });
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
+        self.inbox.set_left(id, false, &mut self.cx);
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,

@@ -70,7 +70,13 @@ impl Group {
 
     /// Does not enter the next membership, which is this person's request. If that is proven and a
     /// later one is on offer, it is passed over. Returns whether it is the last.
-    pub(crate) fn turn_down_entry(&mut self, adder: Peer, since: u64, is_proven: bool) -> bool {
+    pub(crate) fn turn_down_entry(
+        &mut self,
+        adder: Peer,
+        admins: &[AccountId],
+        since: u64,
+        is_proven: bool,
+    ) -> bool {
         let is_last = self.seats.len() == 1;
         self.consent = Consent::pending(adder, None);
         if is_proven && !is_last {
@@ -79,6 +85,7 @@ impl Group {
         } else if let Consent::Pending(pending) = &mut self.consent {
             (pending.since, pending.is_proven, pending.is_examined) =
                 (Some(since), is_proven, true);
+            pending.admins = admins.into();
             self.restart_at(self.feed.cursor);
         }
         is_last
@@ -110,7 +117,8 @@ impl Group {
     }
 
     pub(crate) fn admins(&self) -> &[AccountId] {
-        self.roster().map_or(&[], |it| &it.policy().admins)
+        let examined = if let Consent::Pending(it) = &self.consent { &it.admins[..] } else { &[] };
+        self.roster().map_or(examined, |it| &it.policy().admins)
     }
 
     /// Whether it is a request whose Entry may show more than the offer did.

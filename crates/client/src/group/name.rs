@@ -86,6 +86,11 @@ impl Name {
         (!verified && !text.is_empty()).then(|| Label::parse(text).name)
     }
 
+    /// Whether the group has been given a name that the device has yet to learn.
+    pub(super) fn is_outdated(&self) -> bool {
+        matches!(self.halves[0], Half::Outdated(_))
+    }
+
     /// Takes those of these texts that the roster bears out, and doubts those held that it does not.
     pub(super) fn learn(&mut self, texts: &LabelTexts, group: GroupId, roster: &Roster) {
         let digests = roster.label_digests();

@@ -522,7 +522,10 @@ fn report(id: MessageId, event: GroupEvent, cx: &mut Scope) {
 impl PendingMessage {
     fn new(id: MessageId, content: Content, after: IntentId, cx: &mut Scope) -> Self {
         let (sealed, fingerprints, refused, is_paused) = Default::default();
-        let (tag, queued_ms) = (cx.device.rng.number(), cx.device.log_ms());
+        // A change is dated by the device's clock, whose error it may learn only later.
+        let is_change = super::revision::Change::of(&content).is_some();
+        let queued_ms = if is_change { cx.device.now_ms } else { cx.device.log_ms() };
+        let tag = cx.device.rng.number();
         Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused, is_paused }
     }
 

@@ -1,6 +1,7 @@
 //! Changing one's mind about a message that is still queued.
 
 use bytes::Bytes;
+use hawser_protocol::limits::PAYLOAD_BYTES;
 use hawser_protocol::wire::payload::Kind;
 use hawser_protocol::wire::{Payload, Reason};
 
@@ -32,21 +33,66 @@ impl Group {
         true
     }
 
-    /// Fails each queued edit that would undo this one, which its author made later on another device.
-    pub(super) fn yield_to_edit(&mut self, received: &Received, cx: &mut Scope) {
+    /// Dates the edits and reactions that have waited for this connection, which has told the time.
+    pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
+        let unposted =
+            self.outbox.pending_messages.iter_mut().filter(|it| it.fingerprints.is_empty());
+        for pending in unposted {
+            let Some((_, payload)) = Change::of(&pending.content) else { continue };
+            let dated =
+                Payload { made_ms: made_ms(pending, cx.device.skew_ms), ..payload }.to_bytes();
+            if dated.len() <= PAYLOAD_BYTES {
+                pending.content = Content::Payload(dated);
+                cx.touch(Part::PendingMessage(pending.id));
+            }
+        }
+    }
+
+    /// Fails each queued edit or reaction that would undo this one, which its author made later on
+    /// another device.
+    pub(super) fn yield_to_change(&mut self, received: &Received, cx: &mut Scope) {
         if received.author.account != cx.device.identity.account() {
             return;
         }
-        let Some(record) = edited_record(&received.payload) else { return };
+        let Some((change, payload)) = Change::parse(&received.payload) else { return };
+        let other_ms = if payload.made_ms > 0 { payload.made_ms } else { received.time_ms };
+        let skew_ms = cx.device.skew_ms;
         let is_stale = |pending: &PendingMessage| {
-            pending.queued_ms < received.time_ms
-                && matches!(&pending.content, Content::Payload(it) if edited_record(it) == Some(record))
+            made_ms(pending, skew_ms) < other_ms.min(received.time_ms)
+                && Change::of(&pending.content).is_some_and(|(it, _)| it == change)
         };
-        let denial = Reason::Invalid.because("you edited that message later, on another device");
+        let denial = Reason::Invalid.because(match change {
+            Change::Edit(_) => "you edited that message later, on another device",
+            Change::Reaction(_) => "you reacted to that message later, on another device",
+        });
         self.outbox.withdraw_if(is_stale, &denial, cx);
     }
 }
 
-fn edited_record(payload: &[u8]) -> Option<u64> {
-    if let Kind::Edit(edit) = Payload::parse(payload)?.kind? { Some(edit.record) } else { None }
+/// What replaces its author's last of the same kind, for the message in this record.
+#[derive(PartialEq, Eq)]
+pub(super) enum Change {
+    Edit(u64),
+    Reaction(u64),
+}
+
+impl Change {
+    pub(super) fn of(content: &Content) -> Option<(Self, Payload)> {
+        if let Content::Payload(bytes) = content { Self::parse(bytes) } else { None }
+    }
+
+    fn parse(bytes: &[u8]) -> Option<(Self, Payload)> {
+        let payload = Payload::parse(bytes)?;
+        let change = match payload.kind.as_ref()? {
+            Kind::Edit(it) => Self::Edit(it.record),
+            Kind::Reaction(it) => Self::Reaction(it.record),
+            _ => return None,
+        };
+        Some((change, payload))
+    }
+}
+
+/// When a change was queued, by the relays' clock.
+fn made_ms(change: &PendingMessage, skew_ms: i64) -> u64 {
+    change.queued_ms.saturating_add_signed(skew_ms)
 }

@@ -40,6 +40,15 @@ impl Revocation {
         matches!(amendment.action, Some(Action::Close(_) | Action::CloseWithSuccessors(_)))
             .then_some(amendment.account)
     }
+
+    /// Whom its closure names to succeed that account, in order of preference.
+    pub fn successors(&self) -> impl Iterator<Item = AccountId> {
+        let ids = match self.amendment.as_ref().and_then(|it| it.action.as_ref()) {
+            Some(Action::CloseWithSuccessors(ids)) => &ids[..],
+            _ => &[],
+        };
+        ids.as_chunks().0.iter().map(|id| AccountId::from_bytes(*id))
+    }
 }
 
 impl Warrants {
@@ -49,11 +58,8 @@ impl Warrants {
         let going = policy.admins.iter().filter(|it| struck.binary_search(it).is_ok());
         let (mut unread, mut successors) = (BTreeSet::from_iter(going), Vec::new());
         for revocation in &self.revocations {
-            if revocation.closed_account().is_some_and(|it| unread.remove(&it))
-                && let Some(Action::CloseWithSuccessors(ids)) =
-                    revocation.amendment.as_ref().and_then(|it| it.action.as_ref())
-            {
-                successors.extend(ids.as_chunks().0.iter().map(|id| AccountId::from_bytes(*id)));
+            if revocation.closed_account().is_some_and(|it| unread.remove(&it)) {
+                successors.extend(revocation.successors());
             }
         }
         successors

@@ -1,7 +1,7 @@
 //! What a sleeping device would want of a group, given its last report and what has happened since.
 
 use hawser_protocol::wire::{PushCursor, PushLevel};
-use hawser_protocol::{AccountId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use crate::state::{Seat, State, find_cursor};
 
@@ -16,7 +16,7 @@ pub(super) struct Interest {
 impl Interest {
     /// `None` if nothing there is to wake the device that has this seat and reported these cursors.
     pub(super) fn of(
-        account: AccountId,
+        (account, device): (AccountId, DeviceId),
         (group, seat): (GroupId, Seat),
         cursors: &[PushCursor],
         state: &State,
@@ -43,10 +43,17 @@ impl Interest {
         let is_declined = || state.block_list(account).is_some_and(|it| it.has_declined(group));
         let place = || state.group(group)?.places.as_of(account, seat.epoch);
         let adder = || place().and_then(|it| it.adder.device()).unwrap_or(seat.adder);
+        // What the person kept before this device left does not cover its being put back.
+        let undoes_leave = || {
+            let last_end =
+                || state.last_span_in(device, group, |it| it.record < seat.record)?.last_record;
+            state.has_blocked(account, seat.adder)
+                && !state.block_list(account).is_some_and(|it| it.keeps(group, seat.epoch))
+                && last_end().is_some_and(|it| it < seat.record)
+        };
+        let is_barred = || state.has_blocked(account, adder()) || (is_declined() && !is_contact());
         // The device would decline this group without showing it.
-        let is_unwanted = is_new
-            && (state.has_blocked(account, adder()) || (is_declined() && !is_contact()))
-            && !is_kept();
+        let is_unwanted = is_new && ((is_barred() && !is_kept()) || undoes_leave());
         let unread = cursor.next.max(seat.record + 1);
         (!is_unwanted).then_some(Self { unread, only_mentions, is_new })
     }

@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{
-    Message, Reason, Removal, Revocation, Sibling, Warrants, amendment::Action,
-};
+use hawser_protocol::wire::{Message, Reason, Removal, Revocation, Sibling, Warrants};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::moves::Move;
@@ -218,26 +216,35 @@ pub(super) fn voids_departure(change: &Change, group: &Group, state: &State) -> 
 /// [Divides](split) warrants so that the right person succeeds an admin, as if each had been
 /// committed when it came.
 ///
-/// An admin's leave comes after the other Removals, as her successor could no longer be removed. A
-/// named successor must have a leaf that stays, so her own devices' endings wait for a later commit.
+/// An admin's leave comes after the other Removals, as her successor could no longer be removed.
+///
+/// A commit reads only the closures of present admins, and makes one successor, who must have a leaf
+/// that stays. So while any closure names successors, a commit ends with the first admin to go, and
+/// leaves out the successors' lost devices. What is left is divided again after that commit.
 fn in_order(mut warrants: Warrants, group: &Group, state: &State) -> Vec<Warrants> {
-    let is_admins = |device| state.person(device).is_some_and(|it| group.policy.is_admin(it));
-    warrants.removals.sort_by_key(|it| {
-        it.accounts.is_empty() && it.targets == [it.asker] && is_admins(it.asker)
+    let is_admin = |person: Option<AccountId>| person.is_some_and(|it| group.policy.is_admin(it));
+    let Warrants { removals, revocations } = &mut warrants;
+    removals.sort_by_key(|it| {
+        it.accounts.is_empty() && it.targets == [it.asker] && is_admin(state.person(it.asker))
     });
-    let closed =
-        BTreeSet::from_iter(warrants.revocations.iter().filter_map(Revocation::closed_account));
-    let successors = warrants.successors(&group.policy, &Vec::from_iter(closed));
-    // One who has left, or is off-boarded and has no successor in turn, is passed over.
-    let is_later = |it: &mut Revocation| {
-        let action = it.amendment.as_ref().and_then(|it| it.action.as_ref());
-        !(successors.is_empty()
-            || it.is_own()
-            || matches!(action, Some(Action::Close(_)))
-            || is_admins(it.device))
-            && state.person(it.device).is_some_and(|owner| successors.contains(&owner))
-    };
-    let revocations = Vec::from_iter(warrants.revocations.extract_if(.., is_later));
+    let heirs = BTreeSet::from_iter(revocations.iter().flat_map(Revocation::successors));
+    if heirs.is_empty() {
+        return split(warrants);
+    }
+    let owner = |it: &Revocation| it.closed_account().or_else(|| state.person(it.device));
+    let ends_place = |it: &Revocation| it.closed_account().is_some() || it.is_own();
+    let targets = removals.iter().flat_map(|it| group.targets(it)).map(|it| state.person(it));
+    let vacancies = removals.iter().flat_map(|it| group.vacancies_in(it)).map(Some);
+    let mut first = BTreeSet::from_iter(targets.chain(vacancies));
+    let mut has_admin = first.iter().copied().any(is_admin);
+    let mut leavers = revocations.iter().filter(|it| ends_place(it)).map(owner);
+    while !has_admin && let Some(leaver) = leavers.next() {
+        first.insert(leaver);
+        has_admin = is_admin(leaver);
+    }
+    let later = BTreeSet::from_iter(leavers.chain(heirs.into_iter().map(Some)));
+    let waits = |person| has_admin && later.contains(&person) && !first.contains(&person);
+    let revocations = Vec::from_iter(revocations.extract_if(.., |it| waits(owner(it))));
     [split(warrants), split(Warrants { removals: Vec::new(), revocations })].concat()
 }
 

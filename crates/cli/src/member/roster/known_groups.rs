@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::native::{Client, Error, Mark};
-use hawser_client::timeline::{Cause, Entry, Kind, Position};
-use hawser_client::{Device, GroupView, HandleSet, Label, NAME_BYTES, Status};
+use hawser_client::native::{Client, Error};
+use hawser_client::timeline::{Cause, Entry, Kind};
+use hawser_client::{Device, GroupView, HandleSet, NAME_BYTES, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, AccountId, GroupId};
 
@@ -30,8 +30,6 @@ pub(super) struct KnownGroup {
     seen: HandleSet,
     /// The timeline lacks some of what happened up to this time: before a seat, in a gap, or by trimming.
     forgotten_ms: u64,
-    /// The last name that the timeline shows, where it does, and who gave it.
-    naming: Option<(String, Position, AccountId)>,
 }
 
 impl KnownGroups {
@@ -106,8 +104,8 @@ impl KnownGroup {
         } else {
             let (id, roll) = (group.id(), group.handles());
             let awaited = group.awaited().into_iter().map(|it| it.person).collect();
-            let (seen, forgotten_ms, naming) = Default::default();
-            Ok(Self { id, roll, awaited, since, seen, forgotten_ms, naming })
+            let (seen, forgotten_ms) = Default::default();
+            Ok(Self { id, roll, awaited, since, seen, forgotten_ms })
         }
     }
 
@@ -117,21 +115,17 @@ impl KnownGroup {
         while after < end {
             let page = client.entries_after(Some(self.id), after, PAGE).await?;
             after = page.last().map_or(end, |(position, _)| *position);
-            page.into_iter().for_each(|(position, entry)| self.note(position, entry));
+            page.into_iter().for_each(|(_, entry)| self.note(entry));
         }
         Ok(())
     }
 
-    /// Whether another member has named somebody else's group since the user last accepted it.
-    /// This must come after [`Self::read_history`].
-    pub(super) async fn has_unaccepted_name(&self, client: &Client) -> Result<bool, Error> {
-        let (me, accepted) =
-            (client.inspect(Device::account).await?, client.mark(Mark::Accepted(self.id)).await?);
-        Ok(self.since > 0
-            && self.naming.as_ref().is_some_and(|(_, at, by)| *by != me && *at > accepted))
+    /// Whether the user founded it.
+    pub(super) fn is_own(&self) -> bool {
+        self.since == 0
     }
 
-    fn note(&mut self, position: Position, Entry { kind, time_ms, .. }: Entry) {
+    fn note(&mut self, Entry { kind, time_ms, .. }: Entry) {
         let follows_loss = match kind {
             Kind::Epoch { cause: Cause::Commit { added, removed, roll, .. }, .. } => {
                 let owners = added.into_iter().chain(removed).map(|it| it.person);
@@ -141,14 +135,6 @@ impl KnownGroup {
             // Nobody but the founder is in a group before its first commit.
             Kind::Epoch { cause: Cause::Added, epoch, .. } => epoch > 1,
             Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => true,
-            Kind::Renamed { by, name } => {
-                // A new topic has such an entry too.
-                let name = fold(Label::parse(&name).name);
-                if self.naming.as_ref().is_none_or(|(old, ..)| *old != name) {
-                    self.naming = Some((name, position, by.account));
-                }
-                false
-            }
             Kind::Gap { from, .. } => from == 0,
             _ => false,
         };

@@ -32,8 +32,8 @@ pub enum Mark {
     Failures,
     /// 1 from before a clerk opens this account until she has been shown its invitation.
     UntoldInvitation(AccountId),
-    /// The last entry when the user expressly accepted this group, by the name that it had then.
-    Accepted(GroupId),
+    /// A number for the name under which the user last accepted this group, or that she gave it.
+    ApprovedName(GroupId),
 }
 
 impl Mark {
@@ -42,7 +42,7 @@ impl Mark {
             Self::Notified => "bookmark/notify".into(),
             Self::Failures => "bookmark/failures".into(),
             Self::UntoldInvitation(account) => format!("untold invitation/{account}"),
-            Self::Accepted(group) => format!("accepted/{group}"),
+            Self::ApprovedName(group) => format!("approved name/{group}"),
         }
     }
 }

@@ -63,3 +63,41 @@ fn a_successors_first_message_waits_for_the_succession() {
     });
     assert_eq!(world.phones[1].heard(group), ["I have taken over"]);
 }
+
+/// Bug JC2.
+#[test]
+fn the_last_named_successor_is_the_admin_whatever_has_piled_up() {
+    let stories: [&[&str]; 5] = [
+        &["promote", "p0 p3", "p2 heir"],
+        &["leave", "p1 heir"],
+        &["p0 nobody", "p1 heir"],
+        &["p0 p2", "p2 p3", "p3 heir"],
+        &["p0 p2", "p2 heir", "recover"],
+    ];
+    for story in stories {
+        let (mut world, group) = quiet_group();
+        let [heir, other] = ["heir", "other"].map(|it| world.enrol(it));
+        world.go_online(0);
+        world.settle();
+        world.grant(0, group, Intent::Add(vec![world.id(heir), world.id(other)]));
+        [heir, other].into_iter().for_each(|it| world.go_offline(it));
+        let policy = Policy { admins: vec![account("p0"), account("p2")], ..Policy::default() };
+        match story[0] {
+            "promote" => _ = world.grant(0, group, Intent::SetPolicy(policy)),
+            "leave" => _ = world.request_change(0, group, Intent::Leave),
+            _ => {}
+        }
+        world.run(10_000);
+        world.go_offline(0);
+        for (person, successor) in story.iter().filter_map(|it| it.split_once(' ')) {
+            offboard(&mut world, person, successor);
+        }
+        if story.contains(&"recover") {
+            let code = numbered(&mut world, "heir", 1024, true);
+            switch_on(&mut world, code);
+        }
+        world.go_online(other);
+        world.run(20_000);
+        assert_eq!(world.view(other, group).admins(), ["heir"], "{story:?}");
+    }
+}

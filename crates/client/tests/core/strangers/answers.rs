@@ -340,3 +340,64 @@ fn a_block_that_a_relay_forges_leaves_no_group() {
     add_victim(&mut world, PEST, group);
     assert_eq!(world.view(PEST, group).member_count(), 2, "the relay has made it leave");
 }
+
+/// Bug VC7. The laptop may not even be in the group that makes him a contact.
+#[test]
+fn no_device_leaves_a_group_that_a_contact_of_another_device_adds_it_to() {
+    for (is_declined, is_shared) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (mut world, _) = scene(1);
+        let laptop = world.enrol_sibling(VICTIM);
+        world.settle();
+        if is_shared {
+            let friends = create(&mut world, FRIEND, Policy::open());
+            add_victim(&mut world, FRIEND, friends);
+            accept(&mut world, VICTIM, friends);
+            assert!(world.view(laptop, friends).is_accepted());
+        }
+        let policy = Policy { admins: vec![account("stranger0")], ..Policy::open() };
+        let group = create(&mut world, PEST, policy);
+        world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+        accept(&mut world, FRIEND, group);
+        if is_declined {
+            world.grant(PEST, group, Intent::AddPeople(vec!["p1".into()]));
+            decline(&mut world, group);
+        } else {
+            block(&mut world, VICTIM, "stranger0");
+        }
+        world.run(10_000);
+        world.go_offline(VICTIM);
+        add_victim(&mut world, FRIEND, group);
+        world.go_online(VICTIM);
+        world.run(10_000);
+        for phone in [VICTIM, laptop] {
+            assert_eq!(world.phones[phone].heard(group), ["hello"], "{is_declined} {is_shared}");
+        }
+    }
+}
+
+/// Bug VC1.
+#[test]
+fn a_blocked_person_cannot_undo_a_leave_although_another_device_holds_the_place() {
+    for is_declined in [false, true] {
+        let (mut world, real) = scene(1);
+        let laptop = world.enrol_sibling(VICTIM);
+        world.settle();
+        world.grant(FRIEND, real, Intent::Add(vec![world.id(laptop), world.id(PEST)]));
+        accept(&mut world, PEST, real);
+        block(&mut world, VICTIM, "p0");
+        if is_declined {
+            decline(&mut world, real);
+        } else {
+            world.request_change(VICTIM, real, Intent::Leave);
+        }
+        for _ in 0..2 {
+            world.run(10_000);
+            world.crash(VICTIM);
+            world.go_online(VICTIM);
+            add_victim(&mut world, FRIEND, real);
+            assert!(world.view(FRIEND, real).member(world.id(VICTIM)).is_none());
+        }
+        add_victim(&mut world, PEST, real);
+        assert_eq!([VICTIM, laptop].map(|it| world.phones[it].heard(real).len()), [1, 3]);
+    }
+}

@@ -68,3 +68,20 @@ fn a_stolen_phones_block_leaves_no_group_once_that_phone_is_revoked() {
     unblock(&mut world, "p0");
     assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
 }
+
+#[test]
+fn an_acceptance_that_a_relay_forges_makes_no_contacts() {
+    let (mut world, _) = scene(1);
+    let group = create(&mut world, PEST, Policy::open());
+    let forger = world.phones[PEST].device.identity();
+    let forged = forger.sign_answer(Answer::new(group, 9, Standing::Accepted));
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (VICTIM, Some(notice::Kind::BlockList(list))) = (phone, &mut notice.kind) {
+            list.answers.push(forged.clone());
+        }
+        vec![notice]
+    });
+    add_victim(&mut world, PEST, group);
+    let view = world.view(VICTIM, group);
+    assert!(view.request().is_none() && !view.is_accepted());
+}

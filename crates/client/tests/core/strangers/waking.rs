@@ -130,3 +130,17 @@ fn a_report_that_was_held_up_does_not_undo_a_later_one_across_a_failover() {
     world.go_offline(VICTIM);
     assert!(wakes(&mut world, FRIEND, real));
 }
+
+/// Bug VC1.
+#[test]
+fn a_blocked_person_wakes_no_device_that_has_left_a_group_which_another_keeps() {
+    let (mut world, real) = scene(0);
+    let laptop = world.enrol_sibling(VICTIM);
+    world.settle();
+    world.grant(FRIEND, real, Intent::Add(vec![world.id(laptop)]));
+    world.grant(VICTIM, real, Intent::Leave);
+    block(&mut world, VICTIM, "p0");
+    sleep(&mut world, VICTIM);
+    add_victim(&mut world, FRIEND, real);
+    assert!(!wakes(&mut world, FRIEND, real));
+}
