@@ -12,6 +12,8 @@ A device keeps every ordinary group as it enters it. We weighed keeping only wha
 
 Only the relays vouch for what is kept. So a place that is kept elsewhere counts as a contact's group, and its members do not become contacts. A captured relay could already have that by calling a seat a replacement's.
 
+An acceptance is signed, and does make contacts on every device. Without that, [one device left what another wanted](../bugs/vc7-a-second-device-left-a-contacts-group.md).
+
 ## One verdict
 
 | Evidence, of which the first counts | Verdict |
@@ -23,7 +25,7 @@ Only the relays vouch for what is kept. So a place that is kept elsewhere counts
 | The adder is a contact, or the place was an earlier device's and is not recorded as unanswered | Ordinary, and then kept |
 | Otherwise | A request |
 
-Leaving also takes a valid device's [signature](../bugs/k13-the-block-list-is-unsigned-so-a.md), and an Entry that shows who began the place. A block that was made before devices recorded what they keep proves nothing by a missing record. It only hides, until the person is blocked again.
+A device that may lack some of her contacts hides what it would leave only as a stranger's. Leaving also takes a valid device's [signature](../bugs/k13-the-block-list-is-unsigned-so-a.md), and an Entry that shows who began the place. A block that was made before devices recorded what they keep proves nothing by a missing record. It only hides, until the person is blocked again.
 
 **What failed.** We first dated blocks, and left only places that began later. That needs a tree for each addition, compares two shards' clocks, and leaves standing the groups for which a flooder was blocked.
 

@@ -201,3 +201,45 @@ test("a double tap unblocks one person", async ({ harbor, phone }) => {
   await doubleTap(buttons.first(), () => expect(buttons).toHaveCount(1));
   await block("dara", 2);
 });
+
+// Bug VC6.
+test("a message whose edge alone is in view does not begin to disappear", async ({
+  harbor,
+  phone,
+}) => {
+  const both = await begin(harbor, await phone());
+  const { eve, ada, fill } = both;
+  await fill(30);
+  await eve(["send", GROUP, "--disappear=1h", "The code is 1111"]);
+  await eve(["send", GROUP], "Later\n".repeat(10));
+  await expect(ada.page).toHaveTitle("(41) Hawser");
+  await ada.visit(GROUP);
+  const bubble = ada.page.locator(".bubble", { hasText: "The code is 1111" });
+  const timer = bubble.getByRole("img", { name: "Will disappear" });
+  await bubble.evaluate((it) => {
+    const view = it.closest(".scroll")!;
+    view.scrollTop += it.getBoundingClientRect().top - view.getBoundingClientRect().bottom + 4;
+  });
+  await expect(bubble).toBeInViewport();
+  await eve(["send", GROUP, "One more"]);
+  await expect(ada.page.locator(".bubble", { hasText: "One more" })).toHaveCount(1);
+  await expect(bubble.locator("span[hidden]")).toHaveCount(1);
+  await bubble.evaluate((it) => it.scrollIntoView({ block: "center" }));
+  await expect(bubble.locator("span[hidden]")).toHaveCount(0);
+  await expect(timer).toHaveCount(1);
+});
+
+// Bug VC6.
+test("a burst after a reply past unread messages stops at its first", async ({ harbor, phone }) => {
+  const { eve, ada, fill } = await begin(harbor, await phone());
+  await fill(60);
+  await ada.visit(GROUP);
+  await ada.sees("Crate 0.");
+  await ada.say("On my way");
+  await expect(ada.saved().last()).toHaveText("On my way");
+  await ada.page.clock.pauseAt(Date.now() + 600_000);
+  await eve(["send", GROUP], Array.from({ length: 40 }, (_, n) => `Pallet ${n}.`).join("\n"));
+  await expect(ada.page).toHaveTitle("(100) Hawser");
+  await expect(ada.page.getByRole("button", { name: "Go to the latest" })).toBeVisible();
+  await expect(ada.page.locator(".bubble", { hasText: "Pallet 0." })).toBeInViewport();
+});

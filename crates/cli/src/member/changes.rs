@@ -246,7 +246,7 @@ pub(crate) struct Rename {
 }
 
 pub(super) async fn rename(args: Rename, session: &Session) -> Result<()> {
-    let group = args.which.find(session).await?;
+    let group = args.which.find_to_change(session).await?;
     session.freshen().await?;
     let ticket = relabel(group, Some(&args.name), None, session).await?;
     session.announce(ticket, &format!("It is \"{}\"", line(&args.name)), "").await
@@ -262,7 +262,7 @@ pub(crate) struct Topic {
 }
 
 pub(super) async fn topic(args: Topic, session: &Session) -> Result<()> {
-    let group = args.which.find(session).await?;
+    let group = args.which.find_to_change(session).await?;
     session.freshen().await?;
     let ticket = relabel(group, None, Some(&args.topic), session).await?;
     session.announce(ticket, "The topic is set", "").await

@@ -119,7 +119,7 @@ impl Target {
     /// Members would silently ignore a change to the wrong message, so it is refused here.
     /// Returns its group, and whether it is the user's own.
     async fn check(&self, session: &Session) -> Result<(GroupId, bool)> {
-        let (group, client) = (self.which.find(session).await?, &session.client);
+        let (group, client) = (self.which.find_to_change(session).await?, &session.client);
         session.freshen().await?;
         let me = client.inspect(|device| device.person().to_owned()).await?;
         client.erase_expired_in(group).await?;

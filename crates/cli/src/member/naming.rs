@@ -24,12 +24,17 @@ impl Which {
         self.pick(session).await
     }
 
+    /// The same, for a command that queues something and waits for it.
+    pub(super) async fn find_to_change(&self, session: &Session) -> Result<GroupId> {
+        self.check_patiently(session).await?;
+        self.pick(session).await
+    }
+
     /// The same, for a command that needs a seat. A device that has lost its own, or has a leave
     /// queued, may have been added again, so it asks the relays before the command is refused.
     /// So does one that has been away for longer than the relays remember a seat that has ended.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
-        self.check_patiently(session).await?;
-        let group = self.pick(session).await?;
+        let group = self.find_to_change(session).await?;
         freshen_if_out(group, may_be_going, session).await
     }
 

@@ -45,7 +45,7 @@ enum Allowed {
 }
 
 pub(super) async fn run(mut args: Args, session: &Session) -> Result<()> {
-    let group = args.which.find(session).await?;
+    let group = args.which.find_to_change(session).await?;
     let rules = [args.add, args.remove, args.post];
     let asking =
         rules.iter().all(Option::is_none) && args.promote.is_empty() && args.demote.is_empty();

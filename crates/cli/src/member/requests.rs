@@ -78,7 +78,7 @@ pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
 
 pub(super) async fn decline(Decline { group, from }: Decline, session: &Session) -> Result<()> {
     let named = match group {
-        Some(group) => Some(Which { group }.find(session).await?),
+        Some(group) => Some(Which { group }.find_to_change(session).await?),
         None => None,
     };
     session.freshen().await?;

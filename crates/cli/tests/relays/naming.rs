@@ -88,3 +88,21 @@ fn accepting_by_an_id_accepts_the_latest_seat_or_fails() {
     ben.ok(&["accept", &group]);
     assert!(ben.ok(&["requests"]).is_empty());
 }
+
+/// Bug FB3.
+#[test]
+fn a_change_to_a_group_waits_as_long_for_its_name_to_be_checked() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let old = create(&ana, &["Stewards", "ben"]);
+    ben.ok(&["accept", "Stewards"]);
+    ana.ok(&["rename", &old, "Committee"]);
+    let new = create(&ana, &["Stewards", "ben"]);
+    fleet.end(0, "TERM");
+    let mut decline = ben.command(&["decline", "Stewards"]);
+    let mut decline = decline.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut told = BufReader::new(decline.stderr.take().unwrap()).lines();
+    assert!(told.any(|it| it.unwrap().contains("waiting for a relay")));
+    fleet.launch(0);
+    assert!(String::from_utf8_lossy(&decline.wait_with_output().unwrap().stdout).contains(&new));
+}
