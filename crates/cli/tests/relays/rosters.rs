@@ -315,6 +315,7 @@ fn a_roster_fills_no_group_that_was_renamed_while_the_clerk_was_out_of_it() {
     hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
     assert!(pia.ok(&["groups"]).is_empty());
     hr.ok(&["rename", "Payroll", "Wages"]);
-    write(&fleet, "crew.csv", "handle,group\npia,Wages\n");
+    Member::enrol(&fleet, "dan", 0);
+    write(&fleet, "crew.csv", "handle,group\ndan,Wages\n");
     hr.ok(&["roster", "apply", &file]);
 }
