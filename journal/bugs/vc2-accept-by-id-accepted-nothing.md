@@ -8,7 +8,7 @@ Found by: the independent test of the clients at `e8b29c23`.
 
 **Cause.** The command accepted before it caught up, and accepting an ended seat succeeded.
 
-**Fix.** The library refuses if the device is out of the group and has no request there. The command also accepts after it has caught up.
+**Fix.** The library refuses if the device is out of the group and has nothing left to accept there. The command also accepts after it has caught up.
 
 **Wrong guess.** Refusing every ended seat. Accepting a request that has ended is how one keeps its messages.
 

@@ -8,7 +8,7 @@ Found by: the independent test of the clients at `e8b29c23`.
 
 **Cause.** The laptop knew only that Ben's group was kept, so he was no contact there. Not knowing a contact passed for proof of a stranger.
 
-**Fix.** An acceptance is a signed answer in the account's list, and counts on every device. A device that lacks the members of any accepted group hides what it would leave only as a stranger's, until another device keeps it.
+**Fix.** An acceptance is a signed answer in the account's list, and counts on every device. Linking a device no longer counts as one. A device that lacks the members of any accepted group hides what it would leave only as a stranger's, until another device keeps it.
 
 **Cost.** A signature of 64 bytes for each accepted group, and room for 5,120 more answers in a list. A device that lacks one of the person's groups keeps a hidden seat where it used to leave. An acceptance outlasts its device's revocation, as a new phone needs it.
 

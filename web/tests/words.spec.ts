@@ -211,13 +211,14 @@ test("a message that fails far from the end of its chat is pointed to", async ({
   const { ada, eve } = await begin(harbor, await phone());
   await ada.offline(async () => {
     await eve(["remove", GROUP, "ada"]);
-    await eve(["add", GROUP, "ada"]);
-    await eve(["send", GROUP], "Crate\n".repeat(200));
     await ada.say("On my way");
     await ada.visit();
   });
   await expect(ada.page.getByLabel("Has a failure")).toBeVisible();
+  await eve(["add", GROUP, "ada"]);
+  await eve(["send", GROUP], "Crate\n".repeat(200));
   await ada.sees("eve: Crate");
+  await expect(ada.page.getByLabel("Has a failure")).toBeVisible();
   await ada.visit(GROUP);
   await ada.sees("A message of yours has failed");
   await ada.follow(ada.page.getByRole("link", { name: "Show it" }));

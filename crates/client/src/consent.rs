@@ -177,6 +177,11 @@ impl Consent {
         matches!(self, Self::Pending(it) if it.is_overdue)
     }
 
+    /// Whether the user has yet to give it or withdraw it.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Self::Implied(_) | Self::Pending(_))
+    }
+
     pub(crate) fn is_given(&self) -> bool {
         matches!(self, Self::Given)
     }

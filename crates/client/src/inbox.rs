@@ -94,19 +94,13 @@ impl Slots {
 }
 
 impl Inbox {
-    /// The consent for a group that this device has added ours to. `verified` says that a signature
-    /// shows who it was, and that it is not just the relay's word.
-    pub(crate) fn classify(
-        id: GroupId,
-        adder: Peer,
-        verified: bool,
-        groups: &Groups,
-        cx: &Context,
-    ) -> Consent {
+    /// The consent for a group that this device has added ours to. If it is another of the user's own,
+    /// only her answers say whether she has accepted the group.
+    pub(crate) fn classify(id: GroupId, adder: Peer, groups: &Groups, cx: &Context) -> Consent {
         let Some(quota) = cx.config.unaccepted else { return Consent::Given };
         let others = || groups.iter().filter(|(other, _)| **other != id).map(|(_, group)| group);
         if adder.account == cx.identity.account() {
-            return if verified { Consent::Given } else { Consent::Implied(Box::new(adder)) };
+            return Consent::Implied(Box::new(adder));
         }
         let is_inviter = cx.identity.certificate().grant.inviter == Some(adder.account);
         if is_inviter

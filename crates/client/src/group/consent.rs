@@ -116,11 +116,6 @@ impl Group {
         (first, epochs.last().unwrap_or(first))
     }
 
-    pub(crate) fn admins(&self) -> &[AccountId] {
-        let examined = if let Consent::Pending(it) = &self.consent { &it.admins[..] } else { &[] };
-        self.roster().map_or(examined, |it| &it.policy().admins)
-    }
-
     /// Whether it is a request whose Entry may show more than the offer did.
     pub(crate) fn awaits_examination(&self) -> bool {
         self.roster().is_none()
@@ -225,7 +220,7 @@ impl Group {
 
     /// Returns whether consent had yet to be given.
     pub(crate) fn accept(&mut self, cx: &mut Scope) -> bool {
-        let is_open = matches!(self.consent, Consent::Implied(_) | Consent::Pending(_));
+        let is_open = self.consent.is_open();
         if is_open {
             self.set_consent(Consent::Given, cx);
         }

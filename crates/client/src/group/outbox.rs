@@ -523,7 +523,7 @@ impl PendingMessage {
     fn new(id: MessageId, content: Content, after: IntentId, cx: &mut Scope) -> Self {
         let (sealed, fingerprints, refused, is_paused) = Default::default();
         // A change is dated by the device's clock, whose error it may learn only later.
-        let is_change = super::revision::Change::of(&content).is_some();
+        let is_change = super::content::Change::of(&content).is_some();
         let queued_ms = if is_change { cx.device.now_ms } else { cx.device.log_ms() };
         let tag = cx.device.rng.number();
         Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused, is_paused }

@@ -2,11 +2,10 @@
 
 use bytes::Bytes;
 use hawser_protocol::limits::PAYLOAD_BYTES;
-use hawser_protocol::wire::payload::Kind;
 use hawser_protocol::wire::{Payload, Reason};
 
 use super::Group;
-use super::content::Content;
+use super::content::{Change, Content};
 use super::outbox::PendingMessage;
 use crate::context::Scope;
 use crate::event::{MessageId, Received};
@@ -66,29 +65,6 @@ impl Group {
             Change::Reaction(_) => "you reacted to that message later, on another device",
         });
         self.outbox.withdraw_if(is_stale, &denial, cx);
-    }
-}
-
-/// What replaces its author's last of the same kind, for the message in this record.
-#[derive(PartialEq, Eq)]
-pub(super) enum Change {
-    Edit(u64),
-    Reaction(u64),
-}
-
-impl Change {
-    pub(super) fn of(content: &Content) -> Option<(Self, Payload)> {
-        if let Content::Payload(bytes) = content { Self::parse(bytes) } else { None }
-    }
-
-    fn parse(bytes: &[u8]) -> Option<(Self, Payload)> {
-        let payload = Payload::parse(bytes)?;
-        let change = match payload.kind.as_ref()? {
-            Kind::Edit(it) => Self::Edit(it.record),
-            Kind::Reaction(it) => Self::Reaction(it.record),
-            _ => return None,
-        };
-        Some((change, payload))
     }
 }
 

@@ -38,7 +38,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Notice, PushSaved, Reason, Refusal, Request, Subject, request::Kind};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
 use self::expulsions::Revokers;
@@ -103,6 +103,7 @@ pub struct Sequencer {
     time_in_doubt: bool,
     /// Since when no majority of clocks have been near the time, if none are.
     clocks_disagree_since: Option<Now>,
+    clock_lag_ms: u64,
     /// No device may enrol by an invitation from before this time.
     invitations_voided_ms: u64,
     /// Whether the cluster's disks are nearly full.
@@ -135,6 +136,7 @@ impl Sequencer {
             terms_begun: 0,
             time_in_doubt: false,
             clocks_disagree_since: None,
+            clock_lag_ms: 0,
             invitations_voided_ms: 0,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
@@ -327,7 +329,7 @@ impl Sequencer {
             Applied::EndingsAcknowledged => self.endings_acknowledged(shard),
             Applied::PushReported(device) => {
                 if let Some((to, id)) = self.push.note_reported(device, now.instant) {
-                    self.notify(to, PushSaved { id });
+                    self.answer_push_report(to, id);
                 }
             }
             Applied::PushSent(device, group, serial) => {

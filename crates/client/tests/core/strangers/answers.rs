@@ -401,3 +401,17 @@ fn a_blocked_person_cannot_undo_a_leave_although_another_device_holds_the_place(
         assert_eq!([VICTIM, laptop].map(|it| world.phones[it].heard(real).len()), [1, 3]);
     }
 }
+
+#[test]
+fn sharing_a_group_with_another_device_does_not_accept_it() {
+    let (mut world, real) = scene(0);
+    let laptop = world.enrol_sibling(VICTIM);
+    let implied = add_to_new(&mut world, FRIEND, 1)[0];
+    for group in [real, implied] {
+        world.grant(VICTIM, group, Intent::Add(vec![world.id(laptop)]));
+    }
+    for phone in [VICTIM, laptop] {
+        assert_eq!([real, implied].map(|it| world.view(phone, it).is_accepted()), [true, false]);
+        assert_eq!(world.view(phone, implied).request(), None);
+    }
+}

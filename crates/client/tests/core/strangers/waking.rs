@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use hawser_client::Intent;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Policy, request};
+use hawser_protocol::wire::{Payload, Policy, notice, request};
 use hawser_sequencer::PushOutcome::Accepted;
 
 use super::blocking::{PEST, add_victim, block, create};
@@ -143,4 +143,22 @@ fn a_blocked_person_wakes_no_device_that_has_left_a_group_which_another_keeps() 
     sleep(&mut world, VICTIM);
     add_victim(&mut world, FRIEND, real);
     assert!(!wakes(&mut world, FRIEND, real));
+}
+
+#[test]
+fn a_device_that_is_behind_the_logs_time_can_subscribe_after_a_failover() {
+    let (mut world, real) = scene(0);
+    world.tamper = Box::new(|_, mut it| {
+        if let Some(notice::Kind::Ready(ready)) = &mut it.kind {
+            ready.time_ms -= 3_600_000;
+        }
+        vec![it]
+    });
+    super::reconnect(&mut world);
+    world.relay.fail_over();
+    let began_ms = world.now_ms;
+    subscribe(&mut world, VICTIM, "first");
+    assert!(world.now_ms - began_ms < 10_000);
+    world.go_offline(VICTIM);
+    assert!(wakes(&mut world, FRIEND, real));
 }
