@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Certificate, Policy};
+use hawser_protocol::wire::{Certificate, Policy, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -370,12 +370,9 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// What an intent is refused with, where a message would be [`Self::Moot`].
-    pub(crate) const MOOT_INTENT: &str = "this device was out of the group by then";
-
-    /// Whether this reason, from a timeline or an error, says that the device lost its seat first.
-    pub fn is_moot(reason: &str) -> bool {
-        reason.starts_with(&Self::Moot.to_string()) || reason.starts_with(Self::MOOT_INTENT)
+    /// That of a message in whose place a blank was sent, for this reason.
+    pub(crate) fn of_withdrawal(denial: Denial) -> Self {
+        if denial.reason == Reason::NotAMember { Self::Moot } else { Self::Refused(denial) }
     }
 }
 

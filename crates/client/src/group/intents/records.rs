@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_protocol::roll::Place;
 use hawser_protocol::wire::{Reason, Warrants};
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::{Aim, Intents, Pending, overtaken};
 use crate::absence::add_failure_of;
@@ -374,12 +374,51 @@ impl Intents {
         self.pending.iter_mut().for_each(|it| it.outlasts_seat = matches!(it.aim, Aim::Leave));
     }
 
-    /// This record gave the device a seat. An earlier leave was not about that one.
+    /// The seat is ending, at this record if that has been read. A rotation suits any later seat. So
+    /// does an addition or an edit that has only just been asked for, when this one was over.
+    pub(in crate::group) fn carry(&mut self, record: Option<u64>, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            cx.touch(Part::Intent(intent.id));
+            match intent.aim {
+                Aim::Rotate => (intent.outlasts_seat, intent.begun) = (true, None),
+                Aim::Leave | Aim::Remove(_) | Aim::Policy(Edit::Whole(_)) => {}
+                Aim::Add(_) | Aim::Policy(_) => {
+                    intent.outlasts_seat = !intent.may_be_sent
+                        && intent.aim.is_users()
+                        && intent.asked.is_on_same_link(cx.device)
+                        && record.is_none_or(|it| !intent.asked.precedes(it));
+                }
+            }
+        }
+    }
+
+    /// Has the messages fail that wait for a removal which fails with the seat that is ending.
+    pub(in crate::group) fn fail_removals_of_seat(&mut self) {
+        let fails = |it: &&Pending| matches!(it.aim, Aim::Remove(_)) && !it.outlasts_seat;
+        if let Some(id) = self.pending.iter().find(fails).map(|it| it.id) {
+            self.note_failed_removal(id, Reason::NotAMember);
+        }
+    }
+
+    /// This record gave the device a seat. An earlier leave was not about that one. An addition or an
+    /// edit that has waited for it could undo a change from between the seats, which it cannot read.
     pub(in crate::group) fn note_seat(&mut self, record: u64, cx: &mut Scope) {
-        let is_older = |it: &&Pending| matches!(it.aim, Aim::Leave) && it.precedes(record, cx);
+        let is_older = |it: &&Pending| {
+            it.precedes(record, cx)
+                && match it.aim {
+                    Aim::Leave => true,
+                    Aim::Add(_) | Aim::Policy(_) => !it.asked.is_on_same_link(cx.device),
+                    Aim::Remove(_) | Aim::Rotate => false,
+                }
+        };
         let older = Vec::from_iter(self.pending.iter().filter(is_older).map(|it| it.id));
         self.end_if(
-            |intent, _| older.contains(&intent.id).then(|| Outcome::Refused(overtaken())),
+            |intent, _| {
+                older.contains(&intent.id).then(|| match intent.aim {
+                    Aim::Leave => Outcome::Refused(overtaken()),
+                    _ => intent.cut_short(unseated()),
+                })
+            },
             cx,
         );
     }
@@ -400,7 +439,7 @@ impl Intents {
 
     /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
     pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
-        let denial = Reason::NotAMember.because(crate::Failure::MOOT_INTENT);
+        let denial = unseated();
         let judge = |intent: &mut Pending, _: &[Pending]| match intent.aim {
             _ if std::mem::take(&mut intent.outlasts_seat) => None,
             Aim::Leave => Some(Outcome::Done { epoch }),
@@ -430,6 +469,10 @@ impl Pending {
         let is_waiting = self.aim.takes_access() && self.asked.is_live(cx.device);
         self.begun.is_some() || (self.asked.precedes(record) && !is_waiting)
     }
+}
+
+fn unseated() -> Denial {
+    Reason::NotAMember.because("this device was out of the group by then")
 }
 
 /// An account's place, if it has no device or all of them are departing.
