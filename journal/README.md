@@ -43,6 +43,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A clerk is a delegated key, and a roster is applied by comparing](decisions/clerks-and-rosters.md)
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
+- [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
@@ -172,6 +173,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Nodes that have all restarted wait for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
+- [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
+- [A node that the others need leaves its votes with one of them as it stops](decisions/a-clean-stop-leaves-its-votes.md)
 - [A queued text is corrected where it stands](decisions/corrections-stay-in-the-queue.md)
 - [Neither transport is ever left out of the race](decisions/neither-transport-is-left-out.md)
 - [Leaving and reading are never put off for hours](decisions/leaving-and-reading-are-never-put-off.md)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::conversation::{EMOJI_BYTES, Item};
-use hawser_client::{Device, GroupView};
+use hawser_client::GroupView;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::json;

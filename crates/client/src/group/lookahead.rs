@@ -33,8 +33,8 @@ impl Lookahead {
     }
 
     fn take_welcome(&mut self, welcome: &[u8], shelf: &Shelf, cx: &Scope) {
-        self.keys = join(welcome, &self.roster, shelf, cx).map(|(_, keys, extensions)| {
-            self.name.learn_from_welcome(&extensions, cx.group, &self.roster);
+        self.keys = join(welcome, &self.roster, shelf, cx).map(|(_, keys, info)| {
+            self.name.learn_from_welcome(&info.extensions, cx.group, &self.roster);
             keys
         });
     }

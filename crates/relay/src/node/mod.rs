@@ -35,6 +35,7 @@ use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
+pub use hawser_sequencer::DirectoryKeys;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
@@ -58,7 +59,7 @@ use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
 use crate::clock::LocalClock;
-use crate::consensus::{Fences, Handle};
+use crate::consensus::{Fence, Handle};
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
 pub use hawser_sequencer::{Push, PushOutcome};
@@ -75,7 +76,7 @@ struct Shard {
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
-    fences: Fences,
+    fence: Fence,
     /// When the batch's first entry came, and when each batch that is yet to be applied was appended.
     batched_at: Option<Instant>,
     appended_at: VecDeque<Instant>,
@@ -430,7 +431,7 @@ impl Node {
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
                 let state = &mut self.shards[usize::from(shard)];
-                (state.leading, state.interrupted, state.batch, state.fences) = Default::default();
+                (state.leading, state.interrupted, state.batch, state.fence) = Default::default();
                 self.sequencer.resign(shard);
                 self.name_coordinator(shard);
             }

@@ -184,6 +184,7 @@ impl StateMachine {
                 return Ok(Applied::EndingsAcknowledged);
             }
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
+            Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),

@@ -3,6 +3,7 @@
 mod backlog;
 mod losses;
 mod removals;
+mod shares;
 mod trees;
 
 use hawser_archive::SpaceLevel;
@@ -60,9 +61,13 @@ fn talk(world: &mut World, group: GroupId, label: String) {
 
 /// Phones 0 and 1 are one person's. Phone 0 has made a group of all four.
 fn small_cluster(seed: u64) -> (World, GroupId) {
+    cluster_with_disks(seed, CAPACITY_BYTES)
+}
+
+fn cluster_with_disks(seed: u64, capacity_bytes: u64) -> (World, GroupId) {
     let mut dice = Dice::new(seed);
     let drawn = Shape::draw(&mut dice, Variant::default());
-    let (nodes, volume_bytes) = (3 + 2 * (seed as usize % 2), Some(CAPACITY_BYTES));
+    let (nodes, volume_bytes) = (3 + 2 * (seed as usize % 2), Some(capacity_bytes));
     let shape = Shape { nodes, phones: 4, credit_bytes: 1 << 20, volume_bytes, ..drawn };
     let mut world = World::new(shape, dice);
     run_for(&mut world, 10_000);
