@@ -55,6 +55,15 @@ impl Group {
         }
     }
 
+    /// The messages that were held for a device's revocation must not go to that device.
+    pub(crate) fn revocation_refused(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+        if device != cx.device.id && self.roster().is_none_or(|it| it.contains(device)) {
+            let why = denial.reason.because("the revocation that it was waiting for has failed");
+            self.outbox.withdraw_if(|pending| pending.fingerprints.is_empty(), &why, cx);
+            self.intents.refuse_renames(|_, _| true, &why, cx);
+        }
+    }
+
     /// Gives up adding the devices that a majority of the nodes does not show as valid.
     pub(super) fn give_up_invalid(&mut self, cx: &mut Scope) {
         for device in self.claims.take_invalid(cx) {
