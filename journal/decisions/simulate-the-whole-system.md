@@ -111,6 +111,7 @@ The usual checks assume two fixed phones for each person, and that every intent 
 [checks](../../testing/sim/src/people/oracles.rs), under the same faults. They excuse a whole group for a person who has ever left it, or blocked anybody who added people to it.
 
 Its first 1,500 seeds found [SP1](../bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md), and that the first fix of Y11 across a failover refused a device's reports for ten minutes if its idea of the log's time was behind.
+Later ones found that a group whose admins are all blocked could wake a phone that would then hide it.
 
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.

@@ -43,9 +43,17 @@ impl Interest {
         let is_declined = || state.block_list(account).is_some_and(|it| it.has_declined(group));
         let place = || state.group(group)?.places.as_of(account, seat.epoch);
         let adder = || place().and_then(|it| it.adder.device()).unwrap_or(seat.adder);
+        let is_run_by_blocked = || {
+            state.group(group).zip(state.block_list(account)).is_some_and(|(group, list)| {
+                let admins = &group.policy.admins;
+                !admins.is_empty() && admins.iter().all(|it| list.blocks(*it))
+            })
+        };
         // The device would decline this group without showing it.
         let is_unwanted = is_new
-            && (state.has_blocked(account, adder()) || (is_declined() && !is_contact()))
+            && (state.has_blocked(account, adder())
+                || is_run_by_blocked()
+                || (is_declined() && !is_contact()))
             && !is_kept();
         let unread = cursor.next.max(seat.record + 1);
         (!is_unwanted).then_some(Self { unread, only_mentions, is_new })

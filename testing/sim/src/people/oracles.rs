@@ -132,13 +132,14 @@ impl People {
         due
     }
 
-    /// Those pushes have been sent, and none for a group that its phone does not show.
+    /// Those pushes have been sent, and none for a group that its phone has been offered and does not show.
     pub(crate) fn check_pushes(world: &World, due: &BTreeSet<(DeviceId, GroupId)>) -> Verdict {
         let missing = due.difference(&world.pushes).next();
         ensure!(missing.is_none(), Drains, "there was no push for {missing:?}");
         for (index, phone) in world.phones.iter().enumerate() {
             for (_, group) in world.pushes.iter().filter(|it| it.0 == phone.device.id()) {
-                let is_shown = phone.device.groups().any(|it| it.id() == *group);
+                let is_shown = phone.device.groups().any(|it| it.id() == *group)
+                    || phone.diary.offers.iter().all(|it| it.0 != *group);
                 ensure!(
                     is_shown,
                     Unstoppable,
@@ -152,7 +153,9 @@ impl People {
 
 impl Succession {
     pub(crate) fn check(&self, world: &World) -> Verdict {
-        let Self { group, successor, .. } = self;
+        let Self { group, admin, successor } = self;
+        let hers = valid_phones(world).find(|it| world.phones[*it].device.account() == *admin);
+        ensure!(hers.is_none(), Immediate, "phone {hers:?} goes on after its owner's off-boarding");
         for phone in valid_phones(world).filter(|it| ordinary_groups(world, *it).contains(group)) {
             let admins =
                 world.phones[phone].device.group(*group).map(|it| it.admins()).unwrap_or_default();

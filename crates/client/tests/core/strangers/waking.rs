@@ -148,3 +148,15 @@ fn a_device_that_is_behind_the_logs_time_can_subscribe_after_a_failover() {
     world.go_offline(VICTIM);
     assert!(wakes(&mut world, FRIEND, real));
 }
+
+#[test]
+fn a_blocked_persons_group_wakes_nobody_whom_an_accomplice_adds() {
+    let (mut world, _) = scene(2);
+    super::blocking::block(&mut world, VICTIM, "stranger0");
+    subscribe(&mut world, VICTIM, "first");
+    world.go_offline(VICTIM);
+    let group = super::blocking::create(&mut world, 2, Default::default());
+    world.grant(2, group, Intent::Add(vec![world.id(3)]));
+    world.grant(3, group, Intent::Add(vec![world.id(VICTIM)]));
+    assert!(!wakes(&mut world, 3, group));
+}
