@@ -4,12 +4,11 @@ Bug: WK7
 
 Found by: the independent test of the web app at `414cbc76`.
 
-Open: A reply that is written in a backlog can fail, though the web app now shows that.
-
 **How it showed.** A member was removed and added again while away. Her reply failed at the old removal, 1,500 messages above the end, and nothing showed that.
 
 **Cause.** The outbox ends with its seat, and a failure was shown only at its place in the timeline.
 
-**Fix.** The list of groups marks a group with a failed message, and its chat leads to that, until it is sent again or discarded. The message still fails: it was written to the group as she last knew it, so whether it goes to the present one is her choice.
+**Fix.** The library [keeps her reply for the next seat](jb2-somebody-who-was-removed-and-added-again.md). For a message that does fail, the list of groups marks its group,
+and its chat leads to it, until it is sent again or discarded.
 
-**Test.** "a message that fails far from the end of its chat is pointed to", in `web/tests/words.spec.ts`.
+**Tests.** "a reply goes although its writer has yet to read of being removed and added again" and "a message that fails far from the end of its chat is pointed to", in `web/tests/words.spec.ts`.

@@ -228,3 +228,19 @@ test("a message that fails far from the end of its chat is pointed to", async ({
   await ada.sees("You: On my way");
   await expect(ada.page.getByLabel("Has a failure")).toHaveCount(0);
 });
+
+// Bug WK7.
+test("a reply goes although its writer has yet to read of being removed and added again", async ({
+  harbor,
+  phone,
+}) => {
+  const { ada, eve, said } = await begin(harbor, await phone());
+  await ada.offline(async () => {
+    await eve(["remove", GROUP, "ada"]);
+    await eve(["add", GROUP, "ada"]);
+    await eve(["send", GROUP], "Crate\n".repeat(200));
+    await ada.page.reload();
+    await ada.say("On my way");
+  });
+  await expect.poll(async () => JSON.stringify(await said())).toContain("On my way");
+});
