@@ -7,6 +7,7 @@ mod chunks;
 mod commands;
 mod files;
 mod frame_queue;
+mod lookups;
 mod notices;
 mod packing;
 mod push;
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Credit, Federation, Invitation, Retention, request};
+use hawser_protocol::wire::{Federation, Invitation, Retention, request};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use self::chunks::ChunkReceiver;
@@ -152,10 +153,13 @@ impl Device {
 
     fn assemble(
         identity: Identity,
-        federation: Arc<Federation>,
+        mut federation: Arc<Federation>,
         config: Config,
         rng: DeviceRng,
     ) -> Self {
+        if federation.node_count.is_none() {
+            Arc::make_mut(&mut federation).fix_node_count();
+        }
         Self {
             account: OwnAccount::new(identity.account()),
             connection: Connection::new(
@@ -171,6 +175,8 @@ impl Device {
                 config,
                 rng,
                 revoked: Revocations::default(),
+                lookups: Default::default(),
+                verdicts: Default::default(),
                 revoking: BTreeSet::new(),
                 retention: KnownRetention::default(),
                 now_ms: 0,
@@ -403,6 +409,9 @@ impl Device {
         {
             self.stirred.extend(self.groups.keys());
         }
+        if std::mem::take(&mut self.cx.verdicts.has_news) {
+            self.stirred.extend(&self.unsettled);
+        }
         while !self.stirred.is_empty() {
             self.stirred.sort_unstable();
             self.stirred.dedup();
@@ -427,7 +436,7 @@ impl Device {
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.
             if self.account.list().replaced_devices().next().is_none() {
-                self.shelf.advance(&mut self.cx);
+                self.shelf.advance(self.account.list(), &mut self.cx);
             }
             self.advance_account();
             self.blocks.advance(&mut self.cx);
@@ -442,13 +451,12 @@ impl Device {
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
             let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+            let is_awaited = unsettled.clone().any(|it| it.has_message_behind_backlog());
             let has_backlog = || unsettled.any(|it| it.may_have_backlog());
-            if let Some(bytes) = self.window.take_credit(
-                self.cx.config.credit_bytes,
-                self.awaits_commits,
-                has_backlog,
-            ) {
-                self.cx.output.request(Credit { bytes }.into());
+            let full_bytes = self.cx.config.credit_bytes;
+            let bytes = self.window.take_credit(full_bytes, self.awaits_commits, has_backlog);
+            if let Some(credit) = self.window.announce(bytes, is_awaited) {
+                self.cx.output.request(credit.into());
             }
         }
         if self.relays_full && !self.is_waiting_for_room() {

@@ -68,6 +68,10 @@ impl Group {
         !self.is_caught_up() && !self.is_paused() && !self.feed.is_refused()
     }
 
+    pub(crate) fn has_message_behind_backlog(&self) -> bool {
+        self.outbox.first().is_some() && self.feed.is_far_behind()
+    }
+
     pub(crate) fn look_ahead(&mut self, is_connected: bool) {
         if !is_connected {
             // The last connection's Head says nothing of the backlog.
@@ -329,7 +333,7 @@ impl Group {
         if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
             let (from, _) = seat.remove_entry();
             self.outbox.renumber(0, cx);
-            self.intents.note_seat(from, cx);
+            self.intents.note_seat(from, self.past.ended.is_none(), cx);
             self.senders.seat(cx.device.id, epoch, 0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });

@@ -55,6 +55,18 @@ impl Group {
         }
     }
 
+    /// Gives up adding the devices that a majority of the nodes does not show as valid.
+    pub(super) fn give_up_invalid(&mut self, cx: &mut Scope) {
+        for device in self.claims.take_invalid(cx) {
+            let denial = match cx.device.revoked.contains(&device) {
+                true => Ending::Revoked.denial(device),
+                false => Reason::BadCredential
+                    .because("its owner's device list does not show it as valid"),
+            };
+            self.give_up(device, denial, cx);
+        }
+    }
+
     /// Gives up adding a device, though not before any Addition for it has been taken back.
     pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
         let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.account());
@@ -92,9 +104,6 @@ impl Group {
         if let Some(lifetime) = package.lifetime() {
             // The relay took it only while it was valid.
             cx.device.note_passed(lifetime.not_before.0.saturating_mul(1000));
-        }
-        if cx.device.revoked.contains(&device) {
-            return Err(Ending::Revoked.denial(device));
         }
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));

@@ -7,6 +7,7 @@ mod beat;
 mod introductions;
 mod io;
 mod stall;
+mod succession;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use bytes::Bytes;
 
 use self::introductions::Introductions;
 pub use self::stall::Stall;
+use self::succession::Succession;
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
 use crate::completeness::Completeness;
@@ -26,7 +28,7 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::recovered::{Recovered, StoredShard};
-use crate::replica::{ProposeError, Replica};
+use crate::replica::{ProposeError, Replica, Round};
 use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
@@ -75,6 +77,7 @@ pub struct Cluster {
     /// The nodes to keep links with.
     links: Vec<Node>,
     introductions: Introductions,
+    succession: Succession,
     clock: Clock,
     /// Its replicas' ids when it took the oldest death that still waits. A cold start changes one.
     ids_at_death: Vec<ReplicaId>,
@@ -113,9 +116,10 @@ impl Cluster {
         config.validate()?;
         let ids = (0..config.homes.len() as u16).map(ShardId);
         let mut context = Context::new(config, seed, now);
+        let succession = Succession::new(recovered.stamp, &mut recovered.votes, &context);
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_else(StoredShard::empty);
-            let former = recovered.ids.get(usize::from(id.0)).copied();
+            let former = recovered.votes.ids.get(usize::from(id.0)).copied();
             Replica::recover(id, stored, former, &mut context)
         });
         let mut cluster = Self {
@@ -137,6 +141,7 @@ impl Cluster {
             is_catching_up: false,
             links: Vec::new(),
             introductions: Introductions::default(),
+            succession,
             clock: Clock::default(),
             ids_at_death: Vec::new(),
         };
@@ -164,23 +169,14 @@ impl Cluster {
         self.shards[usize::from(shard.0)].propose(data, &mut self.context)
     }
 
-    /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had
-    /// [outlasted](Self::has_outlasted_predecessors) it by then, unless this node's clock has lost time.
-    /// A later heartbeat can still make it so.
-    pub fn was_leased_at(&self, shard: ShardId, at: Instant) -> bool {
-        self.shards[usize::from(shard.0)].was_leased_at(at)
+    /// Begins to ask a shard's voters whether this node still leads it, which takes a round trip.
+    pub fn confirm_leadership(&mut self, shard: ShardId) -> Round {
+        self.shards[usize::from(shard.0)].begin_round(&mut self.context)
     }
 
-    /// Says that the monotonic clock may have lost time before `now`. This node's leases then end,
-    /// until later heartbeats have been answered.
-    pub fn void_leases(&mut self, now: Instant) {
-        self.context.set_time(now);
-        self.shards.iter_mut().for_each(|shard| shard.void_lease(self.context.now));
-    }
-
-    /// Whether this node has led a shard for so long that every earlier leader's lease has ended.
-    pub fn has_outlasted_predecessors(&self, shard: ShardId) -> bool {
-        self.shards[usize::from(shard.0)].has_outlasted_predecessors(&self.context)
+    /// Whether a quorum has answered that round, so that no successor had been elected when it began.
+    pub fn is_confirmed(&self, shard: ShardId, round: Round) -> bool {
+        self.shards[usize::from(shard.0)].is_confirmed(round)
     }
 
     /// Says how many more bytes of a shard's entries the application can take, in place of any
@@ -250,7 +246,8 @@ impl Cluster {
         self.egress.delay()
     }
 
-    pub(crate) fn is_egress_paced(&self, now: Instant) -> bool {
+    /// Whether it has lately been that crowded.
+    pub fn is_egress_paced(&self, now: Instant) -> bool {
         self.egress.is_paced(now)
     }
 
@@ -464,7 +461,7 @@ impl Cluster {
     /// every node. It holds until the node restarts or learns a later list.
     pub fn resume(&mut self) {
         let Context { expiry, node_list, had_leader, .. } = &mut self.context;
-        expiry.is_waived |= expiry.needs_operator(node_list, !*had_leader);
+        expiry.is_waived |= expiry.needs_operator(node_list, !*had_leader, true);
     }
 
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero

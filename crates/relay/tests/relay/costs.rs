@@ -66,7 +66,7 @@ fn costliest(
     match kind {
         Kind::Hello(_) => ("Hello", 0, Ping {}.into()),
         Kind::Ping(_) => ("Ping", 19_000, Ping {}.into()),
-        Kind::Credit(_) => ("Credit", MANY, Credit { bytes: u64::MAX }.into()),
+        Kind::Credit(_) => ("Credit", MANY, Credit { bytes: u64::MAX, is_awaited: false }.into()),
         Kind::ChunkCredit(_) => ("ChunkCredit", MANY, ChunkCredit { bytes: u32::MAX }.into()),
         Kind::Resume(_) => ("Resume", MANY, Resume { group, digest, ..Resume::default() }.into()),
         Kind::Unfollow(_) => ("Unfollow", MANY, Unfollow { group }.into()),
@@ -115,7 +115,8 @@ fn costliest(
             (
                 "Lookup",
                 18,
-                Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1, administered }.into(),
+                Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1, administered, nonce: 1 }
+                    .into(),
             )
         }
         Kind::Amend(_) => ("Amend", 8, eve[0].revoke(eve[2 + nth % 2].device()).into()),
