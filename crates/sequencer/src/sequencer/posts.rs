@@ -74,8 +74,8 @@ impl Sequencer {
     /// How long a device must wait before it posts, because of what its owner has lately made the
     /// group's members download.
     pub(super) fn fan_out_wait(&mut self, device: DeviceId, about: About) -> Option<Duration> {
-        let (now, group) =
-            (self.now.instant, (about.subject == Subject::Post).then_some(about.group)?);
+        let is_post = matches!(about.subject, Subject::Post | Subject::PostGapNote);
+        let (now, group) = (self.now.instant, is_post.then_some(about.group)?);
         let (scheduler, state) = self.scheduler_and_state(group).ok()?;
         scheduler.fan_out.wait(Owner::of(state, device), now)
     }
@@ -136,7 +136,7 @@ impl Sequencer {
             (self.append_with(group, Body::Message(message), None, alert), self.group_rate);
         let (scheduler, state) = self.scheduler_and_state(group)?;
         if taken.as_ref().is_err_and(|denial| denial.reason == Reason::WrongEpoch) {
-            scheduler.starved_senders.note_refused(sender, sequence, now.instant);
+            scheduler.starved_senders.note_refused(sender, header, now.instant);
         }
         taken?;
         let members = scheduler.tip.member_count();
