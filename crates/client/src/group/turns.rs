@@ -183,7 +183,7 @@ impl Group {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };
         agenda.remove.extend(member.revoked.devices().filter(is_own));
-        let (policy, me) = (member.roster.policy(), cx.device.identity.account());
+        let (policy, me) = (member.roster.policy().sparing_admins(), cx.device.identity.account());
         let impostors = member.unlisted.impostors().filter(|it| policy.may_remove(me, it.account));
         agenda.remove.extend(impostors.map(|it| it.device));
         // A Post would make the same offer, but none is made while a device that is going could read it.
@@ -223,7 +223,7 @@ impl Group {
                 }
                 true => {
                     let welcome = self.mark_request(self.mark_checked());
-                    let gifts = (&welcome, &self.name, &self.escrow);
+                    let gifts = (&welcome, &self.name);
                     member.commit(gifts, own, &turn, &mut self.pending_commits, cx)
                 }
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
