@@ -55,6 +55,15 @@ impl Group {
         }
     }
 
+    /// The messages that were held for a device's revocation must not go to that device.
+    pub(crate) fn revocation_refused(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+        if device != cx.device.id && self.roster().is_none_or(|it| it.contains(device)) {
+            let why = denial.reason.because("the revocation that it was waiting for has failed");
+            self.outbox.withdraw_if(|pending| pending.fingerprints.is_empty(), &why, cx);
+            self.intents.refuse_renames(|_, _| true, &why, cx);
+        }
+    }
+
     /// Gives up adding the devices that a majority of the nodes does not show as valid.
     pub(super) fn give_up_invalid(&mut self, cx: &mut Scope) {
         for device in self.claims.take_invalid(cx) {
@@ -264,6 +273,10 @@ impl Group {
                 if denied && self.skipped.is_some() =>
             {
                 self.unseat(roster.epoch() + 1, None, cx)
+            }
+            // The relays have forgotten the seat in which messages were left with them.
+            (Subject::Follow, _) if denied && self.feed.has_turned_back => {
+                self.give_up_left(u64::MAX, cx)
             }
             // No node is so far behind as to lack a seat that is older than records that have expired.
             (Subject::Follow, _)

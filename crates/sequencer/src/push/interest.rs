@@ -51,7 +51,17 @@ impl Interest {
                 && !state.block_list(account).is_some_and(|it| it.keeps(group, seat.epoch))
                 && last_end().is_some_and(|it| it < seat.record)
         };
-        let is_barred = || state.has_blocked(account, adder()) || (is_declined() && !is_contact());
+        let is_run_by_blocked = || {
+            state.group(group).zip(state.block_list(account)).is_some_and(|(group, list)| {
+                let admins = &group.policy.admins;
+                !admins.is_empty() && admins.iter().all(|it| list.blocks(*it))
+            })
+        };
+        let is_barred = || {
+            state.has_blocked(account, adder())
+                || is_run_by_blocked()
+                || (is_declined() && !is_contact())
+        };
         // The device would decline this group without showing it.
         let is_unwanted = is_new && ((is_barred() && !is_kept()) || undoes_leave());
         let unread = cursor.next.max(seat.record + 1);
