@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_client::conversation::{EMOJI_BYTES, Item};
 use hawser_client::GroupView;
+use hawser_client::conversation::{EMOJI_BYTES, Item};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::json;
