@@ -13,3 +13,5 @@ Found by: the independent test of the core at `414cbc76`.
 **Cost.** A rebuild starts slowly, and goes no faster than keeps most of its pieces within 500 ms. A silent node that still seems live holds a segment up for longer. Reads may use their 64 MiB besides.
 
 **Test.** `a_rebuild_over_thin_links_repeats_little_and_holds_up_no_read`.
+
+The first version ended a transfer when all that it had *asked* for had come. Real relays showed that: checksums failed, and the node gave its fragments up as lost, and was ready without them. The test now checks that none is lacking.

@@ -178,7 +178,7 @@ impl Transfers {
         if !background {
             transfer.ask_next(id, self.now, outbox);
         }
-        if transfer.pieces.iter().all(Option::is_some) {
+        if transfer.pieces.len() == transfer.piece_count() && transfer.in_flight() == 0 {
             self.ended.push_back((id, Ok(transfer.pieces.drain(..).flatten().collect())));
             self.cancel(id);
         }
