@@ -4,8 +4,6 @@ Bug: N436
 
 Found by: `peak-loss.toml` on forty VMs.
 
-Open: While relays are full and crowds are catching up, an online device can wait minutes to send, as it first reads a backlog of up to 10,000 records (1,024 in a browser); after 19 of 40 test VMs were lost at Harborline's peak, one send took 365 s, and 77 of 22.5 million sends and at least two leaves had no answer after a drain of 400 s.
-
 The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
 
 **How it showed.** In [that run](../runs/following-the-bottleneck.md#the-peaks-faults), all 21 survivors stayed at the 18,543 connections that 20,000 descriptors allow, throughout the drain.
@@ -44,7 +42,10 @@ The simulator shows it with 30 phones on three relays, and a turn every 1.6 s. N
 
 **Not explained.** Five of the unanswered senders had no answer from their first message on. They may be joiners, whose sends the generator holds until they have their seats.
 
-**Not built.** A device could send ahead once a message has waited a second or two, whatever the backlog's length. That would make common a path that must never reuse a message key, so it needs the soaks.
-Relays could instead serve history first to sessions whose users are waiting, but any device could claim that.
+**Fix.** A device whose message waits behind a backlog of over 32 records says so in its Credit, and doubles its receive window. Such sessions [share seven of every eight turns](../../crates/relay/src/gateway/lanes.rs) at history.
+Behind 1,000 records, the simulated send took 30 s with three turns in four and the usual window, and is now within the checker's 20 s.
 
-**Tests.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` is expected to fail.
+**Cost.** Any device can make that claim, and the others then catch up at as little as an eighth of the rate. If most of a relay's returning devices have something to send, none gains.
+A change of members does not make the claim, and an answer can wait 1.5 s behind records, and not 0.75 s. The run on forty machines has not been repeated.
+
+**Test.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` was an expected failure.
