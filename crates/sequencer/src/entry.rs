@@ -8,6 +8,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::continuity::StampKey;
+use crate::decree::Decree;
 use crate::ending_mark::EndingMark;
 use crate::layout::ShardId;
 use crate::places::PlaceUpdates;
@@ -106,6 +107,8 @@ pub(crate) enum Action {
     MergeBlocks(AccountId, Arc<BlockList>),
     /// While the log's time is in doubt, a clock is this many milliseconds ahead of it.
     ClockLag(u64),
+    /// Its signature has been checked.
+    Decree(Decree),
 }
 
 /// What is logged with such a message, but not sent to members.

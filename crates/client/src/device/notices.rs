@@ -103,6 +103,7 @@ impl Device {
             Kind::Gap(gap) => {
                 self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
             }
+            Kind::GapAnswer(it) => self.tell(it.group, |group, cx| group.handle_gap_answer(it, cx)),
             Kind::Range(range) => {
                 self.tell_with_shelf(range.group, |it, shelf, cx| {
                     it.handle_range(range, shelf, cx)
@@ -133,13 +134,8 @@ impl Device {
             }
             Kind::BlockList(list) => self.handle_block_list(list),
             Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
-            Kind::Found(found) if self.account.is_asking(found.id) => {
-                self.account.handle_found(&found, &mut self.cx);
-            }
-            Kind::Found(found) => match self.asker(found.id) {
-                Some(id) => self.tell(id, |group, cx| group.handle_found(&found, cx)),
-                None => self.directory.handle_found(&found, &mut self.cx),
-            },
+            Kind::Found(found) => self.handle_found(found),
+            Kind::Attestation(attestation) => self.handle_attestation(&attestation),
             Kind::Revoked(revoked) => {
                 if revoked.device == self.id() && self.is_revoking(revoked.device) {
                     self.abandon_work(&Reason::Revoked.because("this device has been revoked"));
@@ -273,6 +269,7 @@ impl Device {
             self.cx.output.event(Event::Connected { relay });
         }
         self.cx.learn_retention(ready.retention);
+        self.learn_node_count(ready.node_count.as_deref());
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
@@ -332,6 +329,11 @@ impl Device {
         let group = match refusal.subject() {
             Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
             Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
+            // It is posted again if it does not appear in the log.
+            Subject::PostGapNote => return,
+            Subject::ReadGapAnswer => {
+                return self.tell(refusal.group, |group, cx| group.handle_refused_gap_read(cx));
+            }
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
             Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),
@@ -353,7 +355,7 @@ impl Device {
     }
 
     /// The group that sent the Claim or Lookup with this id.
-    fn asker(&self, id: u64) -> Option<GroupId> {
+    pub(super) fn asker(&self, id: u64) -> Option<GroupId> {
         let asked =
             |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
         self.operations.iter().copied().find(asked)

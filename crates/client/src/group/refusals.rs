@@ -55,6 +55,27 @@ impl Group {
         }
     }
 
+    /// The messages that were held for a device's revocation must not go to that device.
+    pub(crate) fn revocation_refused(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+        if device != cx.device.id && self.roster().is_none_or(|it| it.contains(device)) {
+            let why = denial.reason.because("the revocation that it was waiting for has failed");
+            self.outbox.withdraw_if(|pending| pending.fingerprints.is_empty(), &why, cx);
+            self.intents.refuse_renames(|_, _| true, &why, cx);
+        }
+    }
+
+    /// Gives up adding the devices that a majority of the nodes does not show as valid.
+    pub(super) fn give_up_invalid(&mut self, cx: &mut Scope) {
+        for device in self.claims.take_invalid(cx) {
+            let denial = match cx.device.revoked.contains(&device) {
+                true => Ending::Revoked.denial(device),
+                false => Reason::BadCredential
+                    .because("its owner's device list does not show it as valid"),
+            };
+            self.give_up(device, denial, cx);
+        }
+    }
+
     /// Gives up adding a device, though not before any Addition for it has been taken back.
     pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
         let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.account());
@@ -92,9 +113,6 @@ impl Group {
         if let Some(lifetime) = package.lifetime() {
             // The relay took it only while it was valid.
             cx.device.note_passed(lifetime.not_before.0.saturating_mul(1000));
-        }
-        if cx.device.revoked.contains(&device) {
-            return Err(Ending::Revoked.denial(device));
         }
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
@@ -255,6 +273,10 @@ impl Group {
                 if denied && self.skipped.is_some() =>
             {
                 self.unseat(roster.epoch() + 1, None, cx)
+            }
+            // The relays have forgotten the seat in which messages were left with them.
+            (Subject::Follow, _) if denied && self.feed.has_turned_back => {
+                self.give_up_left(u64::MAX, cx)
             }
             // No node is so far behind as to lack a seat that is older than records that have expired.
             (Subject::Follow, _)

@@ -4,9 +4,11 @@ mod additions;
 mod blocks;
 mod clerks;
 mod commits;
+mod decrees;
 mod devices;
 mod entries;
 mod expulsions;
+mod gap_notes;
 mod halts;
 mod inspection;
 mod job_quota;
@@ -22,6 +24,7 @@ mod push;
 mod queries;
 mod quota;
 mod reseats;
+mod restores;
 mod retention;
 mod review;
 mod rollbacks;
@@ -118,6 +121,7 @@ pub struct Sequencer {
     quota: Quota,
     group_rate: u64,
     revokers: Revokers,
+    rewinds: restores::Rewinds,
     shut_out: ShutOutChecks,
     push: Dispatcher,
     now: Now,
@@ -147,6 +151,7 @@ impl Sequencer {
             quota: Quota::new(),
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
+            rewinds: Default::default(),
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout),
             now,
@@ -210,6 +215,7 @@ impl Sequencer {
         use Kind::{Amend, Ask, Commit, Create, DatedPost, Enter, Post, Propose, Register, Stock};
         let is_limited = match request.kind {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
+            Some(Kind::ReadGapAnswer(_)) => true,
             Some(Amend(_)) => self.job_quota.has_job(device),
             Some(Ask(_)) => self.job_quota.has_job(device) && self.lacks_tree(group),
             Some(Post(_) | DatedPost(_)) => {
@@ -226,8 +232,8 @@ impl Sequencer {
     /// Someone who is over the quota can still read, leave, remove others and revoke. Reading may take
     /// a rejoin, or a new device's first key packages.
     fn quota_wait_ms(&mut self, device: DeviceId, about: About, request: &Request) -> Option<u64> {
-        use Subject::{Commit, Create, Post, Stock};
-        let stores = matches!(about.subject, Post | Commit | Create | Stock);
+        use Subject::{Commit, Create, Post, PostGapNote, Stock};
+        let stores = matches!(about.subject, Post | PostGapNote | Commit | Create | Stock);
         let wait_ms = stores
             .then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))??;
         let is_exempt = match &request.kind {
@@ -250,6 +256,8 @@ impl Sequencer {
         match request.kind {
             Some(Kind::Post(post)) => self.post(origin, post),
             Some(Kind::DatedPost(dated)) => self.post_by(origin, dated),
+            Some(Kind::PostGapNote(post)) => self.post_gap_note(origin, post),
+            Some(Kind::ReadGapAnswer(read)) => self.read_gap_answer(origin, read),
             Some(Kind::Ask(ask)) => self.ask(origin, ask),
             Some(Kind::Propose(propose)) => self.take_proposals(origin, about, propose),
             Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
@@ -271,10 +279,7 @@ impl Sequencer {
                 self.report_rollback(&cursor);
                 Ok(())
             }
-            Some(Kind::Lookup(lookup)) => {
-                self.notify(origin, lookups::look_up(&self.state, origin.device, &lookup)?);
-                Ok(())
-            }
+            Some(Kind::Lookup(lookup)) => self.answer_lookup(origin, &lookup),
             Some(
                 Kind::PackedPost(_)
                 | Kind::ChunkCredit(_)
@@ -310,6 +315,7 @@ impl Sequencer {
                 // A message halts no group, so no revoker can be answered.
                 return Ok(());
             }
+            Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
             Applied::Stocked(device, has_last_resort) => {
                 self.charge(time_ms, device, entry.len());
                 let owner = self.state.person(device).filter(|_| has_last_resort);
@@ -383,21 +389,8 @@ impl Sequencer {
             debts: self.quota.large_debts(),
             push: self.state.push(shard).clone(),
             blocks: self.state.block_lists(shard).clone(),
+            decrees: self.state.decrees(shard).clone(),
         }
-    }
-
-    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
-    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
-        self.now = now;
-        self.resign(shard);
-        let old = self.state.replace(shard, snapshot.shard, snapshot.push, snapshot.blocks);
-        self.discard(old);
-        snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
-        // The entries that the snapshot skips may have revoked members of any group.
-        self.leaderships.iter_mut().flatten().for_each(LeaderState::restart_review);
-        self.push.restart_reviews();
-        self.acknowledge_endings_everywhere();
-        self.answer_revokers();
     }
 
     /// Takes the items that an [`Output::Read`] found, each with its number: as many as is
@@ -413,6 +406,10 @@ impl Sequencer {
             }
             Purpose::KeyPackage { to, about, device, number } => {
                 self.give_key_package(to, about, device, item(number));
+            }
+            Purpose::GapAnswer { to, answer, number, debt } => {
+                self.job_quota.repay(debt);
+                self.give_gap_answer(to, answer, item(number));
             }
             Purpose::Addition { group, addition, number } => {
                 self.supply_addition(group, &addition, item(number));
@@ -432,6 +429,7 @@ impl Sequencer {
         self.job_quota.repay(done.1);
         match done.0 {
             Outcome::Nothing => {}
+            Outcome::Compared(undone) => self.rewinds.note(undone),
             Outcome::Notice(to, notice) => self.notify(to, *notice),
             Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
             Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),

@@ -9,6 +9,7 @@ mod clock_doubts;
 mod device;
 mod directory;
 mod endings;
+mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
 mod memberships;
@@ -18,6 +19,7 @@ mod retention;
 mod roll_index;
 mod sweep;
 mod v10;
+mod v11;
 mod v9;
 
 use std::sync::Arc;
@@ -31,11 +33,12 @@ pub(crate) use self::apply::Applied;
 use self::blocks::BlockLists;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
-use self::clerks::RevokedClerks;
+pub(crate) use self::clerks::RevokedClerks;
 use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
+use self::gap_notes::GapNotes;
 pub(crate) use self::group::{Group, Seat, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
@@ -47,6 +50,7 @@ use self::roll_index::RollIndex;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
+use crate::decree::Decrees;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
 use crate::paged_map::PagedMap;
@@ -59,6 +63,7 @@ pub struct Snapshot {
     pub(crate) debts: Vec<Debt>,
     pub(crate) push: PushState,
     pub(crate) blocks: BlockLists,
+    pub(crate) decrees: Decrees,
 }
 
 impl Snapshot {
@@ -79,6 +84,7 @@ impl Snapshot {
         match bytes {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
+            [format::V11, ..] => format::decode::<v11::Snapshot>(bytes).map(Self::from),
             _ => format::decode(bytes),
         }
     }
@@ -112,6 +118,7 @@ pub(crate) struct Shard {
     pub(crate) roll_index: RollIndex,
     pub(crate) revoked_clerks: RevokedClerks,
     pub(crate) clock_doubts: ClockDoubts,
+    pub(crate) gap_notes: GapNotes,
 }
 
 impl Shard {
@@ -139,6 +146,7 @@ pub(crate) struct StateMachine {
     shard: Shard,
     push: PushState,
     blocks: BlockLists,
+    decrees: Decrees,
 }
 
 /// Every shard's state machine, for the questions whose answers may lie in any of them.
@@ -167,6 +175,10 @@ impl State {
 
     pub(crate) fn push(&self, shard: ShardId) -> &PushState {
         &self.machines[usize::from(shard)].push
+    }
+
+    pub(crate) fn decrees(&self, shard: ShardId) -> &Decrees {
+        &self.machines[usize::from(shard)].decrees
     }
 
     pub(crate) fn subscriber(&self, device: DeviceId) -> Option<&Subscriber> {
@@ -305,7 +317,8 @@ impl State {
         shard: Shard,
         push: PushState,
         blocks: BlockLists,
+        decrees: Decrees,
     ) -> StateMachine {
-        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks })
+        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks, decrees })
     }
 }
