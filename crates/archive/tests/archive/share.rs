@@ -230,7 +230,7 @@ fn a_rebuild_over_thin_links_repeats_little_and_holds_up_no_read() {
     let sent = world.cluster.sent_bytes - before;
     assert!(sent < 2 * 12 * 80 * (64 << 10), "{sent} bytes");
     world.cluster.links.clear();
-    assert_eq!(world.cluster.process(nodes[1]).stats().fragments_lacking, 0);
+    assert_eq!(world.cluster.process(nodes[1]).stats().lacking_fragments, 0);
     world.check_minority_loss(&[nodes[0], nodes[2]]);
 }
 
