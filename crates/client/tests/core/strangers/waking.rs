@@ -131,6 +131,20 @@ fn a_report_that_was_held_up_does_not_undo_a_later_one_across_a_failover() {
     assert!(wakes(&mut world, FRIEND, real));
 }
 
+/// Bug VC1.
+#[test]
+fn a_blocked_person_wakes_no_device_that_has_left_a_group_which_another_keeps() {
+    let (mut world, real) = scene(0);
+    let laptop = world.enrol_sibling(VICTIM);
+    world.settle();
+    world.grant(FRIEND, real, Intent::Add(vec![world.id(laptop)]));
+    world.grant(VICTIM, real, Intent::Leave);
+    block(&mut world, VICTIM, "p0");
+    sleep(&mut world, VICTIM);
+    add_victim(&mut world, FRIEND, real);
+    assert!(!wakes(&mut world, FRIEND, real));
+}
+
 #[test]
 fn a_device_that_is_behind_the_logs_time_can_subscribe_after_a_failover() {
     let (mut world, real) = scene(0);
@@ -147,4 +161,16 @@ fn a_device_that_is_behind_the_logs_time_can_subscribe_after_a_failover() {
     assert!(world.now_ms - began_ms < 10_000);
     world.go_offline(VICTIM);
     assert!(wakes(&mut world, FRIEND, real));
+}
+
+#[test]
+fn a_blocked_persons_group_wakes_nobody_whom_an_accomplice_adds() {
+    let (mut world, _) = scene(2);
+    super::blocking::block(&mut world, VICTIM, "stranger0");
+    subscribe(&mut world, VICTIM, "first");
+    world.go_offline(VICTIM);
+    let group = super::blocking::create(&mut world, 2, Default::default());
+    world.grant(2, group, Intent::Add(vec![world.id(3)]));
+    world.grant(3, group, Intent::Add(vec![world.id(VICTIM)]));
+    assert!(!wakes(&mut world, 3, group));
 }
