@@ -280,7 +280,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
@@ -300,7 +299,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
-- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
@@ -311,7 +309,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (not reached)
-- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
 - [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
@@ -362,6 +359,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C6: A starting relay did not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md)
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md)
 - [C8: A relay whose snapshot hangs stays ready](bugs/c8-a-relay-whose-snapshot-hangs-stays-ready.md)
+- [C9: What a region missed in a long outage crosses to it several times](bugs/c9-what-a-region-missed-in-a-long.md)
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
@@ -450,6 +448,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
 - [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md)
 - [JB3: `read` gave up after 5 s in a moving backlog that spanned many seats](bugs/jb3-read-gives-up-after-5-s-in.md)
+- [JC1: A restored device's first command went by a stale name](bugs/jc1-a-restored-device-went-by-a-stale-name.md)
+- [JC2: A quiet group dropped the named successor](bugs/jc2-a-quiet-group-dropped-the-named-successor.md)
+- [JC3: A roster filled a group that was renamed out of its clerk's sight](bugs/jc3-a-roster-filled-a-group-renamed-out-of-sight.md)
+- [JC4: A name that was known to be out of date passed for the true one](bugs/jc4-an-outdated-name-passed-for-the-true-one.md)
+- [JC5: A successor's first `delete` could be refused](bugs/jc5-a-successors-first-delete-was-refused.md)
+- [JC6: A second column of handles was ignored if its heading was numbered](bugs/jc6-a-numbered-column-of-handles-was-ignored.md)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md)
 - [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
@@ -712,6 +716,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
 - [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
+- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
 - [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
@@ -855,6 +860,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
 - [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md)
 - [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md)
+- [VC1: A blocked person undid a leave if she had another device](bugs/vc1-a-blocked-person-undid-a-leave-through-a-second-device.md)
+- [VC2: `accept ID` succeeded and accepted nothing](bugs/vc2-accept-by-id-accepted-nothing.md)
+- [VC3: A repeat after a new seat delivered a sender's lines out of order](bugs/vc3-a-repeat-after-a-new-seat-reordered-lines.md)
+- [VC4: A running `send` ignored `disappear`](bugs/vc4-a-running-send-ignored-disappear.md)
+- [VC5: The earlier of one person's two edits won](bugs/vc5-the-earlier-of-two-edits-won.md)
+- [VC6: The web app erased disappearing messages that could not be read](bugs/vc6-the-web-app-erased-what-could-not-be-read.md)
+- [VC7: A second device left a contact's group](bugs/vc7-a-second-device-left-a-contacts-group.md)
 - [WA1: Rebuilding a damaged index changed the lifetimes of disappearing messages](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md)
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)
@@ -864,6 +876,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)
 - [WK4: The web app promises pushes although the relays refuse its push service](bugs/wk4-the-web-app-promises-pushes-although-the.md)
 - [WK5: The web app promises pushes although the relays have no push key](bugs/wk5-the-web-app-promises-pushes-although-the.md)
+- [WK7: A reply that is written in a backlog can fail out of its writer's sight](bugs/wk7-a-reply-that-is-written-in-a.md)
 - [WK8: A file that is sent in a backlog holds up all later words](bugs/wk8-a-file-that-is-sent-in-a.md)
 - [WK9: Search showed trimmed words](bugs/wk9-search-showed-trimmed-words.md)
 - [WK10: After a leave, the app says that the relays have yet to hear of it](bugs/wk10-after-a-leave-the-app-says-that.md)
