@@ -4,6 +4,9 @@
 //! the place out, it must be known from more than the relay's word who began the place, and none of
 //! her devices may have kept it. Short of that, what a blocked person may have begun is hidden and not
 //! fetched.
+//!
+//! A decline hides nothing for long, as a contact cannot add somebody who is a member already. If its
+//! maker has ended it still turns a stranger away from that one group, and unsigned it does nothing.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
 use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Standing};
@@ -13,6 +16,7 @@ use super::Device;
 use super::commands::check_length;
 use crate::consent::Consent;
 use crate::error::CommandError;
+use crate::inbox::Inbox;
 use crate::peer::{Peer, Person};
 use crate::roster::Roster;
 
@@ -23,7 +27,7 @@ struct Evidence<'a> {
     /// When the user's place began, and the earliest epoch that the device has yet to leave.
     since: u64,
     epoch: u64,
-    adder: AccountId,
+    adder: &'a Peer,
     /// Whether the adder began that place.
     is_proven: bool,
     /// Whether he may yet turn out to be a contact.
@@ -109,13 +113,14 @@ impl Device {
     fn judge_request(&mut self, id: GroupId) -> Option<Verdict> {
         let group = self.groups.get(&id)?;
         let Consent::Pending(pending) = &group.consent else { return None };
-        let (since, adder) = (group.place_since(self.account()), pending.adder.account);
-        let is_proven =
-            pending.is_proven || pending.paused.is_some() || self.was_shown_as(adder, id, since);
+        let (since, adder) = (group.place_since(self.account()), &pending.adder);
+        let is_proven = pending.is_proven
+            || pending.paused.is_some()
+            || self.was_shown_as(adder.account, id, since);
         // Who runs the group tells whose request it is only when the place begins.
         let (epoch, admins) = (group.open_epochs().0, &[][..]);
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
-        let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
+        let may_examine = !is_proven && self.blocks.may_examine(adder.account, bytes);
         let may_be_contact =
             self.inbox.provisional.contains(&id) || (may_examine && group.awaits_examination());
         let verdict = self.judge(&Evidence {
@@ -135,8 +140,13 @@ impl Device {
     /// Whether any device that the user has had has shown a place as this person's request.
     fn was_shown_as(&self, person: AccountId, group: GroupId, since: u64) -> bool {
         let answer = self.blocks.list().answer(group, since, Standing::Unanswered);
-        let mut devices = self.account.list().devices().iter().map(|it| &it.certificate);
-        answer.is_some_and(|it| it.account == person && devices.any(|by| it.is_signed_by(by)))
+        answer.is_some_and(|it| {
+            it.account == person && self.is_by_any_device(|by| it.is_signed_by(by))
+        })
+    }
+
+    fn is_by_any_device(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
+        self.account.list().devices().iter().any(|it| is_signed_by(&it.certificate))
     }
 
     fn is_by_valid_device(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
@@ -162,20 +172,29 @@ impl Device {
     fn judge(&self, request: &Evidence) -> Verdict {
         let (list, Evidence { group, adder, admins, .. }) = (self.blocks.list(), *request);
         let is_theirs = |is_blocked: &dyn Fn(AccountId) -> bool| {
-            is_blocked(adder) || (!admins.is_empty() && admins.iter().all(|it| is_blocked(*it)))
+            is_blocked(adder.account)
+                || (!admins.is_empty() && admins.iter().all(|it| is_blocked(*it)))
         };
         let is_hers = |it: &Block| self.is_by_valid_device(|device| it.is_signed_by(device));
         let is_firmly_blocked = |person| self.firm_blocks(person).any(is_hers);
-        let mut declines = list.entries.iter().filter(|it| it.group == Some(group));
+        let declines = || list.entries.iter().filter(|it| it.group == Some(group));
+        let was_hers = |it: &Block| self.is_by_any_device(|device| it.is_signed_by(device));
+        // The list has no say in this, as a thief may have written it.
+        let is_stranger = || {
+            Inbox::classify(group, adder.clone(), false, &self.groups, &self.cx).request().is_some()
+        };
+        let turns_away = |it: &Block| is_hers(it) || (was_hers(it) && is_stranger());
         let declined = list.answer(group, request.epoch, Standing::Declined);
         if list.keeps(group, request.since) {
             Verdict::Keep
-        } else if (!request.may_be_contact && declines.any(is_hers))
+        } else if (!request.may_be_contact && declines().any(turns_away))
             || declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device)))
             || (request.is_proven && is_theirs(&is_firmly_blocked))
         {
             Verdict::Leave
-        } else if list.has_declined(group) || is_theirs(&|person| list.blocks(person)) {
+        } else if (request.may_be_contact && declines().any(was_hers))
+            || is_theirs(&|person| list.blocks(person))
+        {
             Verdict::Hide
         } else {
             Verdict::Ask
@@ -186,7 +205,7 @@ impl Device {
     pub(super) fn admit(&mut self, entry: &Entry, roster: &Roster) -> bool {
         let id = entry.group;
         let Some((request, since, is_proven)) = self.as_request(entry, roster) else { return true };
-        let (epoch, adder) = (entry.epoch, request.account);
+        let (epoch, adder) = (entry.epoch, &request);
         let is_new = self.blocks.asker(id, since).is_none();
         let admins = if is_new || since == epoch { &roster.policy().admins[..] } else { &[] };
         let may_be_contact = self.inbox.provisional.contains(&id);
@@ -207,7 +226,7 @@ impl Device {
             self.blocks.charge(offered.adder.account, bytes, &mut self.cx);
         }
         let is_blocked = |it: AccountId| self.blocks.list().blocks(it);
-        let admin = admins.first().filter(|it| !is_blocked(adder) && is_blocked(**it));
+        let admin = admins.first().filter(|it| !is_blocked(adder.account) && is_blocked(**it));
         let named = admin.and_then(|it| roster.roll().place(*it)).map_or(request, Peer::absent);
         let mut is_last = false;
         self.tell(id, |group, _| is_last = group.turn_down_entry(named, since, is_proven));

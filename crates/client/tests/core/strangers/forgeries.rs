@@ -1,9 +1,10 @@
 //! Neither a relay nor a revoked phone can make a device leave a group (bug K13).
 
+use hawser_client::Intent;
 use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Standing, notice};
 
 use super::blocking::{PEST, add_victim, block, create};
-use super::{FRIEND, VICTIM, reconnect, scene};
+use super::{FRIEND, VICTIM, accept, reconnect, scene};
 use crate::world::{World, account};
 
 fn unblock(world: &mut World, person: &str) {
@@ -31,6 +32,7 @@ fn a_decline_that_a_relay_forges_leaves_no_group() {
         });
         add_victim(&mut world, PEST, group);
         assert_eq!(world.view(PEST, group).member_count(), 2, "the relay has made it leave");
+        assert_eq!(world.phones[VICTIM].heard(group), ["hello"], "it is a member unawares");
     }
 }
 
@@ -66,5 +68,27 @@ fn a_stolen_phones_block_leaves_no_group_once_that_phone_is_revoked() {
     reconnect(&mut world);
     assert_eq!(world.view(FRIEND, group).member_count(), 2, "the thief has made it leave");
     unblock(&mut world, "p0");
+    assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
+}
+
+/// Bug FC3.
+#[test]
+fn a_revoked_phones_decline_turns_a_stranger_away_and_lets_a_contact_add_her() {
+    let (mut world, _) = scene(1);
+    let group = create(&mut world, PEST, Policy::open());
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    accept(&mut world, FRIEND, group);
+    let old = world.enrol_sibling(VICTIM);
+    world.grant(PEST, group, Intent::Add(vec![world.id(old)]));
+    world.phones[old].device.decline(group, world.now_ms).unwrap();
+    world.run(10_000);
+    world.go_offline(old);
+    let id = world.id(old);
+    world.phones[VICTIM].device.revoke(id, world.now_ms);
+    world.settle();
+
+    add_victim(&mut world, PEST, group);
+    assert_eq!(world.view(PEST, group).member_count(), 2, "it is a member unawares");
+    add_victim(&mut world, FRIEND, group);
     assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
 }
