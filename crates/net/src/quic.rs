@@ -14,6 +14,7 @@ mod congestion;
 mod framing;
 mod goodput;
 mod listener;
+mod live_ids;
 mod reorder;
 mod resets;
 mod socket;
