@@ -352,6 +352,9 @@ impl Device {
         if self.blocks.repeat.expire(now_ms) {
             self.blocks.rewind();
         }
+        if self.inbox.hold.repeat.expire(now_ms) {
+            self.inbox.hold.rewind();
+        }
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
@@ -423,6 +426,7 @@ impl Device {
             self.repeat_by(self.isolation.deadline());
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.wake_by(self.inbox.review_ms);
+            self.advance_hold();
             self.ask_for_offers();
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.

@@ -3,6 +3,7 @@
 //! Each group holds its own [`Consent`]. The inbox decides it, and shares the [`Quota`](crate::Quota) out among
 //! the requests, person by person.
 
+mod hold;
 mod overdue;
 mod waiting;
 
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
 use hawser_protocol::{AccountId, GroupId};
 
-use self::overdue::Unopened;
+use self::hold::Hold;
 use self::waiting::Waiting;
 use crate::consent::{Consent, Limit, Visibility};
 use crate::context::Context;
@@ -44,7 +45,7 @@ pub(crate) struct Inbox {
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
-    pub(crate) unopened: Unopened,
+    pub(crate) hold: Hold,
     /// When the next person or request will have waited long enough.
     pub(crate) review_ms: Option<u64>,
     pub(crate) backlog: Backlog,
@@ -160,7 +161,7 @@ impl Inbox {
         let (mut by_person, mut total) = self.usage(groups);
         // Places that were had by waiting keep out nobody else's first requests.
         let mut prompt = by_person.values().map(|it| it.groups.min(quota.requests.each)).sum();
-        self.review_ms = None;
+        (self.review_ms, self.hold.is_wanted) = (None, false);
         let is_entering =
             |id: &GroupId| self.requests.contains(id) && groups[id].is_fetching_tree();
         self.entering = self.entering.filter(is_entering);
@@ -187,7 +188,8 @@ impl Inbox {
                 (pending.adder.account, pending.visibility == Visibility::Shown);
             paused = paused || (pending.bytes.is_some() && !following.take(person, quota.requests));
             let is_delayed = paused && is_shown && cx.connected;
-            let left_ms = is_delayed.then(|| self.unopened.left_ms(group, cx)).flatten();
+            let left_ms = is_delayed.then(|| overdue::left_ms(group, cx)).flatten();
+            self.hold.is_wanted |= paused && is_shown && !group.is_over();
             let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);
             self.review_ms = self.review_ms.into_iter().chain(due_ms).min();
             let Consent::Pending(pending) = &mut group.consent else { continue };
@@ -234,20 +236,23 @@ impl Inbox {
         (by_person, total)
     }
 
-    /// Keeps no more unopened requests than a relay would offer at once, dropping those of whoever
-    /// has made the most. The relay still has them.
+    /// Keeps no more unopened requests than a relay would offer at once, dropping the newest of
+    /// whoever has made the most. The relay still has them.
     fn forget_surplus(&mut self, groups: &mut Groups) {
-        let mut unopened: BTreeMap<AccountId, Vec<GroupId>> = BTreeMap::new();
+        let mut unopened: BTreeMap<AccountId, BTreeSet<(u64, GroupId)>> = BTreeMap::new();
         for id in self.requests.iter().filter(|id| groups[*id].is_only_offered()) {
             if let Consent::Pending(pending) = &groups[id].consent {
-                unopened.entry(pending.adder.account).or_default().push(*id);
+                unopened
+                    .entry(pending.adder.account)
+                    .or_default()
+                    .insert((groups[id].offered_ms, *id));
             }
         }
         let ranked = unopened.into_values().flat_map(|ids| ids.into_iter().enumerate());
-        let mut ranked: Vec<(usize, GroupId)> = ranked.collect();
+        let mut ranked = Vec::from_iter(ranked);
         ranked.sort_unstable();
         let kept = ranked.partition_point(|(rank, _)| *rank < OFFERS_PER_STRANGER);
-        for (_, id) in ranked.drain(kept.min(OFFERS_FROM_STRANGERS)..) {
+        for (_, (_, id)) in ranked.drain(kept.min(OFFERS_FROM_STRANGERS)..) {
             groups.remove(&id);
             self.requests.remove(&id);
             self.provisional.remove(&id);

@@ -63,11 +63,6 @@ impl KnownRetention {
         }
     }
 
-    /// For how long the device has not been connected, less up to a day.
-    pub(crate) fn away_ms(&self, now_ms: u64) -> u64 {
-        self.history.presented_ms.map_or(0, |it| now_ms.saturating_sub(it))
-    }
-
     /// Whether the presented period lets a record of this time expire, and a remembered one does not.
     pub(crate) fn is_cut_short(&self, time_ms: u64, now_ms: u64) -> bool {
         (self.longest(now_ms).horizon_ms(now_ms)..self.presented.horizon_ms(now_ms))

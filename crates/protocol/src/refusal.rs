@@ -135,6 +135,7 @@ impl Request {
             Some(Kind::Amend(amendment)) => (Subject::Amend, none, amendment.number()),
             Some(Kind::PushReport(report)) => (Subject::Push, none, report.id),
             Some(Kind::Sleep(_)) => (Subject::Push, none, 0),
+            Some(Kind::Hold(_)) => (Subject::Hold, none, 0),
             Some(Kind::BlockList(list)) => (Subject::BlockList, none, list.version),
             Some(Kind::Register(grant)) => (Subject::Amend, none, digest_number(&grant.signature)),
             Some(Kind::Upload(it)) => (Subject::Upload, it.group, digest_number(&it.digest)),

@@ -56,6 +56,22 @@ impl Retention {
         time_ms.saturating_sub(self.horizon_ms(time_ms))
     }
 
+    /// How often a device renews its [`Hold`](crate::wire::Hold).
+    pub fn hold_step_ms(&self, time_ms: u64) -> u64 {
+        u64::from(self.days_at(time_ms).min(self.target_days())) * DAY_MS / 30
+    }
+
+    /// At this time, the holds from before the time that this returns have lapsed.
+    pub fn hold_cutoff_ms(&self, time_ms: u64) -> u64 {
+        self.cutoff_ms(time_ms).saturating_sub(self.hold_step_ms(time_ms))
+    }
+
+    /// The time of the oldest record that a device may have left unfetched when it logged a hold.
+    pub fn held_from_ms(&self, held_ms: u64) -> u64 {
+        let half_ms = u64::from(self.days_at(held_ms)) * DAY_MS / 2;
+        held_ms.saturating_sub(half_ms + self.hold_step_ms(held_ms))
+    }
+
     /// The unsigned change that follows this one.
     pub(crate) fn successor(&self, days: u32, shortening: Shortening, now_ms: u64) -> Self {
         let (in_force, spread_ms) = (self.days_at(now_ms), now_ms + SPREAD_MS);

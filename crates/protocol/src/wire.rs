@@ -22,13 +22,13 @@ macro_rules! envelope {
     )+};
 }
 
-envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit), Follow(Follow),
+envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit), Follow(Follow), Hold(Hold),
     Enter(Enter), Create(Create), Ask(Ask), Propose(Propose), Commit(Commit), Stock(Stock),
     Claim(Claim), Lookup(Lookup), Amend(Amendment), Register(Grant), Upload(Upload), Fetch(Fetch),
     DatedPost(DatedPost), Unfollow(Unfollow), Offers(Offers), BlockList(BlockList), ReadRange(ReadRange),
     PushReport(PushReport), Sleep(Sleep), ChunkCredit(ChunkCredit), Resume(Resume));
 
-envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
+envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong), Hold(Hold),
     Head(Head), Gap(Gap), Seat(Seat), SeatList(SeatList), Offered(Offered), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Revoked(Revoked), BlockList(BlockList), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Queued(Queued), Receipt(Receipt), Slice(Slice),

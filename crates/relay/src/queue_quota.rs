@@ -129,6 +129,7 @@ pub(crate) fn footprint(request: &Request) -> usize {
         | Kind::ChunkCredit(_)
         | Kind::Resume(_)
         | Kind::Sleep(_)
+        | Kind::Hold(_)
         | Kind::Create(_)
         | Kind::Enter(_) => 0,
         Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,

@@ -106,6 +106,10 @@ pub(crate) enum Action {
     MergeBlocks(AccountId, Arc<BlockList>),
     /// While the log's time is in doubt, a clock is this many milliseconds ahead of it.
     ClockLag(u64),
+    /// A device renews its hold on history, or ends it.
+    Hold(DeviceId, bool),
+    /// As [`Self::Sweep`], while some device holds the history from this time on.
+    HeldSweep(u64),
 }
 
 /// What is logged with such a message, but not sent to members.

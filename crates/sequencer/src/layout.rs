@@ -65,7 +65,7 @@ impl Layout {
             Some(Kind::Hello(_) | Kind::Stock(_) | Kind::PushReport(_) | Kind::Sleep(_)) => {
                 self.device_shard(device)
             }
-            Some(Kind::BlockList(_)) => self.device_shard(device),
+            Some(Kind::BlockList(_) | Kind::Hold(_)) => self.device_shard(device),
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
             Some(Kind::Amend(amendment)) => self.account_shard(amendment.account),
             Some(Kind::Register(grant)) => self.account_shard(grant.account),

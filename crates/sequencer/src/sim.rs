@@ -33,6 +33,8 @@ pub struct Host {
     pub unreadable_trees: Vec<GroupId>,
     /// Unless this is set, commits and Welcomes expire with messages, as an earlier release's do.
     pub keeps_key_history: bool,
+    /// The format that committed entries are marked with. Lower it to stand for an earlier release.
+    pub version: u8,
     page_items: usize,
     keys: DirectoryKeys,
 }
@@ -64,6 +66,7 @@ impl Host {
             history,
             unreadable_trees,
             keeps_key_history: true,
+            version: crate::format::VERSION,
             page_items,
             keys,
         }
@@ -83,6 +86,7 @@ impl Host {
     /// Commits the oldest entry, even while stalled. Returns whether there was one.
     pub fn commit_one(&mut self) -> bool {
         let Some(entry) = self.uncommitted.pop_front() else { return false };
+        let entry = [&[self.version], &entry[1..]].concat();
         self.sequencer.apply(self.now, 0, &entry).expect("a leader proposes only what applies");
         true
     }

@@ -322,6 +322,7 @@ impl Device {
         self.is_account_settled()
             && self.unsettled.is_empty()
             && !self.awaits_offers()
+            && !self.awaits_hold()
             && self.groups().all(|group| group.trouble().is_none())
     }
 

@@ -131,6 +131,7 @@ impl Device {
                     self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
                 }
             }
+            Kind::Hold(hold) => self.inbox.hold.handle_answer(hold, &self.cx),
             Kind::BlockList(list) => self.handle_block_list(list),
             Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
             Kind::Found(found) if self.account.is_asking(found.id) => {
@@ -198,6 +199,7 @@ impl Device {
         self.shelf.rewind();
         self.account.rewind();
         self.blocks.rewind();
+        self.inbox.hold.rewind();
         self.push.handle_retry(&mut self.cx);
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
@@ -274,6 +276,7 @@ impl Device {
         }
         self.cx.learn_retention(ready.retention);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
+        self.inbox.hold.handle_ready(ready.held_ms);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);
@@ -334,6 +337,7 @@ impl Device {
             Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
+            Subject::Hold => return self.inbox.hold.handle_refusal(refusal, &mut self.cx),
             Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),
             Subject::Amend if self.directory.submissions.handle_refusal(refusal) => return,
             Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),

@@ -192,9 +192,9 @@ impl Device {
         if consent.is_some() {
             self.inbox.provisional.insert(id);
         }
-        self.tell(id, |group, _| {
+        self.tell(id, |group, cx| {
             consent.into_iter().for_each(|consent| group.consent = consent);
-            group.handle_seat(&seat);
+            group.handle_seat(&seat, cx.device.log_ms());
         });
         // A later seat in the same frame must be judged apart from one that is to be left.
         self.apply_answers(id);
@@ -245,7 +245,6 @@ impl Device {
     /// only so many.
     pub(super) fn greet_groups(&mut self) -> Cursors {
         self.inbox.backlog.note_greeted(self.cx.now_ms);
-        self.inbox.unopened.away_ms = self.cx.retention.away_ms(self.cx.now_ms);
         self.cx.has_old_backlog = self.may_have_old_backlog();
         let mut groups = Vec::from_iter(&mut self.groups);
         groups.sort_by_key(|(_, group)| !group.consent.is_given());
@@ -284,17 +283,13 @@ impl Device {
         self.inbox.backlog.is_awaited()
     }
 
-    /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is,
-    /// or the last unopened request seems to have gone.
+    /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.
     pub(super) fn check_for_welcomes(&mut self) {
         let (now_ms, log_ms) = (self.cx.now_ms, self.cx.log_ms());
-        let seems_clear = self.inbox.unopened.is_stale(&self.cx) && !self.has_unopened_request();
-        let wanted_ms =
-            if seems_clear { Some(log_ms) } else { self.shelf.first_spent_ms(&self.cx) };
-        let Some(wanted_ms) = wanted_ms else { return };
+        let Some(wanted_ms) = self.shelf.first_spent_ms(&self.cx) else { return };
         let due_ms = now_ms.saturating_add(wanted_ms.saturating_sub(log_ms));
         if now_ms >= due_ms.max(self.inbox.backlog.next_check_ms()) {
-            let id = (seems_clear || !self.has_seats()).then_some(log_ms);
+            let id = (!self.has_seats()).then_some(log_ms);
             id.into_iter().for_each(|id| self.request_offers(id));
             self.inbox.backlog.note_check(id, now_ms);
         }
@@ -303,17 +298,35 @@ impl Device {
 
     pub(super) fn handle_offered(&mut self, Offered { id }: Offered) {
         self.inbox.backlog.note_answered(id);
-        if self.inbox.backlog.is_complete(id) && !self.has_unopened_request() {
-            self.inbox.unopened.clear(&mut self.cx);
-        }
         let is_behind = self.groups.values().any(|group| group.is_behind());
         if self.inbox.backlog.is_complete(id) && !self.has_seats() && !is_behind {
             self.shelf.erase_spent(id, &mut self.cx);
         }
     }
 
-    fn has_unopened_request(&self) -> bool {
-        self.groups.values().any(|it| it.is_blank() && it.has_seats() && !it.consent.is_hidden())
+    /// Makes, renews or ends the hold. The last two let the relays drop what is overdue, so they wait
+    /// until that has been fetched.
+    pub(super) fn advance_hold(&mut self) {
+        let Some(left_ms) = self.inbox.hold.left_ms(&self.cx) else { return };
+        if left_ms > 0 {
+            return self.wake_by(Some(self.cx.now_ms + left_ms));
+        }
+        let is_fetching =
+            |it: &Group| !it.consent.blocks() && (it.is_behind() || it.is_fetching_tree());
+        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        if !self.inbox.hold.exists() {
+            self.inbox.hold.send(&mut self.cx);
+        } else if self.inbox.hold.take_question() {
+            self.inbox.backlog.await_all();
+        } else if !self.awaits_offers() && !unsettled.any(|it| is_fetching(it)) {
+            self.inbox.hold.send(&mut self.cx);
+        }
+        self.repeat_by(self.inbox.hold.repeat.deadline());
+    }
+
+    /// Whether the relays have yet to confirm a change to the hold.
+    pub(crate) fn awaits_hold(&self) -> bool {
+        self.inbox.hold.left_ms(&self.cx) == Some(0)
     }
 
     fn has_seats(&self) -> bool {

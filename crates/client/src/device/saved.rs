@@ -64,7 +64,6 @@ impl Device {
                 }
                 Key::Push => device.push.settings = decode(value)?,
                 Key::Shares => device.account.shares = decode(value)?,
-                Key::Unopened => device.inbox.unopened.since_ms = Some(decode(value)?),
                 Key::Waiting => device.inbox.waiting = decode(value)?,
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
@@ -171,7 +170,6 @@ impl Device {
             }
             Key::Push => Some(encode(&self.push.settings)),
             Key::Shares => Some(encode(&self.account.shares)),
-            Key::Unopened => self.inbox.unopened.since_ms.as_ref().map(encode),
             Key::Waiting => Some(encode(&self.inbox.waiting)),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),

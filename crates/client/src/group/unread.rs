@@ -21,8 +21,8 @@ impl Group {
     /// and lacks keys is as old as can be, as it can get them only at the end of its log.
     pub(crate) fn request_age_ms(&self, cx: &Context) -> Option<u64> {
         match self.membership {
-            Membership::Removed if self.has_seats() => {
-                Some(cx.log_ms().saturating_sub(self.read_ms))
+            Membership::Invited | Membership::Removed if self.has_seats() => {
+                Some(cx.log_ms().saturating_sub(self.read_ms.max(self.offered_ms)))
             }
             Membership::Watching { .. } if self.consent.is_overdue() && !self.is_idle() => {
                 Some(u64::MAX)

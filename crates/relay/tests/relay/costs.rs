@@ -16,7 +16,7 @@ use hawser_protocol::limits::{
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
     Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
-    Enter, Federation, Fetch, Follow, Lookup, Message, MessageBody, Need, Offers, Ping,
+    Enter, Federation, Fetch, Follow, Hold, Lookup, Message, MessageBody, Need, Offers, Ping,
     PlaceCursor, Post, Propose, PushCursor, PushReport, PushSubscription, ReadRange, Record,
     Request, Resume, Sleep, Stock, Unfollow, Upload, record::Body, request::Kind,
 };
@@ -157,6 +157,7 @@ fn costliest(
                 facts;
             ("BlockList", 2, list.into())
         }
+        Kind::Hold(_) => ("Hold", MANY, Hold { is_wanted: true }.into()),
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),
         Kind::Fetch(_) => ("Fetch", MANY, Fetch { group, digest, ..Fetch::default() }.into()),
     }

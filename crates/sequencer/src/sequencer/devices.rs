@@ -55,6 +55,7 @@ impl Sequencer {
             let differs = blocks.map_or(0, |it| it.version) != hello.block_version;
             Ok(Ready {
                 block_list: differs.then(|| blocks.cloned().unwrap_or_default()),
+                held_ms: Some(self.state.held_ms(id).unwrap_or(0)),
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,

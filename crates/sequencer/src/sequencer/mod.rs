@@ -8,6 +8,7 @@ mod devices;
 mod entries;
 mod expulsions;
 mod halts;
+mod holds;
 mod inspection;
 mod job_quota;
 mod leadership;
@@ -261,6 +262,7 @@ impl Sequencer {
             Some(Kind::Amend(it)) => self.amend(origin, about, Event::Amended(it)),
             Some(Kind::Register(grant)) => self.amend(origin, about, Event::Invited(grant)),
             Some(Kind::BlockList(list)) => self.take_block_list(origin, list),
+            Some(Kind::Hold(hold)) => self.take_hold(origin, hold),
             Some(Kind::PushReport(report)) => self.take_push_report(origin, report),
             Some(Kind::Sleep(_)) => {
                 self.push.handle_sleep(origin, &self.state, self.now.instant);

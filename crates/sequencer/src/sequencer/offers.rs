@@ -3,10 +3,11 @@
 //! Anyone can add a device to thousands of groups. So each account that has added it gets a bounded
 //! share of one answer, in round-robin order, and strangers share a bound of their own. An addition
 //! by someone whom the device knows is then never behind those of any number of strangers.
+//! Each share has the oldest, as those are the first that a device must open to lose nothing.
 //!
 //! Choosing must look at every membership, so it is done in slices, between the node's other work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::{
     OFFERS, OFFERS_FROM_STRANGERS, OFFERS_PER_CONTACT, OFFERS_PER_STRANGER,
@@ -56,15 +57,25 @@ pub struct OfferScan {
     /// The membership to continue from, after the first slice.
     next: Option<Span>,
     sources: BTreeMap<DeviceId, Source>,
-    counts: BTreeMap<Source, usize>,
+    /// Each source's oldest so far, in order.
+    shares: BTreeMap<Source, Vec<Dated>>,
     known: Shortlist,
     unknown: Shortlist,
     /// Whether any offer has been left out.
     more: bool,
 }
 
-/// The best offers so far, by rank within their source's share, then by group and record.
-type Shortlist = BTreeMap<(usize, GroupId, u64), Span>;
+/// The best offers so far, by rank within their source's share, then by age.
+type Shortlist = BTreeSet<(usize, Dated)>;
+
+/// A membership. Those of one group are in the order of their records.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Dated {
+    earliest_ms: u64,
+    group: GroupId,
+    record: u64,
+    epoch: u64,
+}
 
 impl OfferScan {
     /// Begins the choice for a device that has these cursors.
@@ -73,7 +84,7 @@ impl OfferScan {
         let mut accepted: Vec<GroupId> = accepted.collect();
         accepted.sort_unstable();
         let cursors = asked.cursors.iter().map(|it| (it.group, it.next)).collect();
-        let (next, sources, counts, known, unknown, more) = Default::default();
+        let (next, sources, shares, known, unknown, more) = Default::default();
         Self {
             device,
             id: asked.id,
@@ -81,7 +92,7 @@ impl OfferScan {
             cursors,
             next,
             sources,
-            counts,
+            shares,
             known,
             unknown,
             more,
@@ -97,19 +108,29 @@ impl OfferScan {
         self.cursors.get(&span.group).is_some_and(|next| *next > span.record || span.record == 0)
     }
 
-    fn consider(&mut self, span: Span, source: Source) {
-        let count = self.counts.entry(source).or_default();
+    fn consider(&mut self, mut offer: Dated, source: Source) {
+        let share = self.shares.entry(source).or_default();
         let (list, most) = match source {
             Source::Stranger(_) => (&mut self.unknown, OFFERS_FROM_STRANGERS),
             _ => (&mut self.known, OFFERS),
         };
-        if *count < source.share() {
-            list.insert((*count, span.group, span.record), span);
-            *count += 1;
+        // The own account's share is too long to reorder, and no quota delays its groups.
+        let first = match source {
+            Source::OwnAccount => share.len(),
+            _ => share.partition_point(|it| *it < offer),
+        };
+        for (rank, place) in share.iter_mut().enumerate().skip(first) {
+            list.remove(&(rank, *place));
+            list.insert((rank, offer));
+            std::mem::swap(place, &mut offer);
+        }
+        if share.len() < source.share() {
+            list.insert((share.len(), offer));
+            share.push(offer);
         } else {
             self.more = true;
         }
-        if list.len() > most {
+        while list.len() > most {
             list.pop_last();
             self.more = true;
         }
@@ -144,15 +165,19 @@ impl Sequencer {
                     self.source(device, adder, &scan.accepted)
                 })
             };
-            scan.consider(span, source);
+            let Span { group, record, epoch, .. } = span;
+            let checkpoints = self.state.group(group).map(|it| &it.checkpoints);
+            let earliest_ms = checkpoints.map_or(0, |it| it.earliest_start_ms(epoch));
+            scan.consider(Dated { earliest_ms, group, record, epoch }, source);
         }
         let more = scan.more;
-        let offer = |&Span { group, record, epoch, .. }| {
+        let offer = |&(_, Dated { earliest_ms, group, record, epoch })| {
             let current = self.state.group(group).filter(|it| it.seat(device).is_ok());
             let ended = current.is_none_or(|group| group.is_departing(device));
-            Seat { more, ended, ..self.offer_to(device, group, record, epoch) }
+            let earliest_ms = Some(earliest_ms);
+            Seat { more, ended, earliest_ms, ..self.offer_to(device, group, record, epoch) }
         };
-        Some(scan.known.values().chain(scan.unknown.values()).map(offer).collect())
+        Some(scan.known.iter().chain(&scan.unknown).map(offer).collect())
     }
 
     /// The Seat for the devices that this one added by this record.

@@ -59,7 +59,7 @@ impl Sequencer {
                 if !std::mem::take(&mut leadership.batch).is_empty() {
                     leadership.stale.clear();
                 }
-                self.propose(shard, Action::Sweep);
+                self.propose_sweep(shard);
             }
             if !self.time_in_doubt {
                 self.expire_devices(shard);
@@ -136,7 +136,7 @@ impl Sequencer {
             }
         }
         match state.sweep.is_under_way() {
-            true => self.propose(shard, Action::Sweep),
+            true => self.propose_sweep(shard),
             false => leadership.swept_ms = state.sweep.finished_as_of_ms(),
         }
     }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::limits::KEY_HISTORY_MS;
-use hawser_protocol::wire::{BlockList, ListEntry, Message, Reason, Record, record::Body};
+use hawser_protocol::wire::{BlockList, Hold, ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
+use super::MarkKind;
 use super::group::Seat;
 use super::push::AlertRecord;
 use super::{Appended, ClaimId, Device, Group, PushState, Shard, StateMachine, Swept};
@@ -115,10 +116,16 @@ impl StateMachine {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
                 if let Some(group) = group.filter(|group| group.epoch() == epoch) {
                     let checkpoints = &mut Arc::make_mut(group).checkpoints;
-                    let mark = checkpoints.add(epoch, checkpoint.len(), time_ms);
-                    if effects.keeps_key_history {
-                        checkpoints.make_due();
+                    // A large commit may follow, whose Welcomes would have no other tree.
+                    if effects.keeps_key_history && !checkpoints.has_lasting_tree() {
+                        effects.append(Stream::Trees(id), epoch, checkpoint.clone());
                     }
+                    let kind = if effects.keeps_key_history {
+                        MarkKind::Repeat
+                    } else {
+                        MarkKind::Passing
+                    };
+                    let mark = checkpoints.add(kind, epoch, checkpoint.len(), time_ms);
                     effects.append(Stream::Checkpoints(id), mark.number, checkpoint);
                     return Ok(Applied::Checkpoint);
                 }
@@ -158,8 +165,14 @@ impl StateMachine {
                     state.claims.grant(claim, package, until_ms, time_ms);
                 }
             }
-            Action::Sweep => {
-                let swept = state.sweep_slice();
+            Action::Hold(to, is_wanted) => {
+                state.holds.set(to, is_wanted.then_some(time_ms));
+                let notice = Box::new(Hold { is_wanted }.into());
+                effects.out.push_back(Output::Push { to, notice });
+            }
+            sweep @ (Action::Sweep | Action::HeldSweep(_)) => {
+                let held_ms = if let Action::HeldSweep(it) = sweep { it } else { u64::MAX };
+                let swept = state.sweep_slice(held_ms);
                 let is_disbanded =
                     |id: &&GroupId| state.groups.get(*id).is_some_and(|it| it.is_disbanded());
                 swept
@@ -232,6 +245,9 @@ impl Shard {
                 let group = Arc::make_mut(group);
                 let ending = seats_ended_by(&record, group);
                 group.apply(&record, transition)?;
+                if transition.is_some() && !effects.keeps_key_history {
+                    group.checkpoints.note_passing();
+                }
                 for (device, seat) in ending {
                     self.memberships.end(device, id, seat, (number, record.time_ms));
                 }

@@ -16,7 +16,19 @@ const AGE_MS: u64 = 12 * 60 * 60 * 1000;
 const LOST_AFTER_FAILURES: u8 = 12;
 const FAILURE_GAP_MS: u64 = 30 * 60 * 1000;
 
+/// How a checkpoint stands to key history, which must have a tree for each Welcome's epoch or an earlier one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MarkKind {
+    /// That may have no tree of the group: it is the first, or an earlier release logged it.
+    Passing,
+    /// It came with the commit that began its epoch, and is in key history.
+    Lasting,
+    /// It was logged later in its epoch. Key history has that tree, or an earlier one.
+    Repeat,
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "StoredMark", into = "StoredMark")]
 pub(crate) struct Mark {
     /// Its number in the group's stream of checkpoints.
     pub(crate) number: u64,
@@ -24,6 +36,29 @@ pub(crate) struct Mark {
     pub(crate) time_ms: u64,
     /// When the last epoch that rests on it began.
     used_ms: u64,
+    kind: MarkKind,
+}
+
+/// The kind is in the top bits of the last number, which earlier formats left clear.
+type StoredMark = [u64; 4];
+const KIND_SHIFT: u32 = 62;
+const TIME_MASK: u64 = (1 << KIND_SHIFT) - 1;
+
+impl From<Mark> for StoredMark {
+    fn from(Mark { number, epoch, time_ms, used_ms, kind }: Mark) -> Self {
+        [number, epoch, time_ms, used_ms.min(TIME_MASK) | (kind as u64) << KIND_SHIFT]
+    }
+}
+
+impl From<StoredMark> for Mark {
+    fn from([number, epoch, time_ms, last]: StoredMark) -> Self {
+        let kind = match last >> KIND_SHIFT {
+            0 => MarkKind::Passing,
+            1 => MarkKind::Lasting,
+            _ => MarkKind::Repeat,
+        };
+        Self { number, epoch, time_ms, used_ms: last & TIME_MASK, kind }
+    }
 }
 
 /// Never empty once the group is founded.
@@ -39,9 +74,9 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub(crate) fn add(&mut self, epoch: u64, bytes: usize, time_ms: u64) -> Mark {
+    pub(crate) fn add(&mut self, kind: MarkKind, epoch: u64, bytes: usize, time_ms: u64) -> Mark {
         let number = self.marks.last().map_or(0, |last| last.number + 1);
-        let mark = Mark { number, epoch, time_ms, used_ms: time_ms };
+        let mark = Mark { number, epoch, time_ms, used_ms: time_ms, kind };
         self.marks.reserve_exact(1);
         self.marks.push(mark);
         (self.tree_bytes, self.commits_since, self.bytes_since) = (bytes as u64, 0, 0);
@@ -72,15 +107,20 @@ impl Checkpoints {
         }
     }
 
-    /// Has the next commit bring a checkpoint, as the newest is not in key history.
-    pub(crate) fn make_due(&mut self) {
-        self.commits_since = COMMITS;
+    /// The newest was logged by a release that kept no key history.
+    pub(super) fn note_passing(&mut self) {
+        self.marks.last_mut().into_iter().for_each(|it| it.kind = MarkKind::Passing);
     }
 
-    /// Whether the next commit should bring a checkpoint. A group's first does, for key history.
+    /// Whether key history has been given a tree of the group.
+    pub(super) fn has_lasting_tree(&self) -> bool {
+        self.newest().is_some_and(|it| it.kind != MarkKind::Passing)
+    }
+
+    /// Whether the next commit should bring a checkpoint. It does unless the newest is in key history.
     pub(crate) fn is_due(&self, time_ms: u64) -> bool {
         self.commits_since >= COMMITS
-            || self.newest().is_some_and(|it| it.epoch == 0)
+            || self.newest().is_some_and(|it| it.kind != MarkKind::Lasting)
             || self.bytes_since > self.tree_bytes.max(COMMIT_BYTES)
             || self.age_ms(time_ms) > AGE_MS
     }
@@ -98,6 +138,17 @@ impl Checkpoints {
     /// The checkpoint to replay from, unless the epoch has expired.
     pub(crate) fn base(&self, epoch: u64) -> Option<Mark> {
         self.marks.iter().rev().find(|mark| mark.epoch <= epoch).copied()
+    }
+
+    /// A time before which this epoch had not begun. It is usually less than [`AGE_MS`] too early.
+    pub(crate) fn earliest_start_ms(&self, epoch: u64) -> u64 {
+        let marks = &self.marks[..self.marks.partition_point(|it| it.epoch <= epoch)];
+        let (earlier, own) = marks.split_at(marks.partition_point(|it| it.epoch < epoch));
+        match own.first() {
+            Some(it) if it.number == 0 || it.kind == MarkKind::Lasting => it.time_ms,
+            Some(_) => earlier.last().map_or(0, |it| it.used_ms),
+            None => earlier.last().map_or(0, |it| it.time_ms),
+        }
     }
 
     /// The first epoch that can still be entered.

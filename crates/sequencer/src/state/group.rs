@@ -11,7 +11,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{AccountId, Denial, DeviceId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::checkpoints::Checkpoints;
+use super::checkpoints::{Checkpoints, MarkKind};
 use crate::entry::Transition;
 use crate::history::EpochDigest;
 use crate::message_entry::MessageHeader;
@@ -81,7 +81,7 @@ impl Group {
         };
         let seat = Seat::new(0, creation.epoch, creation.creator);
         let mut checkpoints = Checkpoints::default();
-        checkpoints.add(creation.epoch, checkpoint.len(), record.time_ms);
+        checkpoints.add(MarkKind::Passing, creation.epoch, checkpoint.len(), record.time_ms);
         Ok(Self {
             creator: creation.creator,
             next_record: 1,
@@ -177,7 +177,7 @@ impl Group {
             self.reseats = Some(Box::new(reseats.clone()));
         }
         if let Some(checkpoint) = &transition.checkpoint {
-            self.checkpoints.add(commit.epoch, checkpoint.len(), record.time_ms);
+            self.checkpoints.add(MarkKind::Lasting, commit.epoch, checkpoint.len(), record.time_ms);
         } else {
             let cited: usize = commit.proposals.iter().map(|proposal| proposal.len()).sum();
             self.checkpoints.pass(commit.commit.len() + cited, record.time_ms);

@@ -11,6 +11,7 @@ mod directory;
 mod endings;
 mod group;
 pub(crate) mod handle_key;
+mod holds;
 mod memberships;
 mod messages;
 mod push;
@@ -18,6 +19,7 @@ mod retention;
 mod roll_index;
 mod sweep;
 mod v10;
+mod v11;
 mod v9;
 
 use std::sync::Arc;
@@ -29,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 use self::blocks::BlockLists;
+pub(crate) use self::checkpoints::MarkKind;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 use self::clerks::RevokedClerks;
@@ -37,6 +40,7 @@ pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
 pub(crate) use self::group::{Group, Seat, stranger};
+use self::holds::Holds;
 use self::memberships::Memberships;
 pub use self::memberships::Span;
 use self::push::PushState;
@@ -79,6 +83,7 @@ impl Snapshot {
         match bytes {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
+            [format::V11, ..] => format::decode::<v11::Snapshot>(bytes).map(Self::from),
             _ => format::decode(bytes),
         }
     }
@@ -109,6 +114,7 @@ pub(crate) struct Shard {
     pub(crate) directory: Directory,
     known_endings: KnownEndings,
     claims: Claims,
+    holds: Holds,
     pub(crate) roll_index: RollIndex,
     pub(crate) revoked_clerks: RevokedClerks,
     pub(crate) clock_doubts: ClockDoubts,

@@ -20,6 +20,8 @@ const SLICE_GROUPS: usize = 128;
 const SLICE_PAGES: usize = 128;
 /// The most claims in a slice.
 const SLICE_CLAIMS: usize = 256;
+/// The most lapsed holds that a slice forgets.
+const SLICE_HOLDS: usize = 64;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sweep {
@@ -62,10 +64,11 @@ pub(crate) struct Swept {
 
 impl Shard {
     /// Begins or continues a sweep. History goes once it is past retention, unless a tree that is
-    /// still needed rests on it.
-    pub(super) fn sweep_slice(&mut self) -> Swept {
+    /// still needed rests on it, or it is from `held_ms` or later.
+    pub(super) fn sweep_slice(&mut self, held_ms: u64) -> Swept {
         let doubted_ms = self.clock_doubts.advance(self.time_ms, &self.retention.setting);
-        let retained_ms = self.retention.advance(self.time_ms).min(doubted_ms);
+        let retained_ms = self.retention.advance(self.time_ms).min(doubted_ms).min(held_ms);
+        self.holds.expire(self.retention.setting.hold_cutoff_ms(self.time_ms), SLICE_HOLDS);
         let mut progress = self.sweep.progress.take().unwrap_or(Progress {
             began_ms: self.time_ms,
             unneeded_before_ms: retained_ms,

@@ -32,6 +32,25 @@ fn a_device_added_while_offline_joins_29_days_later_through_any_node() {
     assert_eq!(dock.members(), [0, 1, absent]);
 }
 
+/// Bug FC2.
+#[test]
+fn a_welcome_just_after_an_upgrade_outlasts_the_earlier_releases_checkpoint() {
+    let mut dock = Dock::open(1);
+    dock.node.host.version = 11;
+    dock.commit(0, vec![]);
+    dock.node.host.version = 12;
+    dock.node.fail_over();
+    let absent = dock.enrol();
+    let add = dock.add(absent);
+    dock.commit(0, vec![add]);
+    dock.node.skip_days(20.0);
+    dock.commit(0, vec![]);
+    dock.node.skip_days(15.0);
+    dock.node.fail_over();
+    dock.join(absent);
+    assert_eq!(dock.members(), [0, absent]);
+}
+
 #[test]
 fn key_history_alone_outlasts_retention_and_goes_730_days_later() {
     let mut dock = Dock::open(2);

@@ -24,7 +24,9 @@ impl OverdueWait {
         last.take_if(|(before, _)| *before != now);
         let (_, moved) = last.get_or_insert_with(|| (now, Instant::now()));
         moved.elapsed() > STALL
-            || !(device.awaits_offers() || overdue_groups(device).next().is_some())
+            || !(device.awaits_offers()
+                || device.awaits_hold()
+                || overdue_groups(device).next().is_some())
     }
 }
 

@@ -3,7 +3,10 @@
 use hawser_client::Intent;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::OFFERS_PER_STRANGER;
+use hawser_protocol::wire::Policy;
+use hawser_sequencer::Stream;
 
+use super::blocking::create;
 use super::{QUOTA, VICTIM, accept, add_to_new, decline, is_paused, meter, requests, scene};
 use crate::world::{DAY_MS, World};
 
@@ -96,4 +99,68 @@ fn a_flood_that_is_declined_within_two_weeks_costs_only_its_share() {
     decline(&mut world, group);
     visit(&mut world, 3, 1);
     assert!(bytes.get() < 30_000, "{bytes:?} of 650 KB");
+}
+
+/// Bug FC1.
+#[test]
+fn a_device_that_connects_every_30_days_loses_nothing_of_a_paused_request() {
+    for (first_day, accepts) in [(0, false), (14, false), (14, true), (29, false)] {
+        let (mut world, _) = scene(1);
+        world.go_offline(VICTIM);
+        let groups = add_to_new(&mut world, 2, QUOTA.requests.each + OFFERS_PER_STRANGER + 4);
+        let mut texts = vec![Vec::new(); groups.len()];
+        for days in [first_day, 30] {
+            texts[0].extend(overfill(&mut world, groups[0]));
+            for (group, texts) in groups.iter().zip(&mut texts) {
+                world.send(2, *group, "shift at six");
+                texts.push("shift at six".to_owned());
+            }
+            world.settle();
+            visit(&mut world, 1, days);
+        }
+        world.go_offline(VICTIM);
+        world.skip_days(30);
+        if accepts {
+            accept(&mut world, VICTIM, groups[0]);
+        }
+        visit(&mut world, 1, 0);
+        for (group, texts) in groups.iter().zip(&texts) {
+            assert!(world.phones[VICTIM].heard(*group) == *texts, "first on day {first_day}");
+        }
+    }
+}
+
+#[test]
+fn a_hold_keeps_nothing_extra_once_its_device_is_back_or_has_been_away_too_long() {
+    for (visits, away_days, is_kept) in
+        [(&[13][..], 30, true), (&[13], 32, false), (&[13, 18], 2, false)]
+    {
+        let (mut world, _) = scene(1);
+        world.go_offline(VICTIM);
+        let group = add_to_new(&mut world, 2, 1)[0];
+        overfill(&mut world, group);
+        visits.iter().for_each(|days| visit(&mut world, 1, *days));
+        world.go_offline(VICTIM);
+        world.skip_days(away_days);
+        let records = &world.relay.host.history[&Stream::Records(group)];
+        assert_eq!(!records.is_empty(), is_kept, "{visits:?}, {away_days}");
+    }
+}
+
+/// Bug FC5.
+#[test]
+fn after_an_absence_only_the_old_offers_are_overdue() {
+    let (mut world, _) = scene(1);
+    world.go_offline(VICTIM);
+    let old = add_to_new(&mut world, 2, 5);
+    old.iter().for_each(|group| _ = world.send(2, *group, "shift at six"));
+    let quiet = [(); 10].map(|()| create(&mut world, 2, Policy::open()));
+    world.settle();
+    world.skip_days(17);
+    quiet.iter().for_each(|it| _ = world.grant(2, *it, Intent::Add(vec![world.id(VICTIM)])));
+    add_to_new(&mut world, 2, 3 * OFFERS_PER_STRANGER);
+    visit(&mut world, 1, 0);
+    old.iter().for_each(|it| assert_eq!(world.phones[VICTIM].heard(*it), ["shift at six"]));
+    let joined = requests(&world).1;
+    assert!(joined <= old.len() + QUOTA.requests.each, "{joined}");
 }
