@@ -34,7 +34,7 @@ use self::blocks::BlockLists;
 pub(crate) use self::checkpoints::MarkKind;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
-use self::clerks::RevokedClerks;
+pub(crate) use self::clerks::RevokedClerks;
 use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
@@ -51,6 +51,7 @@ use self::roll_index::RollIndex;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
+use crate::decree::Decrees;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
 use crate::paged_map::PagedMap;
@@ -63,6 +64,7 @@ pub struct Snapshot {
     pub(crate) debts: Vec<Debt>,
     pub(crate) push: PushState,
     pub(crate) blocks: BlockLists,
+    pub(crate) decrees: Decrees,
 }
 
 impl Snapshot {
@@ -145,6 +147,7 @@ pub(crate) struct StateMachine {
     shard: Shard,
     push: PushState,
     blocks: BlockLists,
+    decrees: Decrees,
 }
 
 /// Every shard's state machine, for the questions whose answers may lie in any of them.
@@ -173,6 +176,10 @@ impl State {
 
     pub(crate) fn push(&self, shard: ShardId) -> &PushState {
         &self.machines[usize::from(shard)].push
+    }
+
+    pub(crate) fn decrees(&self, shard: ShardId) -> &Decrees {
+        &self.machines[usize::from(shard)].decrees
     }
 
     pub(crate) fn subscriber(&self, device: DeviceId) -> Option<&Subscriber> {
@@ -311,7 +318,8 @@ impl State {
         shard: Shard,
         push: PushState,
         blocks: BlockLists,
+        decrees: Decrees,
     ) -> StateMachine {
-        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks })
+        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks, decrees })
     }
 }

@@ -51,6 +51,12 @@ impl From<Snapshot> for super::Snapshot {
             revoked_clerks: old.revoked_clerks,
             clock_doubts: old.clock_doubts,
         };
-        Self { shard, debts: old.debts, push: old.push, blocks: old.blocks }
+        Self {
+            shard,
+            debts: old.debts,
+            push: old.push,
+            blocks: old.blocks,
+            decrees: <_>::default(),
+        }
     }
 }

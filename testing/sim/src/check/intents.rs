@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use hawser_client::{GroupEvent, Intent, Outcome};
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::Reason;
+use hawser_protocol::wire::{Reason, record::Body};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::diary::{Diary, Order};
 use super::epochs::{Epochs, Path};
@@ -204,14 +204,30 @@ fn is_just(
 }
 
 /// Whether, while a leave was pending, its device was the last to stay in a group where somebody's
-/// revoked phone may have left her a place.
+/// revoked phone may have left her a place. That ends once she is seated again, or struck off.
 fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -> bool {
     let seen = epochs.all.get(&life.made_in).map_or(0, |epoch| epoch.entered.record);
-    let mut may_be_vacant = false;
+    // Those phones, each with its account once the log has shown that.
+    let (mut vacating, mut struck) = (BTreeMap::<DeviceId, Option<AccountId>>::new(), Vec::new());
     epochs.ledger.steps(epochs.group).any(|(record, _, after)| {
-        may_be_vacant |= diaries.iter().any(|it| it.revoked && after.has(it.device));
+        if let Some(Body::Departure(warrants)) = &record.body {
+            for it in &warrants.revocations {
+                let account = it.amendment.as_ref().map(|it| it.account);
+                vacating.entry(it.device).and_modify(|known| *known = account);
+            }
+            struck.extend(warrants.removals.iter().flat_map(|it| &it.accounts).copied());
+        } else if let Some(Body::Commit(_)) = &record.body {
+            vacating.retain(|_, account| account.is_none_or(|it| !struck.contains(&it)));
+            struck.clear();
+        }
+        for seated in diaries.iter().filter(|it| !it.revoked && after.stays(it.device)) {
+            vacating.retain(|it, _| owner(diaries, *it) != owner(diaries, seated.device));
+        }
+        for it in diaries.iter().filter(|it| it.revoked && after.has(it.device)) {
+            vacating.entry(it.device).or_insert(None);
+        }
         let staying = after.seats.keys().filter(|it| after.stays(**it));
-        may_be_vacant
+        !vacating.is_empty()
             && record.number >= seen
             && record.time_ms <= life.ended_ms
             && staying.eq([&diaries[phone].device])
