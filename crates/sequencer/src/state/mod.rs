@@ -9,6 +9,7 @@ mod clock_doubts;
 mod device;
 mod directory;
 mod endings;
+mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
 mod holds;
@@ -39,6 +40,7 @@ use self::clock_doubts::ClockDoubts;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
+use self::gap_notes::GapNotes;
 pub(crate) use self::group::{Group, Seat, stranger};
 use self::holds::Holds;
 use self::memberships::Memberships;
@@ -120,6 +122,7 @@ pub(crate) struct Shard {
     pub(crate) roll_index: RollIndex,
     pub(crate) revoked_clerks: RevokedClerks,
     pub(crate) clock_doubts: ClockDoubts,
+    pub(crate) gap_notes: GapNotes,
 }
 
 impl Shard {
