@@ -5,7 +5,7 @@
 //! else is a *stranger*. A group that a stranger adds the device to is a [`GroupRequest`]: it is
 //! joined and read as usual, but only within a [`Quota`].
 
-use hawser_protocol::DeviceId;
+use hawser_protocol::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -109,6 +109,9 @@ pub(crate) struct Pending {
     /// Whether its Entry has been fetched and turned down.
     #[serde(skip)]
     pub(crate) is_examined: bool,
+    /// The admins that this Entry showed.
+    #[serde(skip)]
+    pub(crate) admins: Vec<AccountId>,
     #[serde(skip)]
     pub(crate) visibility: Visibility,
 }
@@ -146,6 +149,7 @@ impl Consent {
             is_origin: false,
             is_proven: false,
             is_examined: false,
+            admins: Vec::new(),
             visibility: Visibility::Shown,
         };
         Self::Pending(Box::new(pending))
@@ -171,6 +175,11 @@ impl Consent {
 
     pub(crate) fn is_overdue(&self) -> bool {
         matches!(self, Self::Pending(it) if it.is_overdue)
+    }
+
+    /// Whether the user has yet to give it or withdraw it.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Self::Implied(_) | Self::Pending(_))
     }
 
     pub(crate) fn is_given(&self) -> bool {

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::event::GroupEvent;
 use crate::group::Group;
 use crate::peer::Peer;
+use crate::store::Key;
 
 /// So many times as many requests are joined for people who have [waited](waiting).
 const AFTER_WAITING: usize = 8;
@@ -44,6 +45,8 @@ pub(crate) struct Inbox {
     entering: Option<GroupId>,
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
+    /// The kept groups that this device has chosen to leave, and has not entered since.
+    pub(crate) left: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
     pub(crate) hold: Hold,
     /// When the next person or request will have waited long enough.
@@ -92,19 +95,13 @@ impl Slots {
 }
 
 impl Inbox {
-    /// The consent for a group that this device has added ours to. `verified` says that a signature
-    /// shows who it was, and that it is not just the relay's word.
-    pub(crate) fn classify(
-        id: GroupId,
-        adder: Peer,
-        verified: bool,
-        groups: &Groups,
-        cx: &Context,
-    ) -> Consent {
+    /// The consent for a group that this device has added ours to. If it is another of the user's own,
+    /// only her answers say whether she has accepted the group.
+    pub(crate) fn classify(id: GroupId, adder: Peer, groups: &Groups, cx: &Context) -> Consent {
         let Some(quota) = cx.config.unaccepted else { return Consent::Given };
         let others = || groups.iter().filter(|(other, _)| **other != id).map(|(_, group)| group);
         if adder.account == cx.identity.account() {
-            return if verified { Consent::Given } else { Consent::Implied(Box::new(adder)) };
+            return Consent::Implied(Box::new(adder));
         }
         let is_inviter = cx.identity.certificate().grant.inviter == Some(adder.account);
         if is_inviter
@@ -137,6 +134,13 @@ impl Inbox {
 
     pub(crate) fn requests(&self) -> impl Iterator<Item = GroupId> {
         self.requests.iter().copied()
+    }
+
+    pub(crate) fn set_left(&mut self, id: GroupId, is_left: bool, cx: &mut Context) {
+        let is_news = if is_left { self.left.insert(id) } else { self.left.remove(&id) };
+        if is_news {
+            cx.output.touch(Key::Left(id));
+        }
     }
 
     /// Must follow every change to a group.

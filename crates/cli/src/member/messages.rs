@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_client::Device;
+use hawser_client::GroupView;
 use hawser_client::conversation::{EMOJI_BYTES, Item};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::json as shape;
 use super::naming::Which;
-use super::session::Session;
+use super::session::{POLL, Session};
 use super::showing;
 use super::text::{self, DIM};
 use crate::exit::usage;
@@ -119,7 +119,7 @@ impl Target {
     /// Members would silently ignore a change to the wrong message, so it is refused here.
     /// Returns its group, and whether it is the user's own.
     async fn check(&self, session: &Session) -> Result<(GroupId, bool)> {
-        let (group, client) = (self.which.find(session).await?, &session.client);
+        let (group, client) = (self.which.find_to_change(session).await?, &session.client);
         session.freshen().await?;
         let me = client.inspect(|device| device.person().to_owned()).await?;
         client.erase_expired_in(group).await?;
@@ -170,7 +170,15 @@ pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
     if is_own {
         return post(group, Payload::deletion(number), session).await;
     }
-    let me = session.client.inspect(Device::account).await?;
+    let (me, device) = session.client.inspect(|it| (it.account(), it.id())).await?;
+    let may_succeed = move |it: GroupView| it.awaits_succession() && it.is_staying(device);
+    let succession = async {
+        while session.client.inspect_group(group, may_succeed).await? {
+            sleep(POLL).await;
+        }
+        Ok(())
+    };
+    session.ask(succession).await?;
     if !session.view(group, move |it| it.policy().is_some_and(|it| it.is_admin(me))).await? {
         return Err(usage(format!("message #{number} is not yours, and you are not an admin")));
     }

@@ -328,3 +328,42 @@ fn a_group_in_which_anyone_may_remove_keeps_its_name_its_rules_and_an_admin() {
         ["bram", "anyone", "admins"]
     );
 }
+
+/// Bug VC4.
+#[test]
+fn a_running_send_takes_up_a_new_lifetime() {
+    use std::io::Write;
+    use std::process::Stdio;
+
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|it| Member::enrol(&fleet, it, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    let mut send = ada.command(&["send", "Quay"]);
+    let mut send = send.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    writeln!(send.stdin.as_ref().unwrap(), "before").unwrap();
+    bram.expect("Quay", &["ada: before"]);
+    ada.ok(&["disappear", "Quay", "1h"]);
+    writeln!(send.stdin.take().unwrap(), "after").unwrap();
+    assert!(send.wait().unwrap().success());
+    assert!(bram.timeline("Quay").iter().any(|it| it["lifetime_s"] == 3600));
+}
+
+/// Bug VC3.
+#[test]
+fn many_lines_keep_their_order_across_a_removal_and_an_addition() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|it| Member::enrol(&fleet, it, 0));
+    let made = ada.ok(&["create", "Quay", "bram"]).remove(0);
+    bram.ok(&["accept", "Quay"]);
+    ada.ok(&["remove", "Quay", "bram"]);
+    ada.ok(&["add", "Quay", "bram"]);
+    let input = bram.home.with_extension("txt");
+    std::fs::write(&input, String::from_iter((0..1000).map(|it| format!("{it}\n")))).unwrap();
+    for _ in 0..2 {
+        let mut send = bram.command(&["send", made["group"].as_str().unwrap(), "--once=key"]);
+        assert!(
+            send.stdin(std::fs::File::open(&input).unwrap()).output().unwrap().status.success()
+        );
+    }
+    ada.expect("Quay", &Vec::from_iter((0..1000).map(|it| format!("bram: {it}"))));
+}

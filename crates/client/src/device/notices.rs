@@ -270,6 +270,7 @@ impl Device {
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });
         }
+        self.groups.iter_mut().for_each(|(id, it)| it.date_changes(&mut self.cx.scope(*id)));
         self.cx.learn_retention(ready.retention);
         self.learn_node_count(ready.node_count.as_deref());
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);

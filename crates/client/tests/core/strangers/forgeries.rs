@@ -92,3 +92,20 @@ fn a_revoked_phones_decline_turns_a_stranger_away_and_lets_a_contact_add_her() {
     add_victim(&mut world, FRIEND, group);
     assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
 }
+
+#[test]
+fn an_acceptance_that_a_relay_forges_makes_no_contacts() {
+    let (mut world, _) = scene(1);
+    let group = create(&mut world, PEST, Policy::open());
+    let forger = world.phones[PEST].device.identity();
+    let forged = forger.sign_answer(Answer::new(group, 9, Standing::Accepted));
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (VICTIM, Some(notice::Kind::BlockList(list))) = (phone, &mut notice.kind) {
+            list.answers.push(forged.clone());
+        }
+        vec![notice]
+    });
+    add_victim(&mut world, PEST, group);
+    let view = world.view(VICTIM, group);
+    assert!(view.request().is_none() && !view.is_accepted());
+}
