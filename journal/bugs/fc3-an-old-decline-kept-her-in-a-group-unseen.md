@@ -14,9 +14,10 @@ Open: A block from a replaced phone or an earlier release hides that person's ne
 
 **What is left.** A block has the same fault, and no fix was built. Leaving on it would let a stolen phone's block leave groups, which is K13. Ignoring it would show her a blocked person after each recovery.
 She would have to be asked which of the old blocks are hers.
+By reading, a declined group also stays hidden if she has several devices and each lacks one of her accepted groups, as each then leaves the verdict to another.
 
 **Cost.** A thief's decline goes on turning strangers away from that one group, until she unblocks its sender. A request that an earlier release declined is shown once more if it is repeated.
-So is any repeat on a device that lacks one of her accepted groups, and so cannot tell a stranger from a contact.
+So is any repeat on an only device that lacks one of her accepted groups, and so cannot tell a stranger from a contact.
 
 **Tests.** `a_revoked_phones_decline_turns_a_stranger_away_and_lets_a_contact_add_her` and `a_decline_that_a_relay_forges_leaves_no_group`.
 [A script](../../audit/bugs/signal/fc3_an_old_block_hides_a_contacts_messages.py) shows what is left.

@@ -5,8 +5,8 @@
 //! her devices may have kept it. Short of that, what a blocked person may have begun is hidden and not
 //! fetched.
 //!
-//! A decline hides nothing for long, as a contact cannot add somebody who is a member already. If its
-//! maker has ended it still turns a stranger away from that one group, and unsigned it does nothing.
+//! A decline hides a group only until her devices know who added her, as nobody can add a member again.
+//! If its maker has ended it still turns a stranger away from that one group, and unsigned it does nothing.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
 use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Standing};
@@ -121,13 +121,16 @@ impl Device {
 
     /// Whether the user may have contacts in a group whose members this device does not know.
     fn may_lack_contacts(&self, besides: GroupId) -> bool {
-        let has_sibling = self.account.list().valid_devices().count() > 1;
         let is_known = |it: &Group| match it.is_over() {
-            true => !has_sibling,
+            true => !self.has_sibling(),
             false => it.has_member(self.id()),
         };
         let mut groups = self.accepted_groups().filter(|id| *id != besides);
         groups.any(|id| !self.groups.get(&id).is_some_and(|it| is_known(it)))
+    }
+
+    fn has_sibling(&self) -> bool {
+        self.account.list().valid_devices().count() > 1
     }
 
     /// Remembers a leave, as the user's place may outlast it through another device.
@@ -242,6 +245,8 @@ impl Device {
             || Inbox::classify(group, adder.clone(), &self.groups, &self.cx).request().is_some();
         let turns_away = |it: &Block| is_hers(it) || (was_hers(it) && is_stranger());
         let declined = list.answer(group, request.epoch, Standing::Declined);
+        // It cannot tell whether the adder is a stranger, but another of her devices may.
+        let is_left_to_sibling = || self.has_sibling() && declines().any(is_hers);
         let bars_strangers =
             declines().any(turns_away) || (request.is_proven && are_admins(&is_firmly_blocked));
         if list
@@ -254,6 +259,7 @@ impl Device {
         {
             Verdict::Leave
         } else if (request.may_be_contact && declines().any(was_hers))
+            || is_left_to_sibling()
             || list.blocks(adder.account)
             || are_admins(&|it| list.blocks(it))
         {
