@@ -75,7 +75,7 @@ pub enum Fault {
 
 /// Outputs that wait for the host, and datagrams that this node has sent to itself.
 pub(crate) struct Outbox {
-    me: NodeId,
+    pub me: NodeId,
     pub outputs: VecDeque<Output>,
     pub loopback: VecDeque<Bytes>,
 }

@@ -187,7 +187,9 @@ impl Transfers {
             if !is_prompt {
                 self.background_window = least.max(self.background_window * 3 / 4);
             }
-            if self.fill_background_window(outbox) && is_prompt && self.background_window < most {
+            // This node's own disk says nothing of its link.
+            let may_grow = is_prompt && node != outbox.me && self.background_window < most;
+            if self.fill_background_window(outbox) && may_grow {
                 self.background_window += 1;
                 self.fill_background_window(outbox);
             }
