@@ -4,6 +4,8 @@ Bug: N436
 
 Found by: `peak-loss.toml` on forty VMs.
 
+Open: After the loss of a minority leaves the other relays full, some sends may wait for minutes; no such run has drained to a verdict.
+
 The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
 
 **How it showed.** In [that run](../runs/following-the-bottleneck.md#the-peaks-faults), all 21 survivors stayed at the 18,543 connections that 20,000 descriptors allow, throughout the drain.
@@ -47,5 +49,6 @@ Behind 1,000 records, the simulated send took 30 s with three turns in four and 
 
 **Cost.** Any device can make that claim, and the others then catch up at as little as an eighth of the rate. If most of a relay's returning devices have something to send, none gains.
 A change of members does not make the claim, and an answer can wait 1.5 s behind records, and not 0.75 s. The run on forty machines has not been repeated.
+One at `--scale 1000`, with 90% of devices online and 390 connections a relay, had not drained when it was stopped after over five minutes. Its machine was heavily overloaded, and the cause was not traced.
 
 **Test.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` was an expected failure.
