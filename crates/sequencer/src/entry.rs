@@ -109,6 +109,10 @@ pub(crate) enum Action {
     ClockLag(u64),
     /// Its signature has been checked.
     Decree(Decree),
+    /// A device renews its hold on history, or ends it.
+    Hold(DeviceId, bool),
+    /// As [`Self::Sweep`], while some device holds the history from this time on.
+    HeldSweep(u64),
 }
 
 /// What is logged with such a message, but not sent to members.

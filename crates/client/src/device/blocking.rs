@@ -4,6 +4,9 @@
 //! the place out, it must be known from more than the relay's word who began the place, and none of
 //! her devices may have kept it. Short of that, what a blocked person may have begun is hidden and not
 //! fetched.
+//!
+//! A decline hides a group only until her devices know who added her, as nobody can add a member again.
+//! If its maker has ended it still turns a stranger away from that one group, and unsigned it does nothing.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
 use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Standing};
@@ -14,6 +17,7 @@ use super::commands::check_length;
 use crate::consent::Consent;
 use crate::error::CommandError;
 use crate::group::Group;
+use crate::inbox::Inbox;
 use crate::peer::{Peer, Person};
 use crate::roster::Roster;
 
@@ -24,7 +28,7 @@ struct Evidence<'a> {
     /// When the user's place began, and the earliest epoch that the device has yet to leave.
     since: u64,
     epoch: u64,
-    adder: AccountId,
+    adder: &'a Peer,
     /// Whether the adder began that place.
     is_proven: bool,
     /// Whether he may yet turn out to be a contact.
@@ -117,13 +121,16 @@ impl Device {
 
     /// Whether the user may have contacts in a group whose members this device does not know.
     fn may_lack_contacts(&self, besides: GroupId) -> bool {
-        let has_sibling = self.account.list().valid_devices().count() > 1;
         let is_known = |it: &Group| match it.is_over() {
-            true => !has_sibling,
+            true => !self.has_sibling(),
             false => it.has_member(self.id()),
         };
         let mut groups = self.accepted_groups().filter(|id| *id != besides);
         groups.any(|id| !self.groups.get(&id).is_some_and(|it| is_known(it)))
+    }
+
+    fn has_sibling(&self) -> bool {
+        self.account.list().valid_devices().count() > 1
     }
 
     /// Remembers a leave, as the user's place may outlast it through another device.
@@ -166,13 +173,14 @@ impl Device {
     fn judge_request(&mut self, id: GroupId) -> Option<Verdict> {
         let group = self.groups.get(&id)?;
         let Consent::Pending(pending) = &group.consent else { return None };
-        let (since, adder) = (group.place_since(self.account()), pending.adder.account);
-        let is_proven =
-            pending.is_proven || pending.paused.is_some() || self.was_shown_as(adder, id, since);
+        let (since, adder) = (group.place_since(self.account()), &pending.adder);
+        let is_proven = pending.is_proven
+            || pending.paused.is_some()
+            || self.was_shown_as(adder.account, id, since);
         // Who runs the group tells whose request it is only when the place begins.
         let (epoch, admins) = (group.open_epochs().0, &pending.admins[..]);
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
-        let may_examine = !is_proven && self.blocks.may_examine(adder, bytes);
+        let may_examine = !is_proven && self.blocks.may_examine(adder.account, bytes);
         let may_be_contact =
             self.inbox.provisional.contains(&id) || (may_examine && group.awaits_examination());
         let verdict = self.judge(&Evidence {
@@ -196,7 +204,11 @@ impl Device {
     }
 
     fn has_given(&self, answer: &Answer) -> bool {
-        self.account.list().devices().iter().any(|it| answer.is_signed_by(&it.certificate))
+        self.is_by_any_device(|it| answer.is_signed_by(it))
+    }
+
+    fn is_by_any_device(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
+        self.account.list().devices().iter().any(|it| is_signed_by(&it.certificate))
     }
 
     fn is_by_valid_device(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
@@ -226,19 +238,29 @@ impl Device {
         };
         let is_hers = |it: &Block| self.is_by_valid_device(|device| it.is_signed_by(device));
         let is_firmly_blocked = |person| self.firm_blocks(person).any(is_hers);
-        let mut declines = list.entries.iter().filter(|it| it.group == Some(group));
+        let declines = || list.entries.iter().filter(|it| it.group == Some(group));
+        let was_hers = |it: &Block| self.is_by_any_device(|device| it.is_signed_by(device));
+        // The list has no say in this, as a thief may have written it.
+        let is_stranger =
+            || Inbox::classify(group, adder.clone(), &self.groups, &self.cx).request().is_some();
+        let turns_away = |it: &Block| is_hers(it) || (was_hers(it) && is_stranger());
         let declined = list.answer(group, request.epoch, Standing::Declined);
+        // It cannot tell whether the adder is a stranger, but another of her devices may.
+        let is_left_to_sibling = || self.has_sibling() && declines().any(is_hers);
         let bars_strangers =
-            declines.any(is_hers) || (request.is_proven && are_admins(&is_firmly_blocked));
-        if list.keeps(group, self.answered_from(group, (request.since, request.epoch), adder)) {
+            declines().any(turns_away) || (request.is_proven && are_admins(&is_firmly_blocked));
+        if list
+            .keeps(group, self.answered_from(group, (request.since, request.epoch), adder.account))
+        {
             Verdict::Keep
         } else if (bars_strangers && !request.may_be_contact && !self.may_lack_contacts(group))
             || declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device)))
-            || (request.is_proven && is_firmly_blocked(adder))
+            || (request.is_proven && is_firmly_blocked(adder.account))
         {
             Verdict::Leave
-        } else if list.has_declined(group)
-            || list.blocks(adder)
+        } else if (request.may_be_contact && declines().any(was_hers))
+            || is_left_to_sibling()
+            || list.blocks(adder.account)
             || are_admins(&|it| list.blocks(it))
         {
             Verdict::Hide
@@ -251,7 +273,7 @@ impl Device {
     pub(super) fn admit(&mut self, entry: &Entry, roster: &Roster) -> bool {
         let id = entry.group;
         let Some((request, since, is_proven)) = self.as_request(entry, roster) else { return true };
-        let (epoch, adder) = (entry.epoch, request.account);
+        let (epoch, adder) = (entry.epoch, &request);
         let is_new = self.blocks.asker(id, since).is_none();
         let admins = if is_new || since == epoch { &roster.policy().admins[..] } else { &[] };
         let may_be_contact = self.inbox.provisional.contains(&id);

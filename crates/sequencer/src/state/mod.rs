@@ -12,6 +12,7 @@ mod endings;
 mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
+mod holds;
 mod memberships;
 mod messages;
 mod push;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 use self::blocks::BlockLists;
+pub(crate) use self::checkpoints::MarkKind;
 pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 pub(crate) use self::clerks::RevokedClerks;
@@ -40,6 +42,7 @@ pub(crate) use self::directory::{Appended, Directory};
 use self::endings::KnownEndings;
 use self::gap_notes::GapNotes;
 pub(crate) use self::group::{Group, Seat, stranger};
+use self::holds::Holds;
 use self::memberships::Memberships;
 pub use self::memberships::Span;
 use self::push::PushState;
@@ -115,6 +118,7 @@ pub(crate) struct Shard {
     pub(crate) directory: Directory,
     known_endings: KnownEndings,
     claims: Claims,
+    holds: Holds,
     pub(crate) roll_index: RollIndex,
     pub(crate) revoked_clerks: RevokedClerks,
     pub(crate) clock_doubts: ClockDoubts,
