@@ -280,7 +280,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
+- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
+- [FC3: An old decline kept her in a group unseen](bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
@@ -299,6 +301,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
+- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (not reached)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
@@ -354,7 +357,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
 - [C2: A relay caught up only from its neighbour](bugs/c2-a-relay-catches-up-only-from-its.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
-- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md)
 - [C5: A clean restart on a full disk cost a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md)
 - [C6: A starting relay did not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md)
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md)
@@ -382,7 +384,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [FB7: Only the command line says that an invitation was passed over](bugs/fb7-only-the-command-line-says-that-an-invitation-was-passed-over.md)
 - [FB8: A killed program's forked worker keeps the device locked](bugs/fb8-a-forked-worker-keeps-a-killed-programs-lock.md)
 - [FB10: `attach --once` called another file saved](bugs/fb10-a-key-passed-for-another-file.md)
+- [FC1: A paused request expired during an absence](bugs/fc1-a-paused-request-expired-during-an-absence.md)
+- [FC2: A Welcome outlasted its tree](bugs/fc2-a-welcome-outlasted-its-tree.md)
 - [FC4: The audit's scene of expiry crashed](bugs/fc4-the-audits-scene-of-expiry-crashed.md)
+- [FC5: An absence lifted the quota](bugs/fc5-an-absence-lifted-the-quota.md)
 - [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
 - [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
 - [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
@@ -716,7 +721,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N430: An acknowledgement that was due was delayed again](bugs/n430-a-due-acknowledgement-was-delayed.md)
 - [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
-- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
 - [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)

@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 
 use crate::fleet::Fleet;
 use crate::member::{Member, said};
+use crate::networks::{enrol_as, named_with, thin_proxy};
 
 /// Sends so many messages of so many bytes.
 pub(crate) fn fill(member: &Member, group: &str, messages: usize, bytes: usize) {
@@ -14,20 +15,26 @@ pub(crate) fn fill(member: &Member, group: &str, messages: usize, bytes: usize) 
     assert!(sent.status.success(), "{}", String::from_utf8_lossy(&sent.stderr));
 }
 
-/// The backlog is many times what a relay sends ahead of a device, so it takes many round trips.
+/// The backlog takes over six minutes on Bram's link, however fast the machine is.
 #[test]
 fn a_command_ends_without_another_groups_backlog_and_a_timeout_ends_the_wait_for_its_own() {
-    let fleet = Fleet::start(1, "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999");
-    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
-    for name in ["Busy", "Quiet"] {
-        bram.ok(&["create", name, "ada"]);
-    }
+    let limits = "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999";
+    let fleet = named_with(1, limits).launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| enrol_as(&fleet, name));
+    let [busy, _] = ["Busy", "Quiet"].map(|name| bram.ok(&["create", name, "ada"]).remove(0));
     fill(&ada, "Busy", 60_000, 100);
     ada.ok(&["send", "Busy", "the end"]);
 
-    bram.ok(&["send", "Quiet", "hello"]);
-    assert_eq!(said(&bram.ok(&["read", "Quiet"])), ["bram: hello"]);
-    let read = bram.plain(&["read", "Busy", "--new", "--timeout=200ms"]).output().unwrap();
+    let proxy = thin_proxy(&fleet);
+    let run = |args: &[&str]| {
+        let output = bram.plain(args).env("HTTPS_PROXY", &proxy).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        output
+    };
+    run(&["send", "Quiet", "hello", "--timeout=1h"]);
+    let quiet = run(&["read", "Quiet", "--timeout=1h"]);
+    assert_eq!(String::from_utf8_lossy(&quiet.stdout).matches("hello").count(), 1);
+    let read = run(&["read", busy["group"].as_str().unwrap(), "--new", "--timeout=3s"]);
     assert!(!String::from_utf8_lossy(&read.stdout).contains("the end"), "one of them waited");
     assert!(String::from_utf8_lossy(&read.stderr).contains("may be out of date"));
 }

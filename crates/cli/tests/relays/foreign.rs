@@ -150,7 +150,8 @@ fn enrol(
         client.generate_key_package_message(<_>::default(), <_>::default(), start).unwrap();
     let one_time = vec![package.to_bytes().unwrap().into()];
     line.send(vec![Stock { batch: 1, one_time, ..Stock::default() }.into()]);
-    assert!(matches!(hear(line), Kind::Shelf(shelf) if shelf.one_time == 1));
+    let answer = hear(line);
+    assert!(matches!(&answer, Kind::Shelf(shelf) if shelf.one_time == 1), "{answer:?}");
     (client, secret)
 }
 

@@ -21,7 +21,11 @@ type Carry = fn(&mut TcpStream, &mut TcpStream) -> io::Result<u64>;
 
 /// Relays, not yet launched, that everybody knows by [`HOST`].
 fn named(count: usize) -> Fleet {
-    let mut fleet = Fleet::init(count, "");
+    named_with(count, "")
+}
+
+pub(crate) fn named_with(count: usize, settings: &str) -> Fleet {
+    let mut fleet = Fleet::init(count, settings);
     let copies = (0..count).map(|node| fleet.path(node, "federation.toml"));
     for path in copies.chain([fleet.dir.path().join("federation.toml")]) {
         let text = fs::read_to_string(&path).unwrap();
@@ -43,13 +47,17 @@ fn ip(fleet: &Fleet) -> Ipv4Addr {
     *fleet.address(0).parse::<SocketAddrV4>().unwrap().ip()
 }
 
-/// Enrols ada. The invitation too must be made with the stand-in resolver.
 fn enrol(fleet: &Fleet) -> Member {
-    let ada = Member::at(fleet, "ada");
-    let invited = ada.plain(&["invite", "ada"]).output().unwrap();
+    enrol_as(fleet, "ada")
+}
+
+/// The invitation too must be made with the stand-in resolver.
+pub(crate) fn enrol_as(fleet: &Fleet, name: &str) -> Member {
+    let member = Member::at(fleet, name);
+    let invited = member.plain(&["invite", name]).output().unwrap();
     assert!(invited.status.success(), "{invited:?}");
-    ada.ok(&["enrol", str::from_utf8(&invited.stdout).unwrap().trim()]);
-    ada
+    member.ok(&["enrol", str::from_utf8(&invited.stdout).unwrap().trim()]);
+    member
 }
 
 /// A command's exit code and standard error.
@@ -285,19 +293,20 @@ fn thin_link(from: &mut TcpStream, to: &mut TcpStream) -> io::Result<u64> {
     Ok(0)
 }
 
+/// Starts a proxy with that link, and returns its URL.
+pub(crate) fn thin_proxy(fleet: &Fleet) -> String {
+    format!("http://{}@{}", CREDENTIALS[0], front_with(fleet, 0, http_proxy, thin_link).0)
+}
+
 /// What ada reads over a thin link, with no `--timeout`, once ben has done this in their group.
 fn read_on_thin_link(act: fn(&Member)) -> Vec<String> {
     let fleet = named(1).launched();
-    let (ada, ben) = (enrol(&fleet), Member::at(&fleet, "ben"));
-    let invited = ben.plain(&["invite", "ben"]).output().unwrap();
-    ben.ok(&["enrol", str::from_utf8(&invited.stdout).unwrap().trim()]);
+    let (ada, ben) = (enrol(&fleet), enrol_as(&fleet, "ben"));
     ben.ok(&["create", "Quay", "ada"]);
     let group = ada.ok(&["accept", "Quay"]).remove(0);
     act(&ben);
-    let (proxy, _asked) = front_with(&fleet, 0, http_proxy, thin_link);
     let mut read = ada.command(&["read", group["group"].as_str().unwrap(), "--all"]);
-    read.env_remove("HAWSER_TIMEOUT")
-        .env("HTTPS_PROXY", format!("http://{}@{proxy}", CREDENTIALS[0]));
+    read.env_remove("HAWSER_TIMEOUT").env("HTTPS_PROXY", thin_proxy(&fleet));
     let output = read.output().unwrap().stdout;
     said(&Vec::from_iter(output.lines().map(|it| serde_json::from_str(&it.unwrap()).unwrap())))
 }
