@@ -266,6 +266,7 @@ Measurements, soaks and independent checks.
 - [Catching up was checked independently](runs/catching-up-was-checked.md)
 - [The first fixes after 414cbc76, and what is left of them](runs/the-first-fixes-after-414cbc76.md)
 - [The second fixes after 414cbc76, and what is left of them](runs/the-second-fixes-after-414cbc76.md)
+- [The third fixes after 414cbc76, and what is left of them](runs/the-third-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 
@@ -289,6 +290,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
+- [LC3: A few of the simulator's seeds fail, untraced](bugs/lc3-a-few-simulator-seeds-fail-untraced.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -301,7 +303,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
-- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (not reached)
+- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)

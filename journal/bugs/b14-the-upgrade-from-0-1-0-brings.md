@@ -14,3 +14,5 @@ Open: The upgrade from 0.1.0 takes a disappearing message that only `search` had
 If it erases the message by the old deadline, one user loses words that she never saw. If not, the other sees them again.
 
 **Test.** [`b14_disappeared_message_returns.py`](../../audit/bugs/upgrade/b14_disappeared_message_returns.py), expected to fail.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof holds.

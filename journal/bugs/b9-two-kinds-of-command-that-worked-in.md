@@ -15,3 +15,5 @@ An empty list alone still exits with 2, as the guide has promised since, because
 
 **Proof,** by an independent check, that the case which is left has no fix. The guide of 0.1.0 says nothing of an empty list, and that of `414cbc76` says that one is refused. The same command cannot both succeed and fail,
 so only refusing it keeps every program working that follows a released guide. It loses nothing: the list names nobody, and the error says so.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof holds.

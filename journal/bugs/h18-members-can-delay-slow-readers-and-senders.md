@@ -89,3 +89,5 @@ to be suspended, so there is never a moment at which no honest member is rejoini
 
 Four colluders once delayed an addition past 10 s, in seed 91200579. That seed passed even before these fixes, and nothing like it was found again. People take turns, so each colluder can still add
 a lease and a second's pause to another person's wait.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that this proves only that a gap needs a limit.

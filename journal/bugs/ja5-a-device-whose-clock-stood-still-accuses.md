@@ -17,3 +17,5 @@ No member and not the authority signs anything else in either, so the device is 
 Asking a majority of relays would help only where most are honest, which this alarm does not assume.
 
 **Test.** `the_alarm_for_an_early_gap_names_the_devices_clock_too`.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found this a trade-off, and no proof. A majority of the nodes could attest the time.

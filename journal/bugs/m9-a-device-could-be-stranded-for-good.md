@@ -36,3 +36,5 @@ So either somebody makes something that it knows lead to them, or somebody tells
 and a device that had not been connected meanwhile could not send, although two relays that it knew were running. Ending one drain with `hawser admin add` mended that at once, and nothing was lost.
 A drained node turned a device away without giving it the list of relays. [It no longer does](../decisions/draining-is-advice.md), and invitations can now carry a fallback address for the case above.
 `a_device_that_knows_only_drained_relays_finds_the_one_that_was_added` fails without that. It shows that a plain `add` and `drain` are enough, with no relay lost.
+
+The independent test of the fixes at `bf903d15` found the proof sound, given that the cluster may grow while devices are offline.

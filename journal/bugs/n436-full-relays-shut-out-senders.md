@@ -44,11 +44,12 @@ The simulator shows it with 30 phones on three relays, and a turn every 1.6 s. N
 
 **Not explained.** Five of the unanswered senders had no answer from their first message on. They may be joiners, whose sends the generator holds until they have their seats.
 
-**Fix.** A device whose message waits behind a backlog of over 32 records says so in its Credit, and doubles its receive window. Such sessions [share seven of every eight turns](../../crates/relay/src/gateway/lanes.rs) at history.
-Behind 1,000 records, the simulated send took 30 s with three turns in four and the usual window, and is now within the checker's 20 s.
+**Tried.** A device whose message waits behind a backlog of over 32 records says so in its Credit, and doubles its receive window. Such sessions [share seven of every eight turns](../../crates/relay/src/gateway/lanes.rs) at history.
+Behind 1,000 records, the simulated send took 30 s with three turns in four and the usual window, and under the checker's 20 s with these. Once merged with the other fixes it takes 36 s again:
+the sender reads about 50 records a second, where another reads about 6, but it changes relay twice, for 4 or 5 s each time. Why it does was not traced.
 
 **Cost.** Any device can make that claim, and the others then catch up at as little as an eighth of the rate. If most of a relay's returning devices have something to send, none gains.
 A change of members does not make the claim, and an answer can wait 1.5 s behind records, and not 0.75 s. The run on forty machines has not been repeated.
 One at `--scale 1000`, with 90% of devices online and 390 connections a relay, had not drained when it was stopped after over five minutes. Its machine was heavily overloaded, and the cause was not traced.
 
-**Test.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` was an expected failure.
+**Test.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` is an expected failure.

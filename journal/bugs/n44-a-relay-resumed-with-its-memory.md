@@ -50,3 +50,5 @@ With an older device, so does one that is migrated live. The systemd unit makes 
 `a_machine_that_is_put_back_with_its_memory_does_not_vote_with_a_node_that_was_down` has none, and is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.
 
 **Independent check.** The offsets and the flag agree with the device's published layout, and `systemd-analyze verify` finds no fault in the unit's settings. The kernel fails a read that an update holds up for too long, and the node then restarts without its votes, which is safe.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found this a trade-off, and no proof. Larger quorums for elections are left to try.

@@ -39,3 +39,5 @@ But it also went on trusting a thief's phone that it had first seen in a fork, a
 Checked independently: with this bug's fix reverted, the first two tests fail in either scene.
 
 The undoing was checked independently too. The deleted test asserted only the narrowing, and what it showed is again part of this open bug. Every test in `forks.rs` from before the narrowing is as it was, line for line.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof holds for a device that has no help.

@@ -19,3 +19,5 @@ A later build had 84% at a load of 3, and 2.66 s beside the flood.
 **Cause.** It was not traced. We guess that it is the [window's](../decisions/one-limiter-for-each-resource.md) probe, which empties the queue on purpose, and for the flood [the slow start](n330-goodput-dips-as-a-surge-begins.md).
 
 **Tests.** `at_three_and_ten_times_what_the_links_carry_goodput_never_dips_whatever_the_seed` and `a_flood_waits_behind_a_heavier_load_whatever_the_seed` are expected to fail.
+
+With [the confirmation of each batch](../decisions/a-majority-confirms-each-batch.md), the least goodput was 74 to 89% over the seeds and settings that were tried. The setting that was kept is one with which the tests' seed passes, so that pass is no evidence.

@@ -31,3 +31,5 @@ but the leader cannot check a proposal's membership tag, so one member could the
 Checked independently: both tests fail without their halves, and the trace of seed 274899420417484 shows four colluders' turns ahead of the second phone, and no refusal by the new rule. The old expected failure is kept unchanged as a passing
 test, and its successor has the same crowd and bound. No honest device was locked out: `a_rejoin_is_done_within_five_seconds_whenever_the_leader_changes`. The attackers of `rejoins_do_not_starve_a_sender` now have
 their invited rejoins refused, which weakens it, so `rejoins_on_turns_that_were_given_for_them_do_not_starve_a_sender` holds those that are taken to the same bounds, a removal's included.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof does not cover additions.

@@ -62,3 +62,5 @@ lost their unsynced writes 47 times in 100 s under load, 15 of them while the th
 
 **Tests that changed.** The simulator's `kill` now leaves the witness. The older scenarios and seeds call `stop`, which does exactly what `kill` did, so they still try restarts under new ids.
 That was checked independently: `stop` is `kill` and the loss of the witness, and every older use has it. The harness and the audit scripts have no `run_dir` unless the machine has `/run/hawser`, so their restarts are as suspect as before.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the argument holds only if both failures come at once. While one node is long down, the others could agree that every quorum needs both.

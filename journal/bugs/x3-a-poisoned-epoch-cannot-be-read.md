@@ -178,3 +178,5 @@ overtakes one is kept with it, and applied again when it comes.
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/client/tests/core/escrow.rs) plays the attacks.
 `any_amount_can_wait_behind_a_delayed_message` is an expected failure.
 So is `a_gap_of_any_size_is_filled_however_late_the_answer_comes`, in the scene in which `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` bounds today's loss.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that what is left has fixes to try: held messages could go to the disk, and a member that the same commit added can check that commit's key packages.

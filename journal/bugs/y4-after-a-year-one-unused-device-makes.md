@@ -21,3 +21,5 @@ A device makes a new one when it renews. The default term is now 730 days, and n
 A second, post-dated package would work, and would double what every node keeps in memory for each such device. It was not built.
 
 **Test.** `a_device_that_has_been_off_for_over_a_year_can_be_added` and `a_device_can_be_added_for_as_long_as_it_is_valid`. `so_can_one_whose_term_is_longer_than_the_default` is expected to fail.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof does not hold. The owner could get a place, and the device a seat when it next stocks.
