@@ -10,6 +10,8 @@ from known_issues import open_ids  # noqa: E402
 # The beginning of each statement that an open bug breaks.
 KNOWN = {
     "P2: all 5 lose power and 4 come back:": "R21",
+    "P2: 4 of 9 are dead and one other is restarted cleanly:": "R21",
+    "P2: writes resume with no operator after one more is restarted": "R21",
 }
 
 

@@ -4,7 +4,7 @@ Bug: R21
 
 Found by: the independent review of `48cb672` (consensus; the promises, checked from outside).
 
-Open: With an odd number of relays and the largest minority down, a power cut to one more stops reads and writes until the missing relays are back or are declared dead, and so does one relay that stays down after a power cut to all (on an even number it takes two); nothing is lost.
+Open: While the largest minority is down, rebooting one more relay stops reads and writes until the others return or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
 
 **How it showed.** With one relay of three down, `systemctl restart` of another left both waiting for the first.
 
@@ -33,13 +33,13 @@ up, and a [cold start](../decisions/cold-starts-are-unanimous.md) waits for ever
 So the systemd unit keeps the directory only through a restart, and `systemctl stop` empties it. A restart used to cure such a node. Now it halts and destroys its witness when a leader's heartbeat shows
 that it has forgotten entries. If its vote is asked for first, it can fork a shard, [as before](n44-a-relay-resumed-with-its-memory.md). The guide says to boot from such a snapshot's disk.
 
-**An orderly stop** now [leaves the votes with a peer](../decisions/a-clean-stop-leaves-its-votes.md), if the others have no majority without them. That covers `systemctl stop`, containers and reboots.
-A node that was stopped while it could be spared leaves none. The tests are `a_bare_majority_outlasts_orderly_reboots_and_restarts`, `votes_that_were_left_with_a_peer_never_come_back_to_an_old_disk`
-and, on real relays, `two_relays_of_three_outlast_orderly_reboots`.
+**Tried.** `491ef2fd` had two fixes. Both were undone, as an independent test showed that they could lose messages and fork a group, which is worse than this bug.
 
-**An even list** starts cold without the missing nodes, after 7 s, if every majority must have a node that is present and has lost nothing. That is so if half of the nodes still have their ids, or if only one is missing, since at most a minority are damaged.
-It needs a majority present and no change of the nodes under way. The cost is that if *all* the others were restored from backups, the one that was missing can no longer save the later entries.
-The tests are `a_bare_majority_of_an_even_list_outlasts_a_reboot_even_onto_an_old_disk` and `an_even_list_resumes_after_a_power_cut_to_all_without_one_node_but_not_without_two`. The model has three nodes, and does not cover this.
+- A node that could not be spared [left its votes with a peer](../decisions/a-clean-stop-leaves-its-votes.md) as it stopped. That caused GC1 and GC7.
+- An even list started cold without the missing nodes, if every majority had to have a node that was present and had lost nothing. That caused GC3 and GC5, and widened GC2.
+  `a_bare_majority_of_an_even_list_outlasts_a_reboot_even_onto_an_old_disk` and `an_even_list_resumes_after_a_power_cut_to_all_without_one_node_but_not_without_two` are now expected to fail.
+
+Neither was in the model. Each of those entries names what another attempt would need.
 
 **Why a power cut on an odd list cannot be made safe.** Of nodes A, B and C, let an entry be on B and C alone. C is cut off, and B reboots. If B's disk was put back from
 before that entry, then A and B hold exactly what they would if the entry had never been written, and hear the same. Resuming in the one case means resuming in

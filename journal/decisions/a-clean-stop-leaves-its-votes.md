@@ -2,7 +2,9 @@
 
 **The problem.** With the largest minority down, an orderly reboot stopped the cluster ([R21](../bugs/r21-a-restart-stops-a-bare-majority.md)). Nothing on the node's own disk can show that the disk is current.
 
-**The rule** ([`escrow.rs`](../../crates/cluster/src/escrow.rs)). The node takes no more input, makes a last write, and gives that write's stamp and its replica ids to one peer. The peer keeps them in memory, and offers them to
+**This was built in `491ef2fd`, and undone** for GC1 and GC7.
+
+**The rule.** The node takes no more input, makes a last write, and gives that write's stamp and its replica ids to one peer. The peer keeps them in memory, and offers them to
 the first later process that it hears, and to no other. That process takes them if its log ended with that write.
 
 The ids must never be in two places. Suppose that the next process kept them by its restart marker, out of the peer's hearing, and committed entries. A backup from the time of the stop could then get them from the peer.

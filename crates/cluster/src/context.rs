@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::connectivity::Connectivity;
-use crate::escrow::Deposit;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
 use crate::fetch_windows::FetchWindows;
@@ -210,13 +209,6 @@ impl Context {
         let (echoed, now) = (self.stamped(heartbeat.echo), self.now);
         let peer = self.peers.get_mut(&from);
         peer.is_some_and(|it| it.rewind.has_own_clock_stood(heartbeat.awake, echoed, now))
-    }
-
-    pub(crate) fn hold_deposit(&mut self, from: NodeId, deposit: Deposit, echo: u64) {
-        let echoed = self.stamped(echo);
-        if let Some(peer) = self.peers.get_mut(&from) {
-            peer.escrow.hold(deposit, echoed);
-        }
     }
 
     pub(crate) fn hear_node_heartbeat(&mut self, from: NodeId, node_heartbeat: NodeHeartbeat) {

@@ -51,7 +51,6 @@ mod connectivity;
 mod context;
 mod driver;
 mod egress;
-mod escrow;
 mod event;
 mod expiry;
 mod fetch_windows;

@@ -14,7 +14,6 @@ use crate::clock::Reading;
 use crate::codec::Malformed;
 use crate::config::Timing;
 use crate::egress::Path;
-use crate::escrow::Escrow;
 use crate::lane::{Inbox, Lane, Outbox, SendQueue};
 use crate::rewind::RewindCheck;
 use crate::wire::{Item, NodeHeartbeat, Route};
@@ -24,7 +23,6 @@ pub(crate) struct Peer {
     outboxes: [Outbox; 2],
     inboxes: [Inbox; 2],
     pub(crate) rewind: RewindCheck,
-    pub(crate) escrow: Escrow,
     /// Its latest node heartbeat, and when that came.
     node_heartbeat: Option<(Instant, NodeHeartbeat)>,
     /// The same time, on the context's waking clock.
@@ -89,7 +87,6 @@ impl Peer {
         lane: Lane,
         frame: Bytes,
         route: Route,
-        now: Instant,
     ) -> Result<Vec<Item>, Malformed> {
         let inbox = &mut self.inboxes[lane as usize];
         let (session, mut items) = (inbox.session, inbox.open(frame, route)?);
@@ -98,7 +95,6 @@ impl Peer {
         }
         if inbox.session != session {
             self.rewind.forget_clock();
-            self.escrow.note_new_process(now);
             self.node_heartbeat.iter_mut().for_each(|(_, it)| it.sync_time = None);
         }
         for item in &items {
@@ -111,11 +107,6 @@ impl Peer {
         }
         items.retain(|item| !inbox.was_interrupted || !matches!(item, Item::Replica(..)));
         Ok(items)
-    }
-
-    /// Whether its process has been told to stop.
-    pub(crate) fn is_leaving(&self) -> bool {
-        self.node_heartbeat().is_some_and(|it| it.leaving)
     }
 
     /// Whether something large is on its way from it, on the log lane.

@@ -12,8 +12,6 @@ use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta};
 /// What a disk holds when a node starts.
 pub struct Recovered {
     pub(crate) shards: BTreeMap<ShardId, StoredShard>,
-    /// That of the log's last write, or zero.
-    pub(crate) stamp: u64,
     /// Empty unless a [restart marker](crate::restart_marker) vouches for the log.
     pub(crate) votes: Votes,
 }

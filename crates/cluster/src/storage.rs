@@ -113,8 +113,6 @@ pub struct Write {
     pub(crate) parts: Vec<(ShardId, ShardWrite)>,
     /// These are for the [restart marker](crate::restart_marker), and never for the disk.
     pub(crate) votes: Votes,
-    /// Its stamp, unless the disk may draw one.
-    pub(crate) stamp: Option<u64>,
 }
 
 /// Changes to one shard, in the order of the fields.

@@ -17,7 +17,6 @@ use self::fetch::FetchItem;
 use crate::branch::Branch;
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
-use crate::escrow::Deposit;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
@@ -39,10 +38,6 @@ pub(crate) enum Item {
     Leavers(Vec<NodeId>),
     /// The receiver is [repeating the frames](crate::lane::Inbox::rewound_session) of this session.
     Rewound(u64),
-    /// The sender's votes, to hold in [escrow](crate::escrow), and the last stamp that it had.
-    Deposit(Deposit, u64),
-    /// The votes that the receiver's last process left with the sender.
-    Returned(Deposit),
     Replica(ShardId, ShardItem),
 }
 
@@ -89,8 +84,6 @@ pub(crate) struct NodeHeartbeat {
     /// Its waking clock, to a tenth of a second.
     pub(crate) awake: Duration,
     pub(crate) tenure: Tenure,
-    /// Whether its process has been told to stop.
-    pub(crate) leaving: bool,
     /// A checksum of the voters that it is in touch with, itself included.
     pub(crate) circle: u16,
     /// Whether the sender votes in every shard, and is caught up.
@@ -190,7 +183,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 20;
+const FIRST_RAFT_TAG: u8 = 18;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -220,12 +213,10 @@ impl Item {
                 out.varint(node_heartbeat.tenure.id.into());
                 out.varint(node_heartbeat.tenure.writes);
                 out.varint(node_heartbeat.circle.into());
-                let NodeHeartbeat { catching_up, slow_reads, leaving, interval, .. } =
-                    *node_heartbeat;
-                let flags =
-                    u64::from(catching_up) | u64::from(slow_reads) << 1 | u64::from(leaving) << 2;
+                let NodeHeartbeat { catching_up, slow_reads, interval, .. } = *node_heartbeat;
+                let flags = u64::from(catching_up) | u64::from(slow_reads) << 1;
                 let interval_cs = interval.as_millis().div_ceil(10) as u64;
-                out.varint(flags | interval_cs << 3);
+                out.varint(flags | interval_cs << 2);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -243,15 +234,6 @@ impl Item {
             Self::Rewound(session) => {
                 out.byte(15);
                 out.varint(*session);
-            }
-            Self::Deposit(deposit, echo) => {
-                out.byte(18);
-                deposit.encode(out);
-                out.varint(*echo);
-            }
-            Self::Returned(deposit) => {
-                out.byte(19);
-                deposit.encode(out);
             }
             Self::Request(request) => {
                 out.byte(3);
@@ -273,8 +255,6 @@ impl Item {
             3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
             15 => Self::Rewound(input.varint()?),
-            18 => Self::Deposit(Deposit::decode(input, route.from)?, input.varint()?),
-            19 => Self::Returned(Deposit::decode(input, route.to)?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }
@@ -307,14 +287,8 @@ impl NodeHeartbeat {
             ..Self::default()
         };
         let bits = input.varint()?;
-        let interval = Duration::from_millis((bits >> 3).saturating_mul(10));
-        Ok(Self {
-            catching_up: bits & 1 != 0,
-            slow_reads: bits & 2 != 0,
-            leaving: bits & 4 != 0,
-            interval,
-            ..head
-        })
+        let interval = Duration::from_millis((bits >> 2).saturating_mul(10));
+        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, interval, ..head })
     }
 }
 

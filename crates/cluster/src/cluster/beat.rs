@@ -32,7 +32,6 @@ impl Cluster {
         self.review_introductions();
         self.choose_links();
         self.give_up_silent_quorum();
-        self.review_succession();
         let others_serve = self.others_serve();
         let context = &mut self.context;
         let timing = context.config.timing;
@@ -82,7 +81,7 @@ impl Cluster {
 
         self.forward_requests();
         for shard in &mut self.shards {
-            if self.context.failure.is_none() && self.succession.parting.is_none() {
+            if self.context.failure.is_none() {
                 shard.beat(&mut self.context);
             }
         }
@@ -331,8 +330,7 @@ impl Cluster {
             echo: 0,
             held_ms: 0,
             awake: context.awake,
-            tenure: self.succession.tenure,
-            leaving: context.leaving,
+            tenure: self.tenure,
             circle: context.connectivity.circle(),
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
@@ -363,10 +361,7 @@ impl Cluster {
             let behind = peer.live
                 && theirs.is_some_and(|it| it.node_list_version < node_heartbeat.node_list_version);
             let rewound = peer.inbox(Lane::Log).rewound_session();
-            let has_votes = peer.votes();
-            let offer = peer.escrow.offer(has_votes);
             let outbox = peer.outbox(Lane::Log);
-            offer.into_iter().for_each(|it| outbox.push_express(&Item::Returned(it)));
             rewound.into_iter().for_each(|session| outbox.push_express(&Item::Rewound(session)));
             outbox.push_express(&Item::NodeHeartbeat(node_heartbeat));
             if behind {

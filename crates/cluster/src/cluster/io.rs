@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::succession::LastWrite;
 use super::{Cluster, Frame};
 use crate::codec::Malformed;
 use crate::context::Context;
@@ -15,6 +14,7 @@ use crate::node_list::Node;
 use crate::peer::Peer;
 use crate::read_times::Queue;
 use crate::replica::Replica;
+use crate::restart_marker::{Tenure, Votes};
 use crate::storage::{DiskError, Done, Job, Write};
 use crate::wire::{Item, Route, ShardItem};
 
@@ -56,7 +56,7 @@ impl Cluster {
         let context = &mut self.context;
         context.set_time(now);
         let Some(peer) = context.peers.get_mut(&from) else { return Ok(()) };
-        let (mut news, mut items) = (false, peer.open(lane, frame, route, context.now)?);
+        let (mut news, mut items) = (false, peer.open(lane, frame, route)?);
         // A heartbeat may show that this node must act on nothing more.
         items.sort_by_key(|item| !matches!(item, Item::NodeHeartbeat(_)));
         for item in items {
@@ -78,10 +78,6 @@ impl Cluster {
                         self.shards.iter_mut().for_each(|it| it.halt(DiskError::Resumed, context));
                     }
                 }
-                Item::Deposit(deposit, echo) => context.hold_deposit(from, deposit, echo),
-                Item::Returned(_) | Item::Request(_) | Item::Replica(..)
-                    if self.succession.parting.is_some() => {}
-                Item::Returned(deposit) => self.inherit(deposit),
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(request) => self.shards[0].change_node_list(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.
@@ -116,7 +112,7 @@ impl Cluster {
                     tracing::info!("the log has room again");
                 }
                 self.shards.iter_mut().for_each(|shard| shard.written(context));
-                self.end_write();
+                self.tenure.writes += 1;
                 self.may_fetch = true;
             }
             Done::Full if self.writing_since.is_none() => {}
@@ -218,15 +214,17 @@ impl Cluster {
             let shards = self.shards.iter_mut().zip((0..).map(ShardId));
             let parts: Vec<_> =
                 shards.filter_map(|(it, id)| Some((id, it.take_write()?))).collect();
-            let stamp = self.succession.parting.map(|it| it.stamp);
-            if !parts.is_empty() || stamp.is_some() {
+            if !parts.is_empty() {
                 self.writing_since = Some(self.context.awake);
                 if let Some((_, grown_bytes)) = &mut self.saving_since {
                     let entries = parts.iter().flat_map(|(_, part)| &part.entries);
                     *grown_bytes += entries.map(|entry| entry.data.len()).sum::<usize>();
                 }
                 self.next_write = now + self.context.config.timing.sync_gap;
-                return Some(Job::Write(Write { parts, votes: self.begin_write(), stamp }));
+                let ids = self.shards.iter().map(Replica::id).collect();
+                // The marker is set once this write is done, and peers may then have heard of it.
+                let tenure = Tenure { writes: self.tenure.writes + 1, ..self.tenure };
+                return Some(Job::Write(Write { parts, votes: Votes { ids, tenure } }));
             }
         }
         let Context { jobs, read_times, awake, .. } = &mut self.context;
@@ -239,10 +237,6 @@ impl Cluster {
 
     fn write_due(&self) -> Option<Instant> {
         let due = self.shards.iter().filter_map(|shard| shard.write_due(&self.context)).min();
-        let due = match self.succession.parting {
-            Some(parting) => (parting.last_write == LastWrite::Due).then_some(self.context.now),
-            None => due,
-        };
         Some(due.filter(|_| self.writing_since.is_none())?.max(self.next_write))
     }
 

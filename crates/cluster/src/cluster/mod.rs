@@ -7,7 +7,6 @@ mod beat;
 mod introductions;
 mod io;
 mod stall;
-mod succession;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,7 +15,6 @@ use bytes::Bytes;
 
 use self::introductions::Introductions;
 pub use self::stall::Stall;
-use self::succession::Succession;
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
 use crate::completeness::Completeness;
@@ -29,6 +27,7 @@ use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::recovered::{Recovered, StoredShard};
 use crate::replica::{ProposeError, Replica, Round};
+use crate::restart_marker::Tenure;
 use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
@@ -77,7 +76,7 @@ pub struct Cluster {
     /// The nodes to keep links with.
     links: Vec<Node>,
     introductions: Introductions,
-    succession: Succession,
+    tenure: Tenure,
     clock: Clock,
     /// Its replicas' ids when it took the oldest death that still waits. A cold start changes one.
     ids_at_death: Vec<ReplicaId>,
@@ -116,7 +115,8 @@ impl Cluster {
         config.validate()?;
         let ids = (0..config.homes.len() as u16).map(ShardId);
         let mut context = Context::new(config, seed, now);
-        let succession = Succession::new(recovered.stamp, &mut recovered.votes, &context);
+        let fresh = Tenure { id: context.stamp() as u32 | 1, writes: 0 };
+        let tenure = if recovered.votes.tenure.id == 0 { fresh } else { recovered.votes.tenure };
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_else(StoredShard::empty);
             let former = recovered.votes.ids.get(usize::from(id.0)).copied();
@@ -141,7 +141,7 @@ impl Cluster {
             is_catching_up: false,
             links: Vec::new(),
             introductions: Introductions::default(),
-            succession,
+            tenure,
             clock: Clock::default(),
             ids_at_death: Vec::new(),
         };

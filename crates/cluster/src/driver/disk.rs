@@ -157,7 +157,7 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
         Ok((shard, StoredShard::read(shard, state, snapshot, last_index, &*engine)?))
     });
     let shards = shards.into_iter().collect::<Result<BTreeMap<_, _>, DiskError>>()?;
-    let recovered = Recovered { shards, stamp: writer.stamps.last, votes: Default::default() };
+    let recovered = Recovered { shards, votes: Default::default() };
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 

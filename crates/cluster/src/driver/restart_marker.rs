@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use crate::config::Config;
-use crate::ids::{NodeId, ReplicaId};
+use crate::ids::ReplicaId;
 use crate::restart_marker::{RestartMarker, Tenure, Votes};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -58,11 +58,10 @@ impl RestartMarkerFile {
 
         let this = Self { file, seal, boot, shards: config.homes.len(), path };
         let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        let [stamp, id, writes, trustee] = [(); 4].map(|()| words.next().unwrap_or(0));
+        let [stamp, id, writes] = [(); 3].map(|()| words.next().unwrap_or(0));
         let votes = Votes {
             ids: words.take(this.shards).map(ReplicaId).collect(),
             tenure: Tenure { id: id as u32, writes },
-            trustee: trustee.try_into().ok().map(NodeId),
         };
         let found = RestartMarker { stamp, votes };
         let found =
@@ -87,10 +86,9 @@ impl RestartMarkerFile {
     }
 
     fn encode(&self, restart_marker: &RestartMarker) -> Vec<u8> {
-        let RestartMarker { stamp, votes: Votes { ids, tenure, trustee } } = restart_marker;
+        let RestartMarker { stamp, votes: Votes { ids, tenure } } = restart_marker;
         let ids = (0..self.shards).map(|shard| ids.get(shard).map_or(0, |id| id.0));
-        let trustee = trustee.map_or(u64::MAX, |node| node.0.into());
-        let words = [*stamp, tenure.id.into(), tenure.writes, trustee].into_iter().chain(ids);
+        let words = [*stamp, tenure.id.into(), tenure.writes].into_iter().chain(ids);
         let (mut bytes, mut checksum) =
             (Vec::from_iter(words.flat_map(u64::to_le_bytes)), self.boot.clone());
         checksum.update(&bytes);

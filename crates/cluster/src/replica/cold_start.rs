@@ -16,8 +16,6 @@
 //! been emptied, rolled back or declared dead. That is a majority of the newest list, so no node
 //! summons or pledges until others have had time to introduce a newer one than its own. In case none
 //! can reach it, an old list also [expires](crate::expiry).
-//!
-//! An even list has some slack, and can [do without](Replica::can_do_without) some nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -49,8 +47,6 @@ pub(super) struct Ballot {
     until: Duration,
     /// Whom the recovery candidate waits for, by the ids that they had.
     asked_to_vote: Vec<ReplicaId>,
-    /// The nodes that it does without, and the version of the list by which it may.
-    absent: (Vec<NodeId>, u64),
     founding: bool,
 }
 
@@ -109,10 +105,6 @@ impl Replica {
             tracing::info!(shard = self.shard.0, term, "starting cold");
             let founding = !reports.values().any(|report| report.used);
             self.retire(term, None, asked_to_vote, founding, context);
-            if let Some(ballot) = &mut self.ballot {
-                let absent = context.node_list.voters().filter(|it| !reports.contains_key(it));
-                ballot.absent = (absent.collect(), context.node_list.version);
-            }
             self.pursue_ballot(context);
         }
     }
@@ -154,7 +146,7 @@ impl Replica {
     }
 
     /// Whether Raft could be restarted from the log without losing anything.
-    pub(super) fn is_at_rest(&self) -> bool {
+    fn is_at_rest(&self) -> bool {
         !self.dirty && self.writes.is_idle()
     }
 
@@ -211,7 +203,7 @@ impl Replica {
         if !diverged.is_empty() {
             return Err(ColdStart::Diverged(diverged));
         }
-        if !missing.is_empty() && !self.can_do_without(&missing, &reports, context) {
+        if !missing.is_empty() {
             return Err(ColdStart::Missing(missing));
         }
 
@@ -254,32 +246,6 @@ impl Replica {
         Ok(reports)
     }
 
-    /// Whether every majority has a node that has reported and has lost nothing. A node that still has
-    /// its id has lost nothing, and at most a minority of all have. On an odd list, the nodes that
-    /// have their ids could then elect a leader instead.
-    fn can_do_without(
-        &self,
-        missing: &[NodeId],
-        reports: &BTreeMap<NodeId, Report>,
-        context: &Context,
-    ) -> bool {
-        let listed = BTreeSet::from_iter(context.node_list.members().map(|node| node.id));
-        let (quorum, minority) = (majority(listed.len()), listed.len().saturating_sub(1) / 2);
-        let is_covered = |voters: &BTreeSet<ReplicaId>| {
-            let has_id = |id: &&ReplicaId| reports.get(&id.node()).is_some_and(|it| it.id == **id);
-            let others = voters.iter().filter(|id| !has_id(id) && !missing.contains(&id.node()));
-            voters.iter().map(|id| id.node()).eq(listed.iter().copied())
-                && missing.len() + others.count().min(minority) < quorum
-        };
-        let mut memberships = self.log().memberships_from(self.known_commit(context));
-        // A ballot that fails leaves no ids, so nodes that are only late are waited for.
-        self.election.leaderless_for(context) >= TIMEOUT * context.config.timing.election_timeout
-            && listed.len().is_multiple_of(2)
-            && reports.len() >= quorum
-            && reports.keys().chain(missing).all(|node| listed.contains(node))
-            && memberships.all(|it| is_covered(&it.voters) && is_covered(it.established()))
-    }
-
     pub(super) fn handle_recovery_vote_request(
         &mut self,
         vote_request: Envelope,
@@ -307,7 +273,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let id = ReplicaId::fresh(context.config.id, &mut context.rng);
-        (self.state.term, self.has_pledged) = (term, true);
+        self.state.term = term;
         self.state.whole |= founding;
         self.writes.next();
         self.restart(id, self.log().membership_at(self.applied).clone());
@@ -318,12 +284,11 @@ impl Replica {
             recovery_candidate: recovery_candidate.unwrap_or(id),
             until,
             asked_to_vote,
-            absent: Default::default(),
             founding,
         });
     }
 
-    pub(super) fn restart(&mut self, id: ReplicaId, membership: Arc<Membership>) {
+    fn restart(&mut self, id: ReplicaId, membership: Arc<Membership>) {
         let log = self.node.log_mut().take();
         self.node = RaftNode::start(id, log, self.state, self.applied, &membership);
         self.membership = membership;
@@ -361,10 +326,8 @@ impl Replica {
             }
         }
         // A newer list may have come since the ballot began.
-        let (mut excused, (absent, version)) = (self.dead(context), &ballot.absent);
-        excused.extend(absent.iter().filter(|_| *version == context.node_list.version));
-        let is_counted =
-            |node| excused.contains(&node) || pledged.iter().any(|id| id.node() == node);
+        let dead = self.dead(context);
+        let is_counted = |node| dead.contains(&node) || pledged.iter().any(|id| id.node() == node);
         let unanimous = pledged.len() > ballot.asked_to_vote.len()
             && context.node_list.members().all(|node| is_counted(node.id));
         if unanimous && self.is_at_rest() {

@@ -72,9 +72,6 @@ pub(crate) struct Replica {
     node: RaftNode,
     /// The id that it took over from an earlier process, if any.
     kept: Option<ReplicaId>,
-    /// One that it has been given since it started, and will take when it is next at rest.
-    inherited: Option<ReplicaId>,
-    has_pledged: bool,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
     state: ShardState,
     /// How far Raft has applied, which is never beyond what is durable here.
@@ -133,8 +130,6 @@ impl Replica {
         let mut recovered = Self {
             shard,
             kept,
-            inherited: None,
-            has_pledged: false,
             node: RaftNode::start(id, log, state, applied, &membership),
             state,
             applied,
@@ -161,27 +156,6 @@ impl Replica {
             recovered.follow_membership(context);
         }
         recovered
-    }
-
-    /// Takes the id of an earlier process, whose log this replica began with.
-    pub(crate) fn inherit(&mut self, id: ReplicaId, context: &mut Context) {
-        self.inherited = Some(id);
-        self.advance(context);
-        self.take_inherited_id(context);
-    }
-
-    /// The present id has promised nothing, unless it has pledged or been made a voter.
-    fn take_inherited_id(&mut self, context: &mut Context) {
-        let is_at_rest = self.is_at_rest() && !self.is_installing_snapshot();
-        let Some(id) = self.inherited.take_if(|_| is_at_rest) else { return };
-        let votes = |id| self.log().memberships_from(self.state.commit).any(|it| it.contains(id));
-        if votes(id) && !votes(self.id()) && !self.has_pledged {
-            self.restart(id, self.log().membership_at(self.applied).clone());
-            (self.kept, self.feed) = (Some(id), None);
-            self.node.abstain();
-            self.observe_role(context);
-            self.follow_membership(context);
-        }
     }
 
     pub(crate) fn leader(&self) -> Option<NodeId> {
@@ -232,7 +206,6 @@ impl Replica {
         }
         self.step_feed(context);
         self.advance(context);
-        self.take_inherited_id(context);
         self.trim(context);
         self.scrub_snapshot(context);
         if context.disk_is_full {

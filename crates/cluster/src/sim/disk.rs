@@ -168,7 +168,7 @@ impl Disk {
         let mut found = std::mem::take(&mut self.memory.0);
         self.check()?;
         let platter = self.platter.lock();
-        let (image, stamp) = (&platter.0, platter.0.stamps.last);
+        let image = &platter.0;
         if self.skips_stamps {
             found.stamp = image.stamps.last;
         }
@@ -187,7 +187,6 @@ impl Disk {
         });
         Ok(Recovered {
             shards: shards.collect::<Result<_, _>>()?,
-            stamp,
             votes: self.memory.0.votes.clone(),
         })
     }
@@ -212,8 +211,7 @@ impl Disk {
         match job {
             Job::Write(write) => {
                 self.tally.writes += 1;
-                *stamps =
-                    stamps.then(write.stamp.unwrap_or(NEXT_STAMP.fetch_add(1, Ordering::Relaxed)));
+                *stamps = stamps.then(NEXT_STAMP.fetch_add(1, Ordering::Relaxed));
                 self.unanswered = Some(RestartMarker { stamp: stamps.last, votes: write.votes });
                 for (id, part) in write.parts {
                     let shard = shards.entry(id).or_default();

@@ -29,7 +29,7 @@ const LISTENING: &str = "listening";
 const LOG_DEPTH: u32 = 3;
 
 pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it stops while \
-    this one is down. If it loses power, or another node stops meanwhile, it may stay stopped until the \
+    this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
     others are back, or are declared dead";
 
 const ONLY_NODE: &str = "a cluster of one has no node to spare. After a reboot, it stays stopped \

@@ -20,9 +20,6 @@ use crate::node::{NodeError, PARTING};
 /// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
 const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
 
-/// It may take this much longer to [leave its votes](Cluster::part) with a peer.
-const DEPOSIT: Duration = Duration::from_secs(3);
-
 /// How often a node that has just started looks whether its snapshots have been decoded.
 const STARTING_POLL: Duration = Duration::from_millis(2);
 
@@ -36,7 +33,7 @@ pub(super) fn run(
     let (mut mail, mut permit, mut leaving_since) = (Vec::new(), Some(permit), None);
     let mut began = Instant::now();
     while !shared.is_stopped()
-        && !leaving_since.is_some_and(|since| has_left(consensus.cluster_mut(), shared, since))
+        && !leaving_since.is_some_and(|since| has_left(consensus.cluster(), shared, since))
     {
         driver.flush(consensus.cluster_mut());
         std::thread::sleep(shared.rest().saturating_sub(began.elapsed()));
@@ -86,12 +83,7 @@ fn warn_if_indispensable(cluster: &Cluster, shared: &Shared) {
     }))]);
 }
 
-fn has_left(cluster: &mut Cluster, shared: &Shared, since: Instant) -> bool {
-    has_handed_over(cluster, shared, since) && cluster.part()
-        || since.elapsed() >= LEAVING[1] + DEPOSIT
-}
-
-fn has_handed_over(cluster: &Cluster, shared: &Shared, since: Instant) -> bool {
+fn has_left(cluster: &Cluster, shared: &Shared, since: Instant) -> bool {
     let alone =
         cluster.members().all(|other| other.id == cluster.id() || !cluster.is_live(other.id));
     let has_devices = shared.gateways.iter().any(|it| it.connections.load(Relaxed) > 0);

@@ -236,7 +236,8 @@ impl Inside {
     }
 
     fn knows_when_it_ran(&self) -> bool {
-        self.cluster.list_term.is_some() || self.cluster.shards.iter().all(|it| it.lag == 0)
+        let has_read_its_logs = self.cluster.shards.iter().all(|it| it.lag == 0);
+        self.cluster.list_term.is_some() || has_read_its_logs && self.logged_ms > 0
     }
 
     fn name(&self, id: NodeId, config: &Config) -> String {

@@ -1,0 +1,15 @@
+# One stale relay lets a restored minority start cold
+
+Bug: GC2
+
+Found by: the independent test of the fixes at `8495624a`.
+
+Open: If the cluster grows while a relay is cut off, and a minority is then restored from before that on the same side of the partition, they form a second cluster and can fork a group.
+
+**How it showed.** One of three relays was cut off, and the list grew to five. The other two founders were restored from before that, on its side of the partition. The three started cold with no operator, and a group forked.
+
+**Cause.** A cold start waits for the operator only if no node has had a leader since it started. A node that had one long ago vouches for nothing.
+
+**Not reached.**
+
+**Test.** [`gc2_a_restored_minority_starts_cold.py`](../../audit/bugs/votes/gc2_a_restored_minority_starts_cold.py), expected to fail.
