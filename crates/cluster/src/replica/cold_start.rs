@@ -255,7 +255,15 @@ impl Replica {
         self.advance(context);
         let current = vote_request.to == self.id() && vote_request.term > self.node.term();
         let dead = self.dead(context);
+        // The candidate's configuration may be older than this node's.
+        let is_accounted_for = |node: NodeId| {
+            context.node_list.standing(node).is_some()
+                || [context.config.id, vote_request.from.node()].contains(&node)
+                || dead.contains(&node)
+                || self.election.report(node, context).is_some()
+        };
         let is_free = context.has_listened
+            && context.config.nodes.iter().all(|it| is_accounted_for(it.id))
             && !context.is_outnumbered()
             && context.claimants().all(|node| dead.contains(&node));
         if current && is_free && self.leader.is_none() && self.is_at_rest() {
