@@ -37,15 +37,20 @@ fn a_device_added_while_offline_joins_29_days_later_through_any_node() {
 fn a_welcome_just_after_an_upgrade_outlasts_the_earlier_releases_checkpoint() {
     let mut dock = Dock::open(1);
     dock.node.host.version = 11;
+    dock.node.host.history.remove(&Stream::Trees(GROUP));
+    dock.node.skip_days(1.0);
     dock.commit(0, vec![]);
     dock.node.host.version = 12;
     dock.node.fail_over();
     let absent = dock.enrol();
     let add = dock.add(absent);
+    let has_tree = |dock: &Dock| dock.node.host.history.contains_key(&Stream::Trees(GROUP));
+    assert!(!has_tree(&dock));
     dock.commit(0, vec![add]);
+    assert!(has_tree(&dock), "the Welcome has no tree in key history");
     dock.node.skip_days(20.0);
     dock.commit(0, vec![]);
-    dock.node.skip_days(15.0);
+    dock.node.skip_days(70.0);
     dock.node.fail_over();
     dock.join(absent);
     assert_eq!(dock.members(), [0, absent]);
