@@ -282,11 +282,23 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
+- [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md) (not reached)
+- [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md) (not reached)
+- [DC4: `read` does not connect where only UDP works and the round trip is long](bugs/dc4-read-never-connects-on-a-long-udp-path.md) (not reached)
+- [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md) (not reached)
+- [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md) (tried)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FC3: An old decline kept her in a group unseen](bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md) (not reached)
-- [GC2: One stale relay lets a restored minority start cold](bugs/gc2-a-stale-relay-lets-a-restored-minority-start.md) (not reached)
+- [GC2: One stale relay lets a restored minority start cold](bugs/gc2-a-stale-relay-lets-a-restored-minority-start.md) (tried)
 - [GC6: On loopback, a restore in place resumes unasked](bugs/gc6-a-restore-in-place-is-not-noticed.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
+- [HC1: During a shrink no device can revoke a stolen phone](bugs/hc1-a-shrink-stops-revocations.md) (not reached)
+- [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md) (not reached)
+- [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md) (not reached)
+- [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md) (not reached)
+- [HC5: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (not reached)
+- [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md) (not reached)
+- [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md) (not reached)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
 - [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
@@ -369,6 +381,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
+- [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)

@@ -14,3 +14,5 @@ By reading, a group's first commit had the same fault if it was over 1 MiB, as i
 **Cost.** One more tree in key history for each group that is silent for a retention period before it has any there.
 
 **Test.** `a_welcome_just_after_an_upgrade_outlasts_the_earlier_releases_checkpoint`.
+
+At first every checkpoint between commits went into key history if that had no tree of the group. Silent groups' renewals then kept full disks full, as `expiry_frees_full_disks_however_many_silent_groups_there_are` showed. Now only one within 12 hours of the last does.

@@ -91,14 +91,16 @@ impl Which {
         let found = self.stored(session).await?;
         session.named.set(found.first().copied());
         let name = &self.group;
-        let wanted = fold(name);
+        let (wanted, namesakes) = (fold(name), found.clone());
         let former = move |device: &Device| {
+            // A stranger's request must not stand in for a group of the user's own.
+            if namesakes.iter().filter_map(|id| device.group(*id)).any(|it| it.is_accepted()) {
+                return None;
+            }
             let had_it = |it: &GroupView| it.unverified_name().is_some_and(|it| fold(it) == wanted);
             device.groups().find(had_it).map(|it| it.id())
         };
-        if found.is_empty()
-            && let Some(id) = session.client.inspect(former).await?
-        {
+        if let Some(id) = session.client.inspect(former).await? {
             return Err(usage(format!(
                 "\"{name}\" has been renamed, and this device has yet to learn to what; its id is {id}"
             )));

@@ -18,6 +18,10 @@ fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_
     let (ada, stolen) = (Member::enrol(&fleet, "ada", 0), Member::at(&fleet, "stolen"));
     let enrolled = stolen.ok(&["enrol", &fleet.invite(&["bram"]).to_code()]);
     ada.ok(&["create", "Quay"]);
+    // A node may answer before its own disk has the entry. One that has restarted has caught up.
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    fleet.await_ready(0);
     copy_folders(&mut fleet, &[0], "data", "backup");
     fleet.admin(&["revoke", text(&enrolled[0]["device"])]);
 

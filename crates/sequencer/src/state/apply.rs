@@ -118,15 +118,15 @@ impl StateMachine {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
                 if let Some(group) = group.filter(|group| group.epoch() == epoch) {
                     let checkpoints = &mut Arc::make_mut(group).checkpoints;
-                    // A large commit may follow, whose Welcomes would have no other tree.
-                    if effects.keeps_key_history && !checkpoints.has_lasting_tree() {
+                    // A large commit follows an early one, and its Welcomes would have no other tree.
+                    // A late one may only renew a silent group's, which must not fill key history.
+                    let is_kept = effects.keeps_key_history && checkpoints.is_recent(time_ms);
+                    if is_kept && !checkpoints.has_lasting_tree() {
                         effects.append(Stream::Trees(id), epoch, checkpoint.clone());
                     }
-                    let kind = if effects.keeps_key_history {
-                        MarkKind::Repeat
-                    } else {
-                        MarkKind::Passing
-                    };
+                    let has_tree = effects.keeps_key_history && checkpoints.has_lasting_tree();
+                    let kind =
+                        if is_kept || has_tree { MarkKind::Repeat } else { MarkKind::Passing };
                     let mark = checkpoints.add(kind, epoch, checkpoint.len(), time_ms);
                     effects.append(Stream::Checkpoints(id), mark.number, checkpoint);
                     return Ok(Applied::Checkpoint);

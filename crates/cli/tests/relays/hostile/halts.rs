@@ -172,8 +172,14 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
     let mut packages = Vec::new();
     for victim in [&ana, &ben] {
         let device = text(&victim.ok(&["status"])[0]["device"]).parse().unwrap();
-        line.send(vec![Claim { id: 1, device }.into()]);
-        let Some(Kind::Claimed(claimed)) = line.wait() else { panic!("no key package") };
+        let claimed = loop {
+            line.send(vec![Claim { id: 1, device }.into()]);
+            match line.wait() {
+                Some(Kind::Claimed(claimed)) => break claimed,
+                Some(Kind::Retry(_)) => {}
+                other => panic!("no key package: {other:?}"),
+            }
+        };
         packages.push(KeyPackage::from_bytes(&claimed.key_package).unwrap());
     }
     let spares: Vec<_> = (0..32)
