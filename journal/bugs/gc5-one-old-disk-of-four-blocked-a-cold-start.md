@@ -10,4 +10,4 @@ Found by: the independent test of the fixes at `8495624a`.
 
 **Fix.** That part of [R21's fix](r21-a-restart-stops-a-bare-majority.md) is undone.
 
-**Test.** [`gc5_one_old_disk_of_four_blocks_a_cold_start.py`](../../audit/bugs/votes/gc5_one_old_disk_of_four_blocks_a_cold_start.py).
+**Test.** None is needed: three of four relays no longer resume, which is R21, so the case cannot arise.
