@@ -284,7 +284,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md) (not reached)
 - [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md) (not reached)
-- [DC4: `read` does not connect where only UDP works and the round trip is long](bugs/dc4-read-never-connects-on-a-long-udp-path.md) (not reached)
 - [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md) (not reached)
 - [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md) (tried)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
@@ -292,7 +291,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GC2: One stale relay lets a restored minority start cold](bugs/gc2-a-stale-relay-lets-a-restored-minority-start.md) (tried)
 - [GC6: On loopback, a restore in place resumes unasked](bugs/gc6-a-restore-in-place-is-not-noticed.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HC1: During a shrink no device can revoke a stolen phone](bugs/hc1-a-shrink-stops-revocations.md) (not reached)
+- [HC1: During a shrink no device can revoke a stolen phone](bugs/hc1-a-shrink-stops-revocations.md) (tried)
 - [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md) (not reached)
 - [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md) (not reached)
 - [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md) (not reached)
@@ -305,6 +304,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [LC3: A few of the simulator's seeds fail, untraced](bugs/lc3-a-few-simulator-seeds-fail-untraced.md) (not reached)
+- [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -328,6 +328,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
 - [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
+- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
 - [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
@@ -382,6 +383,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
+- [DC4: `read` does not connect where only UDP works and the round trip is long](bugs/dc4-read-never-connects-on-a-long-udp-path.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
@@ -846,7 +848,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [U12: `relay --check` passes a `data_dir` that links to an unmounted volume](bugs/u12-relay-check-passes-a-data-dir-that.md)
 - [V1: `hawser read | less` took the device off the network](bugs/v1-read-into-a-pager-takes-the-whole.md)
 - [V2: Listeners waited in silence behind a suspended command](bugs/v2-listeners-wait-in-silence-behind-a-suspended.md)
-- [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md)
 - [V5: On a thin link, `read` never got past one long message](bugs/v5-on-a-thin-link-read-never-gets.md)
 - [V6: A bookmark was the read mark](bugs/v6-a-bookmark-was-the-read-mark.md)
 - [V7: Failures used up the storage limit](bugs/v7-failures-used-up-the-storage-limit.md)

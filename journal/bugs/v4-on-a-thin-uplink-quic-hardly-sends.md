@@ -4,6 +4,8 @@ Bug: V4
 
 Found by: the independent test of devices at `414cbc76`.
 
+Open: On an uplink of 20 kbit/s, the first send takes three times as long as over WebSocket alone.
+
 **How it showed.** On a thin uplink a five-letter message takes half a minute or stays queued, where WebSocket takes seconds.
 
 **Cause.** Several QUIC handshakes at once filled the uplink. The winner's Hello then took so long that the search began again, and its next winner closed that link.
@@ -12,8 +14,6 @@ Found by: the independent test of devices at `414cbc76`.
 
 Dropping QUIC when its first answer came late was worse, at 25 s. By then each dial had sent several full packets, and the WebSockets began again behind them.
 
-**Fix.** QUIC stops after one packet if that has had no answer in 0.4 s, and the WebSocket goes on. QUIC is dialled again 3 s later, or 8 s if TCP has connected. Three sends at 20 kbit/s each took 6.4 s, against about 5 s over WebSocket.
+Stopping QUIC after one packet that had no answer in 0.4 s gave 6.4 s. That was undone, as devices then failed to connect in time where only UDP works (DC4).
 
-**Cost.** With a round trip of over 0.4 s a device uses WebSocket, and where TCP is dropped too it connects 3.4 s later.
-
-**Test.** [`v4_quic_chokes_a_thin_uplink.py`](../../audit/bugs/device/v4_quic_chokes_a_thin_uplink.py), which was expected to fail.
+**Test.** [`v4_quic_chokes_a_thin_uplink.py`](../../audit/bugs/device/v4_quic_chokes_a_thin_uplink.py), expected to fail.

@@ -3,11 +3,8 @@
 //! QUIC usually has the head start. WebSocket has it while QUIC is in disfavour, and while another of
 //! the device's QUIC handshakes is under way, as several at once can fill a thin uplink. Neither is
 //! ever left out of the race, since the other may be blocked.
-//!
-//! QUIC is there to save packets on a good path. It gives up its head start if it is slow to be
-//! answered, and falls into disfavour if it falls silent early or is throttled.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -30,11 +27,7 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const ANSWERED_HEAD_START: Duration = Duration::from_secs(2);
 /// That of a WebSocket, when it goes first.
 const WEBSOCKET_HEAD_START: Duration = Duration::from_secs(3);
-/// It has this much more if TCP has connected, as a QUIC handshake would then only be in its way.
-const CONNECTED_HEAD_START: Duration = Duration::from_secs(5);
-/// QUIC stops if it has had no answer in this time. Its packets are full ones, and may be filling a thin uplink.
-const SLOW_ANSWER: Duration = Duration::from_millis(400);
-/// How long QUIC stays in disfavour.
+/// How long QUIC is in disfavour after a connection has fallen silent early, or been throttled.
 const DISFAVOUR: Duration = Duration::from_secs(600);
 
 /// A connection on which the relay has spoken, or is about to.
@@ -76,7 +69,7 @@ pub(super) struct Race<'a> {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("this QUIC handshake is slow, or another is under way")]
+#[error("another QUIC handshake is under way")]
 struct Outrun;
 
 impl Transports {
@@ -121,7 +114,7 @@ impl Race<'_> {
         }
         let is_favoured = *lock(quic_disfavoured_until) <= Some(Instant::now());
         if is_favoured && handshake.available_permits() > 0 {
-            match self.quic_first(dialer, Some(handshake)).await {
+            match self.quic_first(dialer, handshake).await {
                 Err(error) if error.is::<Outrun>() => {}
                 opened => return opened,
             }
@@ -138,40 +131,23 @@ impl Race<'_> {
         "UDP is throttled".into()
     }
 
-    /// With `handshake`, QUIC gives way if it is answered slowly, or while that is taken.
-    async fn quic_first(
-        &self,
-        dialer: &Dialer,
-        handshake: Option<&Semaphore>,
-    ) -> Result<Opened, Broken> {
+    /// QUIC gives way if its handshake is answered while `handshake` is taken.
+    async fn quic_first(&self, dialer: &Dialer, handshake: &Semaphore) -> Result<Opened, Broken> {
         let (answered, failed) = (Notify::new(), Notify::new());
-        let (has_yielded, is_connected) = (AtomicBool::new(false), AtomicBool::new(false));
         let quic = async {
             let mut permit = None;
             let on_answer = || {
-                if let Some(handshake) = handshake.filter(|_| permit.is_none()) {
+                if permit.is_none() {
                     permit = Some(handshake.try_acquire().map_err(|_| Outrun)?);
                 }
                 answered.notify_one();
                 Ok(())
             };
-            let slow = async {
-                sleep(SLOW_ANSWER).await;
-                handshake.is_some() && self.attempt.answered().is_none()
-            };
-            tokio::select! {
-                biased;
-                opened = self.quic(dialer, on_answer) => return opened.inspect_err(|_| failed.notify_one()),
-                true = slow => has_yielded.store(true, Ordering::Relaxed),
-            }
-            self.late_quic(dialer, &is_connected).await
+            self.quic(dialer, on_answer).await.inspect_err(|_| failed.notify_one())
         };
         let after = async |head_start| {
             tokio::select! { () = sleep(head_start) => {}, () = failed.notified() => {} }
-            match self.watched_websocket(&is_connected).await {
-                Err(_) if has_yielded.load(Ordering::Relaxed) => Err(Outrun.into()),
-                opened => opened,
-            }
+            self.websocket().await
         };
         let fallback = async {
             tokio::select! {
@@ -199,51 +175,35 @@ impl Race<'_> {
     }
 
     async fn websocket_first(&self, dialer: &Dialer) -> Result<Opened, Broken> {
-        let is_connected = AtomicBool::new(false);
-        let websocket = self.watched_websocket(&is_connected);
+        let late_quic = async {
+            sleep(WEBSOCKET_HEAD_START).await;
+            // It waits its turn, and a dead relay's dial keeps the next one waiting only a while.
+            let permit = self.transports.handshake.acquire().await;
+            let turn = async {
+                sleep(WEBSOCKET_HEAD_START).await;
+                drop(permit);
+                std::future::pending().await
+            };
+            tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
+        };
+        let websocket = self.websocket();
         tokio::pin!(websocket);
         let opened = tokio::select! {
             biased;
             opened = &mut websocket => opened,
-            opened = self.late_quic(dialer, &is_connected) => if opened.is_ok() { opened } else { websocket.await },
+            opened = late_quic => if opened.is_ok() { opened } else { websocket.await },
         };
         match opened {
             // Only the usual race tells a relay that is down from a network that refuses TCP.
-            Err(_) => self.quic_first(dialer, None).await,
+            Err(_) => self.quic_first(dialer, &Semaphore::new(1)).await,
             opened => opened,
         }
     }
 
-    /// Dials QUIC once a WebSocket has had its head start.
-    async fn late_quic(
-        &self,
-        dialer: &Dialer,
-        is_connected: &AtomicBool,
-    ) -> Result<Opened, Broken> {
-        sleep(WEBSOCKET_HEAD_START).await;
-        if is_connected.load(Ordering::Relaxed) {
-            sleep(CONNECTED_HEAD_START).await;
-        }
-        // It waits its turn, and a dead relay's dial keeps the next one waiting only a while.
-        let permit = self.transports.handshake.acquire().await;
-        let turn = async {
-            sleep(WEBSOCKET_HEAD_START).await;
-            drop(permit);
-            std::future::pending().await
-        };
-        tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
-    }
-
     async fn websocket(&self) -> Result<Opened, Broken> {
-        self.watched_websocket(&AtomicBool::new(false)).await
-    }
-
-    async fn watched_websocket(&self, is_connected: &AtomicBool) -> Result<Opened, Broken> {
         let tls = self.transports.tls.as_ref();
         let tls = tls.ok_or("HAWSER_TRANSPORT=quic cannot go through a proxy")?;
-        let tcp = self.route.connect().await?;
-        is_connected.store(true, Ordering::Relaxed);
-        let opening = websocket::open(self.address, self.route, tcp, tls, self.moved.clone());
+        let opening = websocket::open(self.address, self.route, tls, self.moved.clone());
         Ok(Opened::WebSocket(opening.await?.into()))
     }
 
@@ -283,11 +243,8 @@ impl Race<'_> {
 impl Attempt {
     /// Returns whether its relay has answered QUIC. That one may have died since.
     fn end_waiting(&self) -> bool {
-        self.answered().inspect(|quic| quic.end_waiting()).is_some()
-    }
-
-    fn answered(&self) -> Option<Arc<Quic>> {
-        lock(&self.0).upgrade().filter(|quic| quic.is_answered())
+        let quic = lock(&self.0).upgrade().filter(|quic| quic.is_answered());
+        quic.inspect(|quic| quic.end_waiting()).is_some()
     }
 }
 

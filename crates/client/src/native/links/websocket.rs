@@ -28,11 +28,10 @@ pub(super) struct WebSocket {
 pub(super) async fn open(
     address: &str,
     route: &Route,
-    tcp: TcpStream,
     tls: &TlsConnector,
     moved: Arc<AtomicBool>,
 ) -> Result<WebSocket, Broken> {
-    let watched = Watched { tcp, moved, blocked: false };
+    let watched = Watched { tcp: route.connect().await?, moved, blocked: false };
     // A balancer routes by the host's name, as it does for browsers. An IP address is not sent.
     let stream = tls.connect(route.host().to_owned().try_into()?, watched).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
