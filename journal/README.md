@@ -509,6 +509,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
 - [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
 - [LC2: The audit had fallen behind the fixes](bugs/lc2-the-audit-had-fallen-behind-the-fixes.md)
+- [LC5: A QUIC dial that fell silent held a device for two minutes](bugs/lc5-a-dial-that-fell-silent-held-a-device.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)

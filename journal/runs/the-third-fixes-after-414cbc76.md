@@ -26,7 +26,8 @@ Each bug's entry has its own. These are the largest, and none has been benchmark
 
 ## Weak evidence
 
-- The fixes for I4, N672, GC1 to GC5, GC7, GC8, HC1, DC3 and DC4 have had no independent test.
+- The fixes for I4, N672, GC1 to GC5, GC7, GC8, HC1, DC3, DC4 and LC5 have had no independent test.
+- Three tests were mended that failed now and then, and nobody else has judged the changes. Two hand-written clients took a `Busy` notice for an answer. `one_node_of_three_gets_no_revoked_phone…` seems to have copied a disk that lacked its group.
 - Many new tests were not run without their fixes, among them those of VC1 to VC7, JC1 to JC6, SC3, SC6, K8 and EC2. Former expected failures were.
 - WT14 never repeated, and was closed by a test and an argument. N114 has only unit tests. O9 was not tried on a queue that drops. R21's new rules are not in the model.
 - No test loads a snapshot of sequencer 11, which no release wrote, or reads the masks in a removal by `414cbc76`.

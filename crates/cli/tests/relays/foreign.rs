@@ -160,7 +160,7 @@ fn hear(line: &mut Line) -> Kind {
     loop {
         match line.wait().expect("the line stays open") {
             Kind::Refusal(refusal) => panic!("{refusal:?}"),
-            Kind::Retry(_) => {}
+            Kind::Retry(_) | Kind::Busy(_) => {}
             notice => return notice,
         }
     }

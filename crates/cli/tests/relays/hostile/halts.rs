@@ -174,7 +174,7 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
         let device = text(&victim.ok(&["status"])[0]["device"]).parse().unwrap();
         let claimed = loop {
             line.send(vec![Claim { id: 1, device }.into()]);
-            match line.wait() {
+            match std::iter::from_fn(|| line.wait()).find(|it| !matches!(it, Kind::Busy(_))) {
                 Some(Kind::Claimed(claimed)) => break claimed,
                 Some(Kind::Retry(_)) => {}
                 other => panic!("no key package: {other:?}"),

@@ -4,6 +4,7 @@
 //! the device's QUIC handshakes is under way, as several at once can fill a thin uplink. Neither is
 //! ever left out of the race, since the other may be blocked.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
@@ -27,6 +28,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const ANSWERED_HEAD_START: Duration = Duration::from_secs(2);
 /// That of a WebSocket, when it goes first.
 const WEBSOCKET_HEAD_START: Duration = Duration::from_secs(3);
+/// How long a relay may be silent between its certificate and its first frame, before it is dialled again.
+const FIRST_FRAME: Duration = Duration::from_secs(20);
 /// How long QUIC is in disfavour after a connection has fallen silent early, or been throttled.
 const DISFAVOUR: Duration = Duration::from_secs(600);
 
@@ -214,7 +217,8 @@ impl Race<'_> {
         mut on_answer: impl FnMut() -> Result<(), Outrun>,
     ) -> Result<Opened, Broken> {
         let mut failure = std::io::ErrorKind::NotFound.into();
-        for address in tokio::net::lookup_host(self.address).await? {
+        let mut addresses = VecDeque::from_iter(tokio::net::lookup_host(self.address).await?);
+        while let Some(address) = addresses.pop_front() {
             let quic = match dialer.dial(address, self.route.host()) {
                 Ok(client) => Arc::new(Quic::new(client, self.moved.clone())?),
                 Err(error) => {
@@ -223,9 +227,17 @@ impl Race<'_> {
                 }
             };
             *lock(&self.attempt.0) = Arc::downgrade(&quic);
-            let mut frames = Vec::new();
+            let (mut frames, mut certified) = (Vec::new(), None);
             failure = loop {
-                match quic.receive(&mut frames).await {
+                certified = certified.or_else(|| quic.certificate().map(|_| Instant::now()));
+                let left =
+                    certified.map_or(Duration::MAX, |at| FIRST_FRAME.saturating_sub(at.elapsed()));
+                let Ok(outcome) = timeout(left, quic.receive(&mut frames)).await else {
+                    quic.close();
+                    addresses.push_back(address);
+                    break std::io::ErrorKind::TimedOut.into();
+                };
+                match outcome {
                     outcome if !frames.is_empty() => {
                         return Ok(Opened::Quic(quic, frames, outcome));
                     }
