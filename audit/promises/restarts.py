@@ -4,6 +4,7 @@
 Each relay has a `run_dir` on a tmpfs of its own. SEED=N repeats the plan of `flurry`.
 """
 
+import itertools
 import os
 import random
 import signal
@@ -101,9 +102,16 @@ def logged(node):
     return sum(len(it) - it.count(0) for it in files)
 
 
+def unread(node):
+    """The bytes that devices have sent to a node, and that it has yet to read."""
+    sockets = subprocess.run(["ss", "-Htuan", "src", f"{node.host}:7400"], capture_output=True, text=True, check=True)
+    return sum(int(line.split()[2]) for line in sockets.stdout.splitlines())
+
+
 def deposed(make):
     """A message waits in a frozen leader's socket. In the control the leader keeps its place, and so writes it."""
-    for is_control in True, False:
+    # With TCP the kernel takes in a whole large message for a frozen process. With QUIC only one flight is sent.
+    for (transport, size), is_control in itertools.product([("websocket", 25_000), ("quic", 4000)], [True, False]):
         world = make(THREE, dict(cluster=dict(snapshot_kib=65536), archive=dict(seal_kib=4096, seal_age_s=600)), islands=1).start()
         leader = world.nodes[-1]
         (ana, eve), (ben,) = world.enrol("ana", "eve"), world.enrol("ben", region="south")
@@ -111,29 +119,29 @@ def deposed(make):
         ben.must("policy", group, "--promote", "ana")
         ana.read(group), eve.read(group)
         time.sleep(10)
-        # Only with TCP does the kernel take in a whole large message for a frozen process.
-        environment = ben.clock.environment | dict(HAWSER_TRANSPORT="websocket")
+        environment = ben.clock.environment | dict(HAWSER_TRANSPORT=transport)
         pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment)
         sender = subprocess.Popen([*ben.command, "--json", "--timeout", "60s", "send", group], **pipes)
         world.children.append(sender)
         print("first", file=sender.stdin, flush=True)
         wait_until(lambda: ana.texts(group) == ["first"], "the sender is connected")
-        before, text = logged(leader), os.urandom(25_000).hex()
+        before, text = logged(leader), os.urandom(size).hex()
         leader.process.send_signal(signal.SIGSTOP)
         if not is_control:
             world.cut()
         print(text, file=sender.stdin, flush=True)
         time.sleep(0.2)
         sender.send_signal(signal.SIGSTOP)
+        expect("D93", f"over {transport}, the message is in the frozen leader's socket", unread(leader) > 2 * size, f"{unread(leader)} bytes")
         if not is_control:
             ana.must("remove", group, "eve")
         leader.mend()
         time.sleep(3)
         grown = logged(leader) - before
         if is_control:
-            expect("D93", "a leader that is only paused writes the message, so this case can see one", grown > 25_000, f"{grown} bytes")
+            expect("D93", "a leader that is only paused writes the message, so this case can see one", grown > size, f"{grown} bytes")
             continue
-        expect("D93", "a deposed leader writes no message after its successor's removal", grown < 25_000, f"{grown} bytes")
+        expect("D93", "a deposed leader writes no message after its successor's removal", grown < size, f"{grown} bytes")
         world.heal()
         sender.send_signal(signal.SIGCONT)
         sender.communicate(timeout=90)

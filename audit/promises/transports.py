@@ -72,7 +72,7 @@ def bad_networks(make):
     groups = [port.create(admin, [sleeper, *crew]) for _ in range(2)]
     together(crew, lambda it: it.settle(groups))
     writer, reader = world.enrol("writer", "reader")
-    group, sent, sent_at, waits = gather(reader, writer), [], [], []
+    group, sent, sent_at, waits, confirmations = gather(reader, writer), [], [], [], []
     command = [*reader.command, "--json", "read", group, "--follow"]
     follower = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=reader.clock.environment)
     world.children.append(follower)
@@ -81,7 +81,9 @@ def bad_networks(make):
         texts = [f"{len(sent) + n} {'x' * phone.draw.choice([9, 900, 17_000])}" for n in range(phone.draw.choice([1, 1, 5]))]
         sent.extend(texts)
         sent_at.extend(time.monotonic() for _ in texts)
+        began = time.monotonic()
         phone.say(group, *texts)
+        confirmations.append(time.monotonic() - began)
 
     def follow():
         for entry in map(json.loads, follower.stdout):
@@ -115,6 +117,7 @@ def bad_networks(make):
             wait_until(lambda: len(waits) >= count, "the follower has caught up")
             longest = max(waits[first:])
             expect("D200", f"messages arrive while {fault}", dropped and longest < STALL_S, f"in {longest:.1f} s at most, with {dropped} packets dropped")
+    expect("D200", "each send is confirmed in that time too", max(confirmations) < STALL_S, f"in {max(confirmations):.1f} s at most")
     port.settle(port.people)
     summary, problems, _ = port.judge()
     expect("P1-P14", "the audit's checker passes the record", not problems, f"{summary}; {problems[:4]}")

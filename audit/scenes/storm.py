@@ -21,8 +21,10 @@ def play(port, relays, draw):
 
     for faults in ROUNDS:
         draw.shuffle(inside)
-        # No other member may remove the admin, so it is always one of those who remove.
-        inside.insert(8, inside.pop(inside.index(everyone[0])))
+        # The admin may leave, but no other member may remove her.
+        (admin,) = inside[0].must("policy", hall)[0]["admins"]
+        if 3 <= (place := [it.name for it in inside].index(admin)) < 8:
+            inside.insert(8, inside.pop(place))
         leavers, removed, removers, adders = inside[:3], inside[3:8], inside[8:13], inside[13:21]
         deeds = {person: ["rotate"] for person in inside}
         deeds |= {person: ["leave"] for person in leavers}

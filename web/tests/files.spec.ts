@@ -102,9 +102,7 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
 
 test("a hostile file is never shown, whatever it is called", async ({ harbor, phone }) => {
   const chidi = await harbor.member("chidi");
-  // All five must be in view, and the view does not follow a burst that overflows it.
-  const tall = { viewport: { width: 390, height: 1600 } };
-  const ada = await (await phone(tall)).join(await harbor.invite("ada"));
+  const ada = await (await phone()).join(await harbor.invite("ada"));
   await chidi(["create", GROUP, "ada"]);
   await ada.visit(GROUP);
   const svg = `<svg xmlns="http://www.w3.org/2000/svg" onload="throw 1"><rect width="9" height="9"/></svg>`;
@@ -121,6 +119,11 @@ test("a hostile file is never shown, whatever it is called", async ({ harbor, ph
   for (const [name, content] of Object.entries(files)) {
     writeFileSync(`${harbor.dir}/${name}`, content);
     await chidi(["attach", GROUP, `${harbor.dir}/${name}`]);
+  }
+  // A file is looked at only once it is in view.
+  for (const index of Object.keys(files).keys()) {
+    const row = ada.page.locator(".rows [data-position]:has(.file, .photo)").nth(index);
+    await row.scrollIntoViewIfNeeded();
   }
   await expect(ada.page.getByAltText("Photo: honest.jpg")).toHaveJSProperty("naturalWidth", 1600);
   await expect(ada.page.locator(".rows .file")).toHaveCount(4);

@@ -8,6 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::{Histogram, Wait};
 use crate::links::LinkWaits;
 
+/// Twice the goal for the slowest recovery, a cold start, so that only a stall that is no mere miss
+/// of a goal fails a run.
+pub(crate) const LONGEST_STALL_MS: f64 = 20_000.0;
+/// A change may meet that stall as it asks for its turn, and again with its commit.
+pub(crate) const LONGEST_CHANGE_MS: f64 = 2.0 * LONGEST_STALL_MS;
+
 /// Unnamed groups are measured in three classes of starting size.
 pub(crate) const SIZE_CLASSES: [&str; 3] = ["upto_100", "upto_1000", "over_1000"];
 
@@ -45,8 +51,6 @@ pub(crate) struct Measures {
     pub(crate) stalls: Vec<Wait>,
     /// The longest that a member's send waited, from the first fault on, while a majority was up.
     pub(crate) majority_stall: Wait,
-    /// The same for an addition, a removal or a rotation.
-    pub(crate) majority_change: Wait,
     /// Of named groups.
     pub(crate) commits: Vec<CommitCost>,
 }
@@ -178,7 +182,6 @@ impl Measures {
             ours.catch_up += theirs.catch_up;
         }
         self.majority_stall = self.majority_stall.max(other.majority_stall);
-        self.majority_change = self.majority_change.max(other.majority_change);
         self.stalls.resize(self.stalls.len().max(other.stalls.len()), Wait(0));
         self.stalls.iter_mut().zip(other.stalls).for_each(|(a, b)| *a = b.max(*a));
         self.commits.extend(other.commits);

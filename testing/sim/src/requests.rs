@@ -67,23 +67,23 @@ pub(crate) fn answer_all(world: &mut World) {
 }
 
 /// Checks that the attackers' groups which nobody has accepted keep within each phone's quota,
-/// until one of them is so old that the phone must fetch it or lose it.
+/// but for any that is so old that the phone must fetch it or lose it.
 pub(crate) fn check_share(world: &World) -> Verdict {
     for (index, phone) in world.phones.iter().enumerate() {
-        let (quota, requests) = (world.shape.quota(index), hostile_requests(world, index));
-        let due_ms = world.latest_ms() + DEFAULT_RETENTION_MS / 2;
-        if requests.iter().any(|id| world.ledger.may_have_expired(*id, 0, due_ms)) {
-            continue;
-        }
+        let (quota, mut requests) = (world.shape.quota(index), hostile_requests(world, index));
+        let is_older = |id: &GroupId, age_ms| {
+            world.ledger.may_have_expired(*id, 0, world.latest_ms() + DEFAULT_RETENTION_MS - age_ms)
+        };
+        requests.retain(|id| !is_older(id, DEFAULT_RETENTION_MS / 2));
         let is_joined =
             |id: &&GroupId| phone.device.group(**id).is_some_and(|it| it.epoch().is_some());
-        let joined = requests.iter().filter(is_joined).count();
-        let waited_ms = world.latest_ms() + DEFAULT_RETENTION_MS - WAITING_MS;
-        let has_waited = requests.iter().any(|id| world.ledger.may_have_expired(*id, 0, waited_ms));
+        let joined = requests.iter().filter(is_joined);
+        let recent = joined.clone().filter(|id| !is_older(id, WAITING_MS)).count();
+        let joined = joined.count();
         ensure!(
-            joined <= quota.requests.total * if has_waited { AFTER_WAITING } else { 1 },
+            recent <= quota.requests.total && joined <= quota.requests.total * AFTER_WAITING,
             Unstoppable,
-            "phone {index} is in {joined} requests"
+            "phone {index} is in {joined} requests, of which {recent} are under a day old"
         );
         let bytes: usize = requests.iter().filter_map(|id| phone.diary.downloaded.get(id)).sum();
         let most = quota.bytes.total + IN_FLIGHT_CREDITS * world.shape.credit_bytes as usize;

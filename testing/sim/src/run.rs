@@ -67,12 +67,11 @@ fn play(world: &mut World) -> Verdict {
         return people::play(world);
     }
     let (mut operator, mut users) = (Operator::new(world), Users::new(world));
-    // A siege holds every phone to deadlines, which one that gets no records cannot meet.
-    if crate::harsh::on("behind") && !world.shape.hostile {
+    let siege = world.shape.hostile.then(|| Siege::begin(world, &mut users)).transpose()?;
+    if crate::harsh::on("behind") {
         world.phones.iter_mut().skip(2).step_by(3).for_each(|phone| phone.stays_behind = true);
     }
-    if world.shape.hostile {
-        let mut siege = Siege::begin(world, &mut users)?;
+    if let Some(mut siege) = siege {
         if world.dice.one_in(4) || crate::harsh::on("stormy") {
             storm(world, &mut operator, &mut users)?;
             siege.await_recovery(world, &mut operator, &users)?;

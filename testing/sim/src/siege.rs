@@ -306,9 +306,12 @@ impl Siege {
     }
 }
 
-/// The phones whose work is timed.
+/// The phones whose work is timed. One that is sent no records can meet no deadline.
 fn present(world: &World, users: &Users) -> Vec<usize> {
-    let is_present = |it: &usize| Some(*it) != users.absentee && !world.phones[*it].diary.revoked;
+    let is_present = |it: &usize| {
+        let phone = &world.phones[*it];
+        Some(*it) != users.absentee && !phone.diary.revoked && !phone.stays_behind
+    };
     (0..world.phones.len()).filter(is_present).collect()
 }
 

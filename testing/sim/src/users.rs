@@ -340,7 +340,9 @@ fn revoke(world: &mut World, phone: usize) {
     if phone == 0 && is_stocked(world, 1) {
         world.narrate(format_args!("phone 0 revokes phone 1"));
         let device = world.phones[1].device.id();
+        let asked_ms = world.true_ms();
         world.phones[1].diary.revoked = true;
+        world.phones[1].diary.revoked_ms.get_or_insert(asked_ms);
         world.with_device(0, |phone, now_ms| phone.device.revoke(device, now_ms));
     }
 }

@@ -11,7 +11,7 @@ use crate::disks::await_status;
 use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::phone::{GROUP, Phone, texts};
 
-pub(crate) fn has_stored_all(fleet: &Fleet, node: usize) -> bool {
+fn has_stored_all(fleet: &Fleet, node: usize) -> bool {
     ["archive_unsettled_shards", "archive_unstored_bytes"].map(|it| fleet.metric(node, it))
         == [0; 2]
 }

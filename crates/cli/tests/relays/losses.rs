@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::disks::{Volume, await_status, volumes};
 use crate::fleet::{FORGETFUL, Fleet, HAWSER, eventually};
-use crate::history::{await_archived, has_stored_all};
+use crate::history::await_archived;
 use crate::member::Member;
 use crate::phone::{Phone, texts};
 
@@ -231,8 +231,10 @@ fn with_two_of_seven_dead_and_one_file_stored_every_change_finishes() {
     rand::fill(&mut file[..]);
     fs::write(&path, &file).unwrap();
     ada.ok(&["attach", "Quay", path.to_str().unwrap()]);
-    // Too little has been logged for the logs to be trimmed, and no file is in them.
-    eventually("the archive", || (0..7).all(|node| has_stored_all(&fleet, node)).then_some(()));
+    // Enough for the log to be trimmed, so that each new node needs a snapshot.
+    let [mut ana, _ben] = Phone::crew(&fleet, [6, 5]);
+    texts("past", 100, 2000).chunks(5).for_each(|some| ana.say(some));
+    await_archived(&fleet, 0..7);
     (0..2).for_each(|node| _ = fleet.end(node, "KILL"));
     (0..2).for_each(|_| fleet.spare());
 

@@ -14,6 +14,7 @@ use super::seat::Seat;
 use super::unseated::Unseated;
 use crate::event::Event;
 use crate::histogram::Wait;
+use crate::measures::LONGEST_CHANGE_MS;
 use crate::violation::Promise;
 
 /// What the asker of one request saw.
@@ -60,7 +61,12 @@ pub(super) fn check(
             Some(_) => {}
         }
 
-        story.measure_availability(scope, request);
+        let stall_ms = story.stall(scope, request).ms();
+        if stall_ms > LONGEST_CHANGE_MS {
+            let seconds = stall_ms / 1e3;
+            let what = format_args!("{name} waited for {seconds:.1} s with a majority up");
+            scope.flag(Promise::StormsEnd, what);
+        }
         let done = story.ending.map_or(Some(Time::NEVER), |(t, epoch)| epoch.map(|_| t));
         let (measured, has_good_link) = (scope.measured(at), scope.has_good_link(asker));
         let measures = &mut scope.findings.measures;
@@ -135,14 +141,9 @@ impl Story<'_> {
     }
 
     /// A leave waits for another member, and so is not judged.
-    fn measure_availability(&self, scope: &mut Scope<'_>, request: &Request) {
-        if let Some((answered, _)) = self.ending
-            && request.change != Change::Leave
-        {
-            let wait = stall(scope, self.seat, request.at, self.asked..answered);
-            let longest = &mut scope.findings.measures.majority_change;
-            *longest = wait.max(*longest);
-        }
+    fn stall(&self, scope: &Scope<'_>, request: &Request) -> Wait {
+        let ending = self.ending.filter(|_| request.change != Change::Leave);
+        ending.map_or(Wait(0), |(t, _)| stall(scope, self.seat, request.at, self.asked..t))
     }
 
     fn took_effect(

@@ -3,15 +3,10 @@
 use hawser_workload::FaultKind;
 
 use super::units::{bytes, grouped, wait};
+use crate::measures::LONGEST_STALL_MS;
 use crate::observations::{Attack, Struck};
 use crate::summary::Summary;
 use crate::violation::{Promise, Violations};
-
-/// Twice the goal for the slowest recovery, a cold start, so that only a stall that is no mere miss
-/// of a goal fails a run.
-const LONGEST_STALL_MS: f64 = 20_000.0;
-/// A change may meet that stall as it asks for its turn, and again with its commit.
-const LONGEST_CHANGE_MS: f64 = 2.0 * LONGEST_STALL_MS;
 
 /// Every violation of a run, and how much is owed at its end.
 pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
@@ -81,11 +76,6 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
     if stall_ms > LONGEST_STALL_MS {
         let what = format_args!("sends stalled for {} while a majority was up", wait(stall_ms));
         violations.flag(Promise::AnyMinority, what);
-    }
-    let change_ms = findings.measures.majority_change.ms();
-    if change_ms > LONGEST_CHANGE_MS {
-        let what = format_args!("a change waited for {} with a majority up", wait(change_ms));
-        violations.flag(Promise::StormsEnd, what);
     }
     if owed > 0 {
         let what = format_args!("{owed} deliveries and requests were still owed after the drain");

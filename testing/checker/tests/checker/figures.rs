@@ -230,7 +230,7 @@ fn a_long_wait_for_a_change_fails_a_run() {
     let fails = |until_s| {
         let run = after_an_outage(until_s, 1);
         [run.whole(), run.in_parts()].map(|report| {
-            report.violations().iter().any(|it| it.detail.contains("a change waited"))
+            report.violations().iter().any(|it| it.detail.contains("s with a majority up"))
         })
     };
     assert_eq!([fails(35.0), fails(50.0)], [[false; 2], [true; 2]]);

@@ -21,6 +21,8 @@ pub(crate) struct Diary {
     pub(crate) offers: BTreeSet<(GroupId, u64)>,
     /// Its owner has tried to revoke it, so it is owed nothing more.
     pub(crate) revoked: bool,
+    /// When its owner first tried that, if the run has noted it.
+    pub(crate) revoked_ms: Option<u64>,
     /// When its term ran out, if a relay has turned it away for that.
     pub(crate) expired_ms: Option<u64>,
     /// Its store has been put back from a backup, which lacks these messages.
@@ -70,6 +72,7 @@ impl Diary {
             events: Vec::new(),
             offers: BTreeSet::new(),
             revoked: false,
+            revoked_ms: None,
             expired_ms: None,
             restored: false,
             given_up: BTreeSet::new(),

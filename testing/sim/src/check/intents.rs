@@ -195,7 +195,7 @@ fn is_just(
                 (
                     Reason::Forbidden,
                     Intent::Add(_) | Intent::Remove(_) | Intent::RemovePeople(_),
-                ) => is_restricted(epochs) || removes_founder(epochs, diaries, phone, intent),
+                ) => is_restricted(epochs) || removes_founder(epochs, diaries, phone, intent, life),
                 (_, Intent::Add(devices)) => devices.iter().copied().any(revoked),
                 _ => false,
             }
@@ -223,7 +223,9 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
         for seated in diaries.iter().filter(|it| !it.revoked && after.stays(it.device)) {
             vacating.retain(|it, _| owner(diaries, *it) != owner(diaries, seated.device));
         }
-        for it in diaries.iter().filter(|it| it.revoked && after.has(it.device)) {
+        let had_ended =
+            |it: &Diary| it.revoked && it.revoked_ms.or(it.expired_ms) <= Some(life.ended_ms);
+        for it in diaries.iter().filter(|it| had_ended(it) && after.has(it.device)) {
             vacating.entry(it.device).or_insert(None);
         }
         let staying = after.seats.keys().filter(|it| after.stays(**it));
@@ -234,14 +236,24 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
     })
 }
 
-/// Whether somebody else asks to remove a device of the group's founder, who is its first admin.
-fn removes_founder(epochs: &Epochs, diaries: &[&Diary], phone: usize, intent: &Intent) -> bool {
+/// Whether somebody else asks to remove a device of the group's founder, who is its first admin,
+/// and had kept her place until then.
+fn removes_founder(
+    epochs: &Epochs,
+    diaries: &[&Diary],
+    phone: usize,
+    intent: &Intent,
+    life: Life,
+) -> bool {
     let has_founded =
         |it: &&Diary| it.told_in(epochs.group).any(|it| matches!(it.order, Order::Create));
     let founder =
         diaries.iter().position(has_founded).map(|at| at / 2).filter(|it| *it != phone / 2);
-    let mut phones = diaries.iter().enumerate();
-    phones.any(|(at, it)| Some(at / 2) == founder && removes(diaries, intent, it.device))
+    let hers = || diaries.iter().map(|it| it.device).filter(|it| owner(diaries, *it) == founder);
+    let seen = epochs.all.get(&life.made_in).map_or(0, |epoch| epoch.entered.record);
+    let mut earlier = epochs.ledger.steps(epochs.group).filter(|it| it.0.number <= seen);
+    hers().any(|it| removes(diaries, intent, it))
+        && earlier.all(|(_, _, after)| hers().any(|it| after.has(it)))
 }
 
 /// Phones are owned in pairs.

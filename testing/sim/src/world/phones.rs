@@ -108,7 +108,7 @@ impl World {
             },
             lead_after_records: match reads_ahead(index) {
                 true => 2,
-                false => 1024,
+                false => Config::default().lead_after_records,
             },
             key_packages: Some(self.shape.key_packages),
             unaccepted: Some(self.shape.quota(index)),

@@ -123,17 +123,46 @@ fn a_relay_that_is_cut_off_frees_its_devices_at_once_though_every_link_is_full()
     port.finish();
 }
 
-/// Node 1 loses the shard that node 2 leads. The group is in another.
+/// Node 1 is about to lose the shard that node 2 leads. The port's group is in another.
+fn with_one_shard_flooded(are_full: bool, bytes_per_s: u32) -> Port {
+    let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
+    port.world.hardware.narrow([(NodeId(2), NodeId(1))], bytes_per_s);
+    let policy = open_policy(&port.world, 2);
+    let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
+    port.talk(2000);
+    (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
+    port
+}
+
+fn is_current(port: &Port) -> bool {
+    port.world.servers[1].cluster().unwrap().is_current()
+}
+
+fn assert_devices_stay_only_if_links(are_full: bool, port: &Port) {
+    assert_eq!(port.stalls(1), u64::from(!are_full));
+    let kept = port.devices()[1];
+    assert!(if are_full { kept >= 17 } else { kept == 0 }, "{kept}");
+}
+
+#[test]
+fn a_relay_that_lacks_one_shard_still_serves_the_rest_five_seconds_after_a_flood() {
+    for are_full in [true, false] {
+        let mut port = with_one_shard_flooded(are_full, 20_000);
+        port.talk(5000);
+        assert!(!is_current(&port));
+        assert_devices_stay_only_if_links(are_full, &port);
+        port.world.set_online(1, false);
+        port.world.set_online(1, true);
+        assert!(say(&mut port.world, 1, port.group, "hello", 2000));
+        port.said += 1;
+        port.finish();
+    }
+}
+
 #[test]
 fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() {
     for are_full in [true, false] {
-        let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
-        port.world.hardware.narrow([(NodeId(2), NodeId(1))], 4000);
-        let policy = open_policy(&port.world, 2);
-        let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
-        port.talk(2000);
-        (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
-        let is_current = |port: &Port| port.world.servers[1].cluster().unwrap().is_current();
+        let mut port = with_one_shard_flooded(are_full, 4000);
         while is_current(&port) {
             assert!(port.world.elapsed() < ms(60_000), "it never fell behind");
             port.talk(250);
@@ -148,9 +177,7 @@ fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() 
         port.said += 1;
         port.talk(2000);
         assert!(saved(&port) > before);
-        assert_eq!(port.stalls(1), u64::from(!are_full));
-        let kept = port.devices()[1];
-        assert!(if are_full { kept >= 17 } else { kept == 0 }, "{kept}");
+        assert_devices_stay_only_if_links(are_full, &port);
         port.finish();
     }
 }
