@@ -11,13 +11,13 @@ use crate::histogram::Wait;
 use crate::observations::Struck;
 
 /// The longest that the relays kept a member waiting, from the first fault on, for what it was to do
-/// at `at`. That is nothing unless it stayed online, on a good link. A device that had no seat yet
+/// at `at`. That is nothing unless it stayed online, on a good link. A device that had no seat
 /// was waiting for another member.
 pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, at: Time, wait: Range<Time>) -> Wait {
     let (plan, faults) = (scope.plan, scope.setting.faults);
     let Some(from) = faults.first().map(|first| first.at.max(wait.start)) else { return Wait(0) };
     let is_judged = from < wait.end
-        && seat.next_seat(wait.start).is_none()
+        && !seat.is_out(wait.start)
         && scope.has_good_link(seat.device)
         && plan.online(seat.device, at, wait.end.min(plan.limit()));
     let nodes = plan.workload().cluster.nodes.iter().sum();

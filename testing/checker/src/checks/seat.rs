@@ -95,13 +95,17 @@ impl<'a> Seat<'a> {
         self.entry_at(t).is_some_and(|(entered, _)| entered > removed)
     }
 
+    /// Whether it had no seat at `t`.
+    pub(super) fn is_out(&self, t: Time) -> bool {
+        self.entry_at(t).is_none_or(|(_, entry)| {
+            self.removals.iter().any(|&(removed, epoch)| removed <= t && epoch > entry.epoch)
+        })
+    }
+
     /// If it had no seat at `t`, the epoch in which it next got one.
     pub(super) fn next_seat(&self, t: Time) -> Option<u64> {
         let next = self.entries.partition_point(|&(entered, _)| entered <= t);
-        let is_out = self.entry_at(t).is_none_or(|(_, entry)| {
-            self.removals.iter().any(|&(removed, epoch)| removed <= t && epoch > entry.epoch)
-        });
-        self.entries.get(next).filter(|_| is_out).map(|(_, entry)| entry.epoch)
+        self.entries.get(next).filter(|_| self.is_out(t)).map(|(_, entry)| entry.epoch)
     }
 
     /// Whether it was told of a gap while it had the keys of this epoch.

@@ -236,6 +236,15 @@ fn a_long_wait_for_a_change_fails_a_run() {
     assert_eq!([fails(35.0), fails(50.0)], [[false; 2], [true; 2]]);
 }
 
+/// Bug LD1.
+#[test]
+fn a_change_by_a_device_that_never_got_its_seat_is_no_wait_for_the_relays() {
+    let mut run = after_an_outage(50.0, 1);
+    run.lines.retain(|line| !matches!(line.event, Event::Entered(_)));
+    let violations = run.whole().violations().to_vec();
+    assert!(!violations.iter().any(|it| it.detail.contains("s with a majority up")));
+}
+
 #[derive(PartialEq)]
 enum Ending {
     AtOnce,

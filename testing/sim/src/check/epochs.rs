@@ -23,7 +23,7 @@ pub(super) struct Epoch<'a> {
     pub(super) entered: &'a Entered,
     /// Unknown if only joiners saw it begin.
     pub(super) change: Option<&'a Change>,
-    pub(super) restart_markers: BTreeSet<DeviceId>,
+    pub(super) witnesses: BTreeSet<DeviceId>,
 }
 
 /// One device's way through the epochs.
@@ -166,7 +166,7 @@ impl<'a> Epochs<'a> {
     }
 
     pub(super) fn has(&self, epoch: u64, device: DeviceId) -> bool {
-        self.all.get(&epoch).is_some_and(|epoch| epoch.restart_markers.contains(&device))
+        self.all.get(&epoch).is_some_and(|epoch| epoch.witnesses.contains(&device))
     }
 
     /// Every member of every epoch entered it, and every removed device was told.
@@ -197,13 +197,13 @@ impl<'a> Epochs<'a> {
                 let names =
                     |it: &Change| it.added.iter().chain(&it.removed).any(|it| *it == diary.device);
                 let Some(change) = epoch.change.filter(|it| follows || names(it)) else {
-                    seated = epoch.restart_markers.contains(&diary.device);
+                    seated = epoch.witnesses.contains(&diary.device);
                     continue;
                 };
                 let removed = change.removed.contains(&diary.device);
                 seated = seated && !removed || change.added.contains(&diary.device);
                 let record = epoch.entered.record;
-                let entered = epoch.restart_markers.contains(&diary.device);
+                let entered = epoch.witnesses.contains(&diary.device);
                 let excused = path.is_in_gap(record)
                     || !entered && (seated || removed) && self.is_forgotten(diary, record, now_ms)
                     || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
@@ -242,7 +242,7 @@ impl<'a> Epochs<'a> {
         let epoch = self.all.entry(number).or_insert(Epoch {
             entered,
             change: None,
-            restart_markers: BTreeSet::new(),
+            witnesses: BTreeSet::new(),
         });
         let first = epoch.entered;
         let same = (first.commit, first.record) == (entered.commit, entered.record);
@@ -253,7 +253,7 @@ impl<'a> Epochs<'a> {
             let same = **epoch.change.get_or_insert(change) == **change;
             ensure!(same, SameSecrets, "members differ on what began epoch {number} of {group}");
         }
-        let once = epoch.restart_markers.insert(device);
+        let once = epoch.witnesses.insert(device);
         ensure!(once, SameSequence, "{device} entered epoch {number} of {group} twice");
         Ok(())
     }

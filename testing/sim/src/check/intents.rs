@@ -245,10 +245,10 @@ fn removes_founder(
     intent: &Intent,
     life: Life,
 ) -> bool {
-    let has_founded =
-        |it: &&Diary| it.told_in(epochs.group).any(|it| matches!(it.order, Order::Create));
-    let founder =
-        diaries.iter().position(has_founded).map(|at| at / 2).filter(|it| *it != phone / 2);
+    let founder = epochs.ledger.steps(epochs.group).find_map(|(record, ..)| match &record.body {
+        Some(Body::Creation(it)) => owner(diaries, it.creator).filter(|it| *it != phone / 2),
+        _ => None,
+    });
     let hers = || diaries.iter().map(|it| it.device).filter(|it| owner(diaries, *it) == founder);
     let seen = epochs.all.get(&life.made_in).map_or(0, |epoch| epoch.entered.record);
     let mut earlier = epochs.ledger.steps(epochs.group).filter(|it| it.0.number <= seen);

@@ -31,6 +31,22 @@ pub(super) enum Fate {
     Unknown,
 }
 
+/// Whether a device called a message's fate unknown, other than on reading a removal so old that
+/// a later seat, in which another copy of it had sent that message, could have been forgotten.
+fn has_needless_doubt(epochs: &Epochs, diary: &Diary) -> bool {
+    let mut removal = None;
+    diary.seen_in(epochs.group).any(|(time_ms, event)| {
+        match event {
+            GroupEvent::Removed { epoch, .. } => removal = epochs.all.get(epoch),
+            GroupEvent::Entered(_) => removal = None,
+            _ => {}
+        }
+        let is_old = |record| epochs.ledger.may_have_expired(epochs.group, record, time_ms);
+        matches!(event, GroupEvent::Failed { failure: Failure::Unknown, .. })
+            && !removal.is_some_and(|it| is_old(it.entered.record))
+    })
+}
+
 pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained_ms: Option<u64>) -> Verdict {
     let (group, drained) = (epochs.group, drained_ms.is_some());
     for (sender, diary) in diaries.iter().enumerate() {
@@ -49,7 +65,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained_ms: Option<u64>
                 Kept,
                 "phone {sender} has {saved} saved in {group}, of {logged} logged"
             );
-            let unknown = fates.contains(&Fate::Unknown);
+            let unknown = has_needless_doubt(epochs, diary);
             ensure!(
                 !unknown || diary.restored || !epochs.paths[sender].gaps.is_empty(),
                 Answered,

@@ -328,7 +328,7 @@ impl World {
             };
         }
         phone.durable = *commands;
-        batch.events.clone().into_iter().for_each(|event| self.restart_marker(index, event));
+        batch.events.clone().into_iter().for_each(|event| self.witness(index, event));
         if crate::harsh::on("backups") && self.dice.one_in(20) {
             let phone = &mut self.phones[index];
             tracing::debug!(target: "sim", "phone {index} is backed up, at {} events", phone.diary.events.len());
@@ -357,7 +357,7 @@ impl World {
             self.act(index, action);
         }
         while let Some(event) = self.phones[index].device.poll_event() {
-            self.restart_marker(index, event);
+            self.witness(index, event);
         }
         if let Some(due_ms) = self.phones[index].device.poll_timeout() {
             let at = self.now() + ms(due_ms.saturating_sub(self.phone_ms(index)));
@@ -367,7 +367,7 @@ impl World {
         }
     }
 
-    fn restart_marker(&mut self, index: usize, event: Event) {
+    fn witness(&mut self, index: usize, event: Event) {
         tracing::debug!(target: "sim", "{:.3?} phone {index} sees {event:?}", self.elapsed());
         let latest_ms = self.latest_ms();
         match &event {
