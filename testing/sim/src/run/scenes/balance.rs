@@ -124,13 +124,13 @@ fn a_relay_that_is_cut_off_frees_its_devices_at_once_though_every_link_is_full()
 }
 
 /// Node 1 is about to lose the shard that node 2 leads. The port's group is in another.
-fn with_one_shard_flooded(are_full: bool, bytes_per_s: u32, messages: usize) -> Port {
+fn with_one_shard_flooded(are_full: bool, bytes_per_s: u32) -> Port {
     let mut port = if are_full { Port::with_full_links(3) } else { Port::new(3, 3, 1000) };
     port.world.hardware.narrow([(NodeId(2), NodeId(1))], bytes_per_s);
     let policy = open_policy(&port.world, 2);
     let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
     port.talk(2000);
-    (0..messages).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
+    (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
     port
 }
 
@@ -147,7 +147,7 @@ fn assert_devices_stay_only_if_links(are_full: bool, port: &Port) {
 #[test]
 fn a_relay_that_lacks_one_shard_still_serves_the_rest_five_seconds_after_a_flood() {
     for are_full in [true, false] {
-        let mut port = with_one_shard_flooded(are_full, 20_000, 40);
+        let mut port = with_one_shard_flooded(are_full, 2000);
         port.talk(5000);
         assert!(!is_current(&port));
         assert_devices_stay_only_if_links(are_full, &port);
@@ -162,7 +162,7 @@ fn a_relay_that_lacks_one_shard_still_serves_the_rest_five_seconds_after_a_flood
 #[test]
 fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() {
     for are_full in [true, false] {
-        let mut port = with_one_shard_flooded(are_full, 4000, 20);
+        let mut port = with_one_shard_flooded(are_full, 4000);
         while is_current(&port) {
             assert!(port.world.elapsed() < ms(60_000), "it never fell behind");
             port.talk(250);
