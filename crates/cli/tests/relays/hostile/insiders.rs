@@ -16,7 +16,8 @@ use hawser_mls::{
     CommitRequest, Extension, Extensions, Group, GroupInfo, Padding, PrivateMessage, SigningKey,
 };
 use hawser_protocol::wire::{
-    Commit, Message, Policy, Post, Reason, Record, Request, notice::Kind, record::Body, request,
+    Commit, Gap, Message, Policy, Post, Reason, Record, Request, notice::Kind, record::Body,
+    request,
 };
 use hawser_protocol::{GroupId, Purpose, tagged_data};
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
@@ -487,11 +488,11 @@ fn a_device_that_is_misled_about_seniority_as_it_rejoins_shows_another_code() {
         quay.agree(0..3);
         quay.set_online(senior, false);
         quay.grant(forger, Intent::Rotate);
+        let expired_ms = now_ms() + 86_400_000;
         for day in [20.0, 40.0] {
             skip_to(&mut quay, day, &[0, forger]);
             quay.grant(forger, Intent::Rotate);
         }
-        quay.run_for(Duration::from_secs(10));
         quay.grant(forger, Intent::Rotate);
         quay.agree([0, forger].into_iter());
         let (info, before) = (quay.keys(0).group_info(), epoch(&quay));
@@ -500,20 +501,25 @@ fn a_device_that_is_misled_about_seniority_as_it_rejoins_shows_another_code() {
             [forger, senior].map(|at| quay.handsets[at].identity.key().clone());
         if is_misled {
             quay.handsets[senior].passes = is_no_commit;
-            quay.handsets[senior].tamper = Box::new(move |mut notice| {
-                match &mut notice {
-                    Kind::Entry(entry) => {
-                        entry.tree.truncate(entry.tree.len() - 1 - 3 * 8);
-                        entry.group_info = with_seniority(&entry.group_info, None, &forgers_key);
-                    }
-                    Kind::Turn(turn) if !turn.group_info.is_empty() => {
-                        turn.group_info = with_seniority(&turn.group_info, None, &forgers_key);
-                    }
-                    _ => {}
-                }
-                vec![notice]
-            });
         }
+        quay.handsets[senior].tamper = Box::new(move |mut notice| {
+            match &mut notice {
+                // The relay forces a rejoin, by keeping back the first commit that the device missed.
+                Kind::Range(range) => (range.records, range.more) = (Vec::new(), false),
+                Kind::Record(it) if it.time_ms < expired_ms => {
+                    notice = Kind::Gap(Gap { group: it.group, first_kept: it.number + 1 });
+                }
+                Kind::Entry(entry) if is_misled => {
+                    entry.tree.truncate(entry.tree.len() - 1 - 3 * 8);
+                    entry.group_info = with_seniority(&entry.group_info, None, &forgers_key);
+                }
+                Kind::Turn(turn) if is_misled && !turn.group_info.is_empty() => {
+                    turn.group_info = with_seniority(&turn.group_info, None, &forgers_key);
+                }
+                _ => {}
+            }
+            vec![notice]
+        });
         quay.handsets[senior].said.clear();
         quay.set_online(senior, true);
         let rejoin = |quay: &Quay| {
