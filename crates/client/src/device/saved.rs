@@ -49,7 +49,7 @@ impl Device {
         device.cx.output.stage_migration(migrated);
         for (key, value) in &values {
             match key.clone() {
-                Key::Format | Key::Identity | Key::CommitPage(..) => {}
+                Key::Format | Key::Identity | Key::Page(..) => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Leaf(number) => device.shelf.load_leaf(number, value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
@@ -80,9 +80,9 @@ impl Device {
             device.stirred.push(id);
         }
         for (key, value) in &values {
-            if let (Key::CommitPage(id, first_epoch), false) = (key, device.cx.config.reads_pages) {
+            if let (Key::Page(id, page), false) = (key, device.cx.config.reads_pages) {
                 let group = device.groups.get_mut(id).ok_or(LoadError::Damaged)?;
-                group.prefetch.saved.load_page(*first_epoch, value);
+                group.load_page(*page, value);
             }
         }
         device.restore_requests();
@@ -100,7 +100,7 @@ impl Device {
         changes.reserve(keys.len());
         let mut last_group = None;
         for key in keys {
-            if let Key::Group(id, _) | Key::CommitPage(id, _) | Key::FilePart(id, ..) = &key
+            if let Key::Group(id, _) | Key::Page(id, _) | Key::FilePart(id, ..) = &key
                 && self.groups.get(id).is_some_and(|group| group.is_damaged())
             {
                 continue;
@@ -132,7 +132,7 @@ impl Device {
     /// The key of a stored value that the device is waiting for, if it [reads pages](Config::reads_pages).
     /// This yields the same key until it is [answered](Self::handle_read).
     pub fn poll_read(&self) -> Option<Vec<u8>> {
-        let wanted = |id: &GroupId| Some(Key::CommitPage(*id, self.groups.get(id)?.wanted_page()?));
+        let wanted = |id: &GroupId| Some(Key::Page(*id, self.groups.get(id)?.wanted_page()?));
         // The page may be in the batch that is being saved.
         let key = self.unsettled.iter().find_map(wanted).filter(|_| self.cx.output.is_saved());
         key.as_ref().map(encode)
@@ -141,9 +141,9 @@ impl Device {
     /// Takes what the store holds under the key that [`Self::poll_read`] gave.
     pub fn handle_read(&mut self, key: &[u8], value: Option<&[u8]>, now_ms: u64) {
         self.set_time(now_ms);
-        if let Ok(Key::CommitPage(id, first_epoch)) = decode(key) {
+        if let Ok(Key::Page(id, page)) = decode(key) {
             self.tell_with_shelf(id, |group, shelf, cx| {
-                group.handle_page(first_epoch, value, shelf, cx);
+                group.handle_page(page, value, shelf, cx);
             });
         }
         self.settle();
@@ -176,9 +176,8 @@ impl Device {
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
-            Key::CommitPage(id, first_epoch) => {
-                let saved = &mut self.groups.get_mut(id)?.prefetch.saved;
-                saved.save_page(*first_epoch, self.cx.config.reads_pages)
+            Key::Page(id, page) => {
+                self.groups.get_mut(id)?.save_page(*page, self.cx.config.reads_pages)
             }
             &Key::FilePart(group, message, index) => {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))

@@ -33,7 +33,7 @@ impl Group {
     }
 
     /// Takes a page of saved commits from the store, or the news that it is not there.
-    pub(crate) fn handle_page(
+    pub(super) fn take_commit_page(
         &mut self,
         first_epoch: u64,
         page: Option<&[u8]>,

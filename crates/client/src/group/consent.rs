@@ -286,6 +286,7 @@ impl Group {
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
         self.seats.clear();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
+        self.delayed.discard_runs(cx);
         self.end_epoch_recovery(cx);
         if is_request {
             self.past.ended = self.past.kept;

@@ -3,11 +3,13 @@
 //! Each sender's later messages wait behind its own unread ones, and behind nobody else's. Every
 //! message that is held ends as received or as undecryptable.
 //!
-//! A ciphertext for which there is no room is *left* with the relays. It is fetched again once its
-//! epoch's secret has come, and either there is room or it is its sender's next.
+//! What does not fit in memory is [paged out](paging). A device that cannot do that has to *leave*
+//! ciphertexts with the relays. Each is fetched again once its epoch's secret has come, and either
+//! there is room or it is its sender's next.
 
 mod anchors;
 mod opening;
+mod paging;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -18,7 +20,7 @@ use hawser_mls::{Member, SecretBytes};
 use hawser_protocol::{AccountId, DeviceId, Window};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::held::{Heading, Held, OVERHEAD_BYTES, Reading, State, Unread, amended};
+use super::held::{Clash, Heading, Held, OVERHEAD_BYTES, Reading, State, Unread, amended};
 use super::want::{AWAITED, RANGES, Want};
 use crate::context::Scope;
 use crate::peer::Peer;
@@ -26,12 +28,13 @@ use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
 use anchors::{Anchor, OwnNotes};
 pub(super) use opening::Opened;
+use paging::{Pages, is_paging};
 
-/// Once the messages that wait in one group have so many bytes, further ciphertexts are left with
-/// the relays. The missed epochs may take as much again, and later ones are then given up.
+/// Once the messages that wait in one group have so many bytes, further ones are paged out or left
+/// with the relays. The missed epochs may take as much again, and later ones are then given up.
 const BYTES: usize = 64 << 20;
-/// The most bytes of all that waits, with plaintexts and the places of what was left. Beyond that,
-/// the person who has most loses their oldest.
+/// Without paging, the most bytes of all that waits, with plaintexts and the places of what was left.
+/// Beyond that, the person who has most loses their oldest.
 const MOST_BYTES: usize = 2 * BYTES;
 /// A request is repeated after this long, in case it or its answer was lost, and then twice as long.
 const REPEAT_MS: u64 = 24 * 60 * 60 * 1000;
@@ -88,6 +91,7 @@ pub(super) struct Delayed {
     readable: BTreeSet<u64>,
     due: BTreeSet<u64>,
     readings: BTreeMap<u64, Reading>,
+    pages: Pages,
     bytes: BTreeMap<AccountId, usize>,
     held_bytes: usize,
     missed_bytes: usize,
@@ -110,7 +114,12 @@ impl Delayed {
 
     /// How many of others' messages have yet to be shown.
     pub(super) fn count(&self) -> usize {
-        self.held.len() - self.wants.len()
+        self.held.len() - self.wants.len() - self.pages.runs.len() + self.pages.messages
+    }
+
+    /// Whether more is held than would fit in memory.
+    pub(super) fn is_flooded(&self) -> bool {
+        self.held_bytes > MOST_BYTES
     }
 
     /// The missed epochs in which messages can still come, if a poisoned commit has cut the device off.
@@ -182,6 +191,7 @@ impl Delayed {
         }
         let has_had_share = |bytes: &usize| *bytes > BYTES / 4 / members;
         if !is_want
+            && !is_paging(cx)
             && self.held_bytes > BYTES
             && self.bytes.get(&at.author.account).is_some_and(has_had_share)
         {
@@ -195,6 +205,7 @@ impl Delayed {
         };
         cx.touch(Part::Held(at.record));
         self.insert(Held::new(at, state));
+        self.page_out(sender, cx);
     }
 
     /// Notes a message of a missed epoch that is not held.
@@ -212,6 +223,7 @@ impl Delayed {
         }
         cx.touch(Part::Held(at.record));
         self.insert(Held::new(at.clone(), State::Read(payload)));
+        self.page_out(at.author.device, cx);
         None
     }
 
@@ -219,27 +231,39 @@ impl Delayed {
     pub(super) fn note_shown(&mut self, at: &Heading, payload: &Bytes, cx: &mut Scope) {
         let target = (!self.held.is_empty()).then(|| amended(payload)).flatten();
         let Some(record) = target.filter(|record| *record < at.record) else { return };
+        let record = self.run_with(record).unwrap_or(record);
         if let Some(held) = self.held.get_mut(&record) {
-            let before = held.size();
-            held.amend(at, payload);
+            let (before, sender) = (held.size(), held.at.author.device);
+            if held.run().is_some() {
+                held.amendments.push((at.clone(), payload.clone()));
+                self.pages.wanted.insert(record);
+            } else {
+                held.amend(at, payload);
+                *self.pages.growth.entry(sender).or_default() += held.size().saturating_sub(before);
+            }
             let (after, bytes) =
                 (held.size(), self.bytes.entry(held.at.author.account).or_default());
             (*bytes, self.held_bytes) = (*bytes + after - before, self.held_bytes + after - before);
             cx.touch(Part::Held(record));
+            self.page_out(sender, cx);
         }
     }
 
-    /// Gives up this sender's last unread messages while they pass a test. Returns whether any did.
-    pub(super) fn disown(
-        &mut self,
-        sender: DeviceId,
-        test: impl Fn(&Heading) -> bool,
-        cx: &mut Scope,
-    ) -> bool {
+    /// Gives up this sender's last unread messages while they clash. Returns whether any did.
+    pub(super) fn disown(&mut self, sender: DeviceId, clash: Clash, cx: &mut Scope) -> bool {
         let mut has_any = false;
         while let Some(&record) = self.queues.get(&sender).and_then(VecDeque::back)
-            && self.held.get(&record).is_some_and(|it| !it.is_read() && test(&it.at))
+            && let Some(last) = self.held.get_mut(&record)
         {
+            if !last.yields_to(clash) {
+                if let State::Paged(run) = &mut last.state
+                    && run.note_clash(clash)
+                {
+                    cx.touch(Part::Held(record));
+                    return true;
+                }
+                break;
+            }
             has_any |= self.remove(record, cx).is_some();
         }
         has_any
@@ -312,6 +336,14 @@ impl Delayed {
         cx: &mut Scope,
     ) -> Vec<Held> {
         let (mut senders, mut gone) = (Vec::from_iter(senders), Vec::new());
+        if all {
+            let unread = self.held.values().filter(|it| it.is_unread());
+            for record in Vec::from_iter(unread.map(|it| it.at.record)) {
+                self.settle(record, None, cx);
+            }
+            self.limit_runs(|_, _| false, cx);
+            senders.extend(self.senders());
+        }
         loop {
             while let Some(sender) = senders.pop() {
                 let is_futile =
@@ -322,6 +354,7 @@ impl Delayed {
                     });
                 while let Some(&record) = self.queues.get(&sender).and_then(VecDeque::front)
                     && let next = &self.held[&record]
+                    && next.run().is_none()
                     && (!next.is_unread()
                         || (is_futile
                             && !self.unlocked.contains_key(&next.at.epoch)
@@ -330,9 +363,10 @@ impl Delayed {
                     gone.extend(self.remove(record, cx));
                 }
             }
-            let first = self.held.keys().next().copied();
+            let first = self.held.keys().next().copied().filter(|_| self.left_ms(cx) == Some(0));
+            // A run is paged in first.
             let record =
-                first.filter(|_| all || self.left_ms(cx) == Some(0)).or_else(|| self.surplus());
+                first.or_else(|| self.surplus(cx)).filter(|it| !self.pages.runs.contains(it));
             let Some(held) = record.and_then(|record| self.remove(record, cx)) else { break };
             senders.push(held.at.author.device);
             gone.push(held);
@@ -341,7 +375,7 @@ impl Delayed {
             self.window = None;
             self.drop_deposits(cx);
         }
-        let has_fetched_all = (self.first_due().is_none() && !self.readings.is_empty())
+        let has_fetched_all = (self.first_due().or(self.wanted_page()).is_none() && !self.readings.is_empty())
             || (self.held.is_empty() && !self.unlocked.is_empty());
         if gone.iter().any(Held::is_unread) || all || has_fetched_all {
             self.forget_needless(cx);
@@ -365,20 +399,18 @@ impl Delayed {
     }
 
     /// The oldest message of the person who has most, if there is no room for all.
-    fn surplus(&self) -> Option<u64> {
+    fn surplus(&self, cx: &Scope) -> Option<u64> {
         let largest = || self.bytes.iter().max_by_key(|(_, bytes)| **bytes);
-        let (account, _) = (self.held_bytes > MOST_BYTES).then(largest)??;
+        let (account, _) = (self.is_flooded() && !is_paging(cx)).then(largest)??;
         self.held.values().find(|it| it.at.author.account == *account).map(|it| it.at.record)
     }
 
     /// Whether a message of this sender's has been read, or could be, and is waiting.
     fn holds_up(&self, sender: DeviceId) -> bool {
-        self.queues
-            .get(&sender)
-            .into_iter()
-            .flatten()
-            .rev()
-            .any(|it| self.held[it].is_read() || self.readable.contains(it))
+        let can_be_read = |held: &Held| {
+            held.has_read() || held.unread_epochs().any(|it| self.unlocked.contains_key(&it))
+        };
+        self.queues.get(&sender).into_iter().flatten().rev().any(|it| can_be_read(&self.held[it]))
     }
 
     /// Wipes the keys of each missed epoch that leads to no unread message.
@@ -386,8 +418,7 @@ impl Delayed {
         if self.window.is_some() && self.unlocked.is_empty() {
             return;
         }
-        let unread = self.held.values().filter(|it| it.is_unread());
-        let unread = BTreeSet::from_iter(unread.map(|it| it.at.epoch));
+        let unread = BTreeSet::from_iter(self.held.values().flat_map(Held::unread_epochs));
         let read = self.unlocked.extract_if(.., |epoch, _| !unread.contains(epoch));
         read.for_each(|(epoch, _)| cx.touch(Part::Missed(epoch)));
         self.readings.clear();
@@ -409,14 +440,21 @@ impl Delayed {
         cx.touch(Part::Missed(epoch));
     }
 
-    /// Records come in the log's order.
     fn insert(&mut self, held: Held) {
         let (record, Peer { device, account, .. }) = (held.at.record, &held.at.author);
         let device = *device;
         if held.is_want() {
             self.wants.insert(device, record);
         } else {
-            self.queues.entry(device).or_default().push_back(record);
+            let queue = self.queues.entry(device).or_default();
+            queue.insert(queue.partition_point(|it| *it < record), record);
+        }
+        if let Some(run) = held.run() {
+            self.pages.messages += run.records.len();
+            self.pages.runs.insert(record);
+            self.pages.wanted.extend((!held.amendments.is_empty()).then_some(record));
+        } else if !held.is_want() {
+            *self.pages.growth.entry(device).or_default() += held.size();
         }
         self.held_bytes += held.size();
         *self.bytes.entry(*account).or_default() += held.size();
@@ -436,9 +474,11 @@ impl Delayed {
             queue.binary_search(&record).into_iter().for_each(|at| _ = queue.remove(at));
             if queue.is_empty() {
                 self.queues.remove(&device);
+                self.pages.growth.remove(&device);
                 self.lapsed.take(&device).inspect(|_| cx.touch(Part::Delayed));
             }
         }
+        held.run().into_iter().for_each(|run| self.drop_page(record, run, cx));
         self.readable.remove(&record);
         self.due.remove(&record);
         self.note_due(device);

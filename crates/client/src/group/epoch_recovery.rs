@@ -14,7 +14,7 @@ use hawser_protocol::{DeviceId, Purpose, planted};
 
 use super::content::Content;
 use super::delayed::Opened;
-use super::held::{Heading, Held, State, Unread};
+use super::held::{Clash, Heading, Held, State, Unread};
 use super::intents::overtaken;
 use super::outbox::AHEAD;
 use super::want::{AWAITED, Answer};
@@ -80,8 +80,6 @@ impl Group {
                 Some(it) if !it.change.reseated.contains(&cx.device.id) => {
                     exit.and_then(|exit| self.anchor_of_commit(&exit))
                 }
-                // No commit added a founding member, so nobody could check its anchor.
-                None if self.feed.cursor == 1 => None,
                 _ => roster.member(cx.device.id).and_then(|leaf| anchor_of_welcome(leaf, shelf)),
             };
             return anchor.into_iter().for_each(|it| self.delayed.anchor(roster.epoch(), it, cx));
@@ -192,8 +190,7 @@ impl Group {
         let (sender, sequence) = (at.author.device, at.sequence);
         // Between two seats of this device's, a sender may have begun to count again unseen.
         let since = self.senders.seated(sender).max(self.senders.seated(cx.device.id));
-        let clashes = |it: &Heading| it.sequence >= sequence && it.epoch >= since;
-        if self.delayed.disown(sender, clashes, cx) {
+        if self.delayed.disown(sender, Clash { sequence, since }, cx) {
             cx.alarm(at.record, RelayMisbehaviour::Replayed { sender, sequence });
         }
     }
@@ -331,6 +328,20 @@ impl Group {
         self.release([sender], false, cx);
     }
 
+    /// Takes a page of held messages from the store, or the news that it is not there.
+    pub(super) fn take_held_page(&mut self, record: u64, page: Option<&[u8]>, cx: &mut Scope) {
+        let Some((sender, opened)) = self.delayed.take_page(record, page, cx) else { return };
+        opened.into_iter().for_each(|opened| self.take_opened(opened, cx));
+        self.release([sender], false, cx);
+    }
+
+    /// The user has deleted the group's messages for room, so a flood that is held goes too.
+    pub(crate) fn discard_flood(&mut self, cx: &mut Scope) {
+        if self.delayed.is_flooded() {
+            self.delayed.discard_runs(cx);
+        }
+    }
+
     /// The relays have been asked for a message that was left with them, and it has expired.
     pub(super) fn give_up_left(&mut self, first_kept: u64, cx: &mut Scope) {
         self.delayed.expire_left(first_kept, cx);
@@ -361,7 +372,7 @@ impl Group {
         for Held { at, state, amendments } in gone {
             match state {
                 State::Read(payload) => self.show(at, payload, amendments, cx),
-                State::Unread(_) | State::Undecryptable => cx.event(GroupEvent::Undecryptable {
+                _ => cx.event(GroupEvent::Undecryptable {
                     record: at.record,
                     sender: at.author.device,
                     author: Some(at.author),
@@ -410,6 +421,11 @@ impl Group {
 
     /// Gives up what is too old, and works out when to look again.
     pub(super) fn expire_epoch_recovery(&mut self, cx: &mut Scope) {
+        while !cx.device.config.reads_pages
+            && let Some((record, page)) = self.delayed.resident_page()
+        {
+            self.take_held_page(record, Some(&page), cx);
+        }
         let has_looked = cx.device.connected && !self.gap_notes.is_reading();
         if self.is_caught_up() || (matches!(self.membership, Membership::Removed) && has_looked) {
             self.release([], false, cx);

@@ -146,15 +146,18 @@ impl Escrow {
         let Some(since) = self.since else { return };
         let rejoiner = verdict.is_rejoin.then_some(&change.committer);
         let gone = verdict.commit.removed().iter().map(|it| &it.member);
-        let keys =
-            BTreeMap::from_iter(gone.map(|it| (DeviceId::from(it.id()), it.encryption_key())));
+        let leaves = BTreeMap::from_iter(gone.map(|it| (DeviceId::from(it.id()), it.node())));
         for device in
             change.reseated.iter().chain(rejoiner).chain(&change.removed).filter(|it| **it != me)
         {
             let floor = self.floor(*device).max(since).min(epoch);
             let is_kept = self.epochs.range(floor..epoch).next().is_some();
+            let leaf = leaves.get(device).filter(|_| is_kept);
+            if let Some(init_key) = leaf.filter(|_| floor == since).and_then(|it| it.init_key()) {
+                self.note_earlier_welcome(*device, init_key, since, cx);
+            }
             let Debt { owed, former, .. } = self.debt(*device, cx);
-            if is_kept && let Some(key) = keys.get(device).and_then(|it| (*it).try_into().ok()) {
+            if let Some(key) = leaf.and_then(|it| it.encryption_key().try_into().ok()) {
                 former.push(Leaf { key, epochs: floor..epoch });
             }
             match owed.last_mut() {

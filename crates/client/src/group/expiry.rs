@@ -249,7 +249,7 @@ impl Group {
     }
 
     /// The page of saved commits that [`Self::replay`] or the lead is waiting for.
-    pub(crate) fn wanted_page(&self) -> Option<u64> {
+    pub(super) fn wanted_commit_page(&self) -> Option<u64> {
         match self.prefetch.replays_until {
             Some(_) => self.prefetch.saved.missing_page(),
             None => self.lead.wanted_page(&self.prefetch.saved),

@@ -1,6 +1,6 @@
 //! One message that is [delayed](super::delayed), with what has been done to it meanwhile, and reading it at last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_mls::epoch_recovery::Past;
@@ -18,7 +18,8 @@ use crate::roster::Roster;
 
 /// What a message or an epoch counts for besides its length.
 pub(super) const OVERHEAD_BYTES: usize = 256;
-/// The most messages of one epoch, not held, whose keys a sender's later ones may skip.
+/// The most messages of one epoch, not held, whose keys a sender's later ones may skip, unless that
+/// sender has sent more.
 const PASSED: u32 = 1 << 19;
 
 /// A message's place in the log, and its sender as it was then.
@@ -45,6 +46,56 @@ pub(super) enum State {
     /// A payload that waits for an earlier message.
     Read(Bytes),
     Undecryptable,
+    /// It stands for several of its sender's, of which it is the first.
+    Paged(Box<Run>),
+}
+
+/// What stays in memory of consecutive messages of one sender's that are in a page of the store.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Run {
+    pub(super) records: Vec<u64>,
+    bytes: usize,
+    /// Those of its unread messages that may yet be opened.
+    pub(super) epochs: BTreeSet<u64>,
+    has_read: bool,
+    /// The epoch and the highest number that its last message can have, unless that has been read.
+    last: Option<(u64, u64)>,
+    /// What its last messages have yet to yield to.
+    pub(super) clash: Option<Clash>,
+}
+
+/// A sender's new message has this number, in a count that has run since this epoch.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Clash {
+    pub(super) sequence: u64,
+    pub(super) since: u64,
+}
+
+impl Clash {
+    fn hits(self, (epoch, sequence): (u64, u64)) -> bool {
+        sequence >= self.sequence && epoch >= self.since
+    }
+}
+
+impl Run {
+    pub(super) fn of(messages: &[Held]) -> Option<Self> {
+        let last = messages.last()?;
+        Some(Self {
+            records: messages.iter().map(|it| it.at.record).collect(),
+            bytes: messages.iter().map(Held::size).sum(),
+            epochs: messages.iter().flat_map(Held::unread_epochs).collect(),
+            has_read: messages.iter().any(Held::is_read),
+            last: (!last.is_read()).then_some((last.at.epoch, last.at.sequence)),
+            clash: None,
+        })
+    }
+
+    /// Has its last messages yield once its page is read. Returns whether any must.
+    pub(super) fn note_clash(&mut self, clash: Clash) -> bool {
+        let Some((epoch, _)) = self.last.filter(|last| clash.hits(*last)) else { return false };
+        (self.last, self.clash) = (Some((epoch, clash.sequence.saturating_sub(1))), Some(clash));
+        true
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,6 +165,26 @@ impl Held {
         matches!(self.state, State::Read(_))
     }
 
+    pub(super) fn run(&self) -> Option<&Run> {
+        if let State::Paged(run) = &self.state { Some(run) } else { None }
+    }
+
+    /// Whether it has been read, or is a run with a message that has.
+    pub(super) fn has_read(&self) -> bool {
+        self.is_read() || self.run().is_some_and(|run| run.has_read)
+    }
+
+    /// The epochs whose secrets it needs.
+    pub(super) fn unread_epochs(&self) -> impl Iterator<Item = u64> {
+        let paged = self.run().into_iter().flat_map(|run| &run.epochs).copied();
+        paged.chain(self.is_unread().then_some(self.at.epoch))
+    }
+
+    /// Whether the new message takes its place.
+    pub(super) fn yields_to(&self, clash: Clash) -> bool {
+        !self.has_read() && clash.hits((self.at.epoch, self.at.sequence))
+    }
+
     pub(super) fn is_want(&self) -> bool {
         matches!(&self.state, State::Unread(unread) if unread.is_want())
     }
@@ -122,6 +193,7 @@ impl Held {
         let own = match &self.state {
             State::Unread(Unread { ciphertext: bytes, .. }) | State::Read(bytes) => bytes.len(),
             State::Undecryptable => 0,
+            State::Paged(run) => run.bytes,
         };
         let amendments = self.amendments.iter().map(|(_, payload)| payload.len());
         amendments.chain([own]).map(|bytes| OVERHEAD_BYTES + bytes).sum()
@@ -178,9 +250,9 @@ pub(super) fn amended(payload: &[u8]) -> Option<u64> {
 /// A missed epoch whose secret has come, and the keys that each sender has had skipped in it.
 pub(super) struct Reading {
     past: Past,
-    /// For the epoch's messages that were not held, each of which may have been encrypted twice.
-    allowance: u32,
-    /// What each sender has used of that.
+    /// The epoch's messages that were not in memory, each of which may have been encrypted twice.
+    passed: u32,
+    /// The keys that each sender has skipped on that account.
     used: BTreeMap<DeviceId, u32>,
     skips: Skips,
 }
@@ -189,7 +261,7 @@ impl Reading {
     pub(super) fn new(past: Past, passed: u32) -> Self {
         Self {
             past,
-            allowance: 2 * passed.min(PASSED),
+            passed,
             used: BTreeMap::new(),
             skips: Skips::default(),
         }
@@ -201,8 +273,9 @@ impl Reading {
         let sender = at.author.device;
         let Unread { ciphertext, leaf, signature_key, .. } = unread;
         let used = self.used.entry(sender).or_default();
-        let (free, skipped) =
-            (self.allowance - *used, self.past.generations_skipped_by(ciphertext));
+        let most = u32::try_from(at.sequence).unwrap_or(u32::MAX).max(PASSED);
+        let free = self.passed.min(most).saturating_mul(2).saturating_sub(*used);
+        let skipped = self.past.generations_skipped_by(ciphertext);
         let generation_gap = self.skips.allow(at.epoch, sender, skipped, free);
         *used += skipped.filter(|it| *it <= generation_gap).unwrap_or(0).min(free);
         let limits = Limits { generation_gap, reordering: REORDERING, ..Limits::default() };

@@ -11,7 +11,7 @@ use hawser_protocol::wire::{Message, Range, Record, Stamp, record::Body};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
-use crate::store::{Key, LoadError, Part, decode, encode};
+use crate::store::{Key, LoadError, PageId, Part, decode, encode};
 
 /// The most that one group's pages may take, which bounds what a lying relay can have saved.
 const MOST_BYTES: usize = 1 << 30;
@@ -139,5 +139,5 @@ pub(super) fn commits_after(epoch: u64, first_epoch: u64, page: &[u8]) -> Vec<Re
 
 fn touch(first_epoch: u64, cx: &mut Scope) {
     cx.touch(Part::SavedCommits);
-    cx.device.output.touch(Key::CommitPage(cx.group, first_epoch));
+    cx.device.output.touch(Key::Page(cx.group, PageId::Commits(first_epoch)));
 }

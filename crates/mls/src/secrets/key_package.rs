@@ -8,8 +8,19 @@ use crate::member::Identity;
 use crate::suite::{CIPHER_SUITE, HpkePrivateKey, SecretBytes, SignaturePublicKey};
 use crate::wire::{
     BASIC_CREDENTIAL, Capabilities, CodePoints, Extension, Extensions, KeyPackage, KeyPackageRef,
-    LeafFields, LeafIndex, LeafSource, Lifetime, MLS_10,
+    LeafFields, LeafIndex, LeafNode, LeafSource, Lifetime, MLS_10,
 };
+
+/// The type of the leaf extension that holds its key package's init key.
+const INIT_KEY_EXTENSION: u16 = 0xF0A4;
+
+impl LeafNode {
+    /// The key that its Welcome was sealed to, if its package was
+    /// [anchored](KeyPackageSecrets::generate_anchored). A tree keeps nothing else of a package.
+    pub fn init_key(&self) -> Option<[u8; 32]> {
+        self.extensions().get(INIT_KEY_EXTENSION)?.try_into().ok()
+    }
+}
 
 /// What is the same in all of an identity's leaves.
 pub(crate) struct LeafTemplate<'a> {
@@ -66,7 +77,16 @@ wire_struct! {
 impl KeyPackageSecrets {
     /// A key package to be used once.
     pub fn generate(identity: &Identity, lifetime: Lifetime, rng: &mut dyn CryptoRng) -> Self {
-        Self::new(identity, lifetime, None, rng)
+        Self::new(identity, lifetime, None, false, rng)
+    }
+
+    /// The same, but its leaf repeats its [init key](LeafNode::init_key). This is not in RFC 9420.
+    pub fn generate_anchored(
+        identity: &Identity,
+        lifetime: Lifetime,
+        rng: &mut dyn CryptoRng,
+    ) -> Self {
+        Self::new(identity, lifetime, None, true, rng)
     }
 
     /// A key package that may be used again and again when the others have run out (§16.8).
@@ -75,7 +95,7 @@ impl KeyPackageSecrets {
         lifetime: Lifetime,
         rng: &mut dyn CryptoRng,
     ) -> Self {
-        Self::new(identity, lifetime, Some(Extension::LAST_RESORT), rng)
+        Self::new(identity, lifetime, Some(Extension::LAST_RESORT), false, rng)
     }
 
     /// `marker` is the type of an empty extension for the package to carry.
@@ -83,13 +103,18 @@ impl KeyPackageSecrets {
         identity: &Identity,
         lifetime: Lifetime,
         marker: Option<u16>,
+        is_anchored: bool,
         rng: &mut dyn CryptoRng,
     ) -> Self {
         let (init_key, init_public) = HpkePrivateKey::generate(rng);
         let (leaf_key, leaf_public) = HpkePrivateKey::generate(rng);
-        let node = LeafTemplate::new(identity, marker)
-            .fields(leaf_public.as_bytes(), LeafSource::KeyPackage(lifetime))
-            .sign(&identity.signing_key, &[], LeafIndex(0));
+        let anchor = is_anchored.then_some(INIT_KEY_EXTENSION);
+        let with_key = |kind| Extensions::default().with(kind, init_public.as_bytes());
+        let in_leaf = anchor.map(with_key).unwrap_or_default().encoded();
+        let template = LeafTemplate::new(identity, marker.or(anchor));
+        let fields = template.fields(leaf_public.as_bytes(), LeafSource::KeyPackage(lifetime));
+        let fields = LeafFields { extensions: &in_leaf, ..fields };
+        let node = fields.sign(&identity.signing_key, &[], LeafIndex(0));
         let extensions = marker.iter().fold(Extensions::default(), |all, &kind| all.with(kind, []));
         let key_package =
             KeyPackage::new(init_public.as_bytes(), node, extensions, &identity.signing_key);

@@ -92,15 +92,14 @@ impl Delayed {
             return;
         }
         (self.window, self.request) = (None, None);
-        let is_anchored =
-            |epoch| self.anchors.range(..=epoch).next_back().is_some_and(|(_, it)| epoch < it.end);
         let lost = self.held.values().filter(|it| {
-            let may_open = is_anchored(it.at.epoch) || self.unlocked.contains_key(&it.at.epoch);
+            let may_open = self.is_anchored(it.at.epoch) || self.unlocked.contains_key(&it.at.epoch);
             it.is_unread() && (it.is_want() || !may_open)
         });
         for record in Vec::from_iter(lost.map(|it| it.at.record)) {
             self.settle(record, None, cx);
         }
+        self.limit_runs(Self::is_anchored, cx);
         // A sender may be unable to check an anchor, so in a later seat it does not speak for all.
         self.lapsed.extend(self.queues.keys());
         self.forget_needless(cx);
@@ -108,6 +107,10 @@ impl Delayed {
             self.notes.request = Some((Want::default(), last.end));
             self.ask_again(cx);
         }
+    }
+
+    fn is_anchored(&self, epoch: u64) -> bool {
+        self.anchors.range(..=epoch).next_back().is_some_and(|(_, it)| epoch < it.end)
     }
 
     fn ask_again(&mut self, cx: &mut Scope) {

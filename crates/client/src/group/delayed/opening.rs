@@ -9,7 +9,7 @@ use hawser_protocol::DeviceId;
 use super::{BYTES, Delayed, Key, Missed};
 use crate::context::Scope;
 use crate::group::content::Content;
-use crate::group::held::{Heading, Held, Reading, Role, State};
+use crate::group::held::{Heading, Held, Reading, Role, State, Unread};
 use crate::group::want::{ANSWER_BYTES, Answer, Share};
 use crate::roster::Roster;
 use crate::store::{Part, decode};
@@ -196,13 +196,22 @@ impl Delayed {
         let Held { at, state: State::Unread(left), .. } = self.held.get(&self.first_due()?)? else {
             return None;
         };
+        let (at, unread) = (at.clone(), left.restored(ciphertext));
+        let content = unread.and_then(|unread| self.open_unlocked(&unread, &at));
+        Some((at.author.device, self.settle(at.record, content, cx)))
+    }
+
+    /// Opens a message that was not in memory when its epoch's secret came.
+    pub(super) fn open_unlocked(
+        &mut self,
+        unread: &Unread,
+        at: &Heading,
+    ) -> Option<(Content, bool)> {
         if !self.readings.contains_key(&at.epoch) {
             let reading = self.unlocked.get(&at.epoch).and_then(Missed::reading);
             self.readings.extend(reading.map(|it| (at.epoch, it)));
         }
-        let both = left.restored(ciphertext).zip(self.readings.get_mut(&at.epoch));
-        let content = both.and_then(|(unread, reading)| reading.open(&unread, at));
-        Some((at.author.device, self.settle(at.record, content, cx)))
+        self.readings.get_mut(&at.epoch)?.open(unread, at)
     }
 
     /// The relays have nothing before this record any more.
@@ -213,9 +222,10 @@ impl Delayed {
         }
     }
 
-    /// Notes a sender's next message, if that was left and can now be read.
+    /// Notes a sender's next message, if that is paged out, or was left and can now be read.
     pub(super) fn note_due(&mut self, sender: DeviceId) {
         let next = self.queues.get(&sender).and_then(VecDeque::front);
         self.due.extend(next.filter(|it| self.readable.contains(it)));
+        self.pages.wanted.extend(next.filter(|it| self.pages.runs.contains(it)));
     }
 }

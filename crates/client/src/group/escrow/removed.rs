@@ -22,11 +22,12 @@ use crate::store::{Part, decode, encode};
 const TRIES: u32 = 14;
 
 /// The public side of the anchors of gaps that begin with one epoch.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Start {
     /// The epoch before, if this device was in it: the key of its link, and its tree hash.
     before: Option<([u8; 32], Vec<u8>)>,
-    /// The keys to which the commit's Welcome had to be sealed.
+    /// The keys to which the commit's Welcome had to be sealed. The first epoch in escrow also has those
+    /// of earlier Welcomes, whose leaves were still there.
     init_keys: Vec<(DeviceId, [u8; 32])>,
 }
 
@@ -74,6 +75,22 @@ impl Escrow {
             added.filter_map(|it| Some((it.member.id().into(), it.init_key[..].try_into().ok()?)));
         self.starts.insert(verdict.next.epoch(), Start { before, init_keys: init_keys.collect() });
         cx.touch(Part::Start(verdict.next.epoch()));
+    }
+
+    /// A device has had a key package's leaf since before this one's escrow began. No commit that this
+    /// one has judged shows that package, but the tree that it joined vouches for the leaf's init key.
+    pub(super) fn note_earlier_welcome(
+        &mut self,
+        device: DeviceId,
+        init_key: [u8; 32],
+        since: u64,
+        cx: &mut Scope,
+    ) {
+        let start = self.starts.entry(since).or_default();
+        if start.before.is_none() {
+            start.init_keys.push((device, init_key));
+            cx.touch(Part::Start(since));
+        }
     }
 
     /// Sets aside the debts to those whom a commit removes. A device that has ended can never ask.
@@ -150,8 +167,10 @@ impl Escrow {
         first: u64,
         proof: &[u8],
     ) -> Option<(Range<u64>, Vec<[u8; 32]>)> {
-        let leaf = debt.former.iter().find(|it| it.epochs.contains(&first))?;
-        let start = self.starts.get(&first)?;
+        // Nothing is kept from before the escrow began.
+        let first_kept = first.max(self.since?);
+        let leaf = debt.former.iter().find(|it| it.epochs.contains(&first_kept))?;
+        let start = self.starts.get(&first_kept)?;
         let mut keys = match start.init_keys.iter().find(|it| it.0 == device) {
             Some((_, init_key)) => vec![*init_key],
             None => {
