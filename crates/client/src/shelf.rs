@@ -360,7 +360,8 @@ impl Shelf {
             (from_ms, cx.log_ms() + ONE_TIME_MS)
         };
         let lifetime = Lifetime { not_before: unix_time(from_ms), not_after: unix_time(until_ms) };
-        let secrets = KeyPackageSecrets::generate_anchored(&cx.identity.mls(), lifetime, cx.rng.rng());
+        let secrets =
+            KeyPackageSecrets::generate_anchored(&cx.identity.mls(), lifetime, cx.rng.rng());
         let public = secrets.key_package().to_bytes().into();
         self.ledger.packages_made += 1;
         let package =

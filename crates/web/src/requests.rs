@@ -413,6 +413,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
+            phone.device.discard_flood(group.parse()?, now_ms);
             phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
             phone.forget_failures(group.parse()?);
             Value::Null

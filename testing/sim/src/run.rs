@@ -413,7 +413,11 @@ fn are_phones_quiet(world: &World) -> Verdict {
     Ok(())
 }
 
-fn judge(world: &World) -> Verdict {
+fn judge(world: &mut World) -> Verdict {
+    for phone in &mut world.phones {
+        let delaying = phone.device.groups().filter(|it| it.delayed() > 0);
+        phone.diary.delaying = delaying.map(|it| it.id()).collect();
+    }
     let diaries: Vec<&Diary> = world.phones.iter().map(|phone| &phone.diary).collect();
     check::in_full(&diaries, &world.ledger, world.latest_ms())
 }

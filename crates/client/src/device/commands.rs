@@ -196,6 +196,14 @@ impl Device {
         })
     }
 
+    /// Deletes the [delayed](GroupView::delayed) messages that a group has paged out, if it holds over
+    /// 128 MiB. Call it when the user deletes the group's messages to free room.
+    pub fn discard_flood(&mut self, group: GroupId, now_ms: u64) {
+        self.set_time(now_ms);
+        self.tell(group, Group::discard_flood);
+        self.settle();
+    }
+
     /// Searches the directory for a person, or for all whose names begin so. It ends in
     /// [`Found`](crate::Event::Found), and is not saved.
     pub fn lookup(&mut self, person: &str, prefix: bool, now_ms: u64) -> LookupId {

@@ -375,7 +375,8 @@ impl Delayed {
             self.window = None;
             self.drop_deposits(cx);
         }
-        let has_fetched_all = (self.first_due().or(self.wanted_page()).is_none() && !self.readings.is_empty())
+        let has_fetched_all = (self.first_due().or(self.wanted_page()).is_none()
+            && !self.readings.is_empty())
             || (self.held.is_empty() && !self.unlocked.is_empty());
         if gone.iter().any(Held::is_unread) || all || has_fetched_all {
             self.forget_needless(cx);

@@ -339,6 +339,7 @@ impl Group {
     pub(crate) fn discard_flood(&mut self, cx: &mut Scope) {
         if self.delayed.is_flooded() {
             self.delayed.discard_runs(cx);
+            self.release(self.delayed.senders(), false, cx);
         }
     }
 

@@ -259,12 +259,7 @@ pub(super) struct Reading {
 
 impl Reading {
     pub(super) fn new(past: Past, passed: u32) -> Self {
-        Self {
-            past,
-            passed,
-            used: BTreeMap::new(),
-            skips: Skips::default(),
-        }
+        Self { past, passed, used: BTreeMap::new(), skips: Skips::default() }
     }
 
     /// The content and whether its sender was waiting, if the message is authentic. The keys that it

@@ -17,6 +17,7 @@ use crate::intents::strict;
 use crate::world::{Crash, World};
 
 mod packages;
+mod paging;
 mod parting;
 mod restored;
 mod room;

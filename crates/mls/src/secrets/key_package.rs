@@ -12,7 +12,7 @@ use crate::wire::{
 };
 
 /// The type of the leaf extension that holds its key package's init key.
-const INIT_KEY_EXTENSION: u16 = 0xF0A4;
+const INIT_KEY_EXTENSION: u16 = 0xF0A7;
 
 impl LeafNode {
     /// The key that its Welcome was sealed to, if its package was

@@ -36,6 +36,8 @@ pub(crate) struct Diary {
     pub(crate) declined: BTreeSet<GroupId>,
     /// The requests that its user has declined on any device, which this one may then decline by itself.
     pub(crate) unwanted: BTreeSet<GroupId>,
+    /// The groups in which it counted delayed messages when it was last checked.
+    pub(crate) delaying: BTreeSet<GroupId>,
     /// The bytes of Records and Entries that it has been sent, for each group of an attacker's.
     pub(crate) downloaded: BTreeMap<GroupId, usize>,
 }
@@ -78,6 +80,7 @@ impl Diary {
             accepted: BTreeSet::new(),
             declined: BTreeSet::new(),
             unwanted: BTreeSet::new(),
+            delaying: BTreeSet::new(),
             downloaded: BTreeMap::new(),
         }
     }

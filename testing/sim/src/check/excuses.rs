@@ -67,7 +67,9 @@ impl<'a> Unread<'a> {
             || diary.restored && missed.iter().any(|it| self.needs_the_originals_key(it))
             // The reader has to ask for a poisoned epoch's secret in the group.
             || self.is_poisoned()
-                && (!self.has_supplier() || !self.has_stayed(diary) && self.has_ended())
+                && (self.suppliers().next().is_none()
+                    || self.has_lapsed(diary) && self.has_ended()
+                    || self.is_unanswerable() && (self.has_ended() || self.is_still_delayed()))
     }
 
     fn is_poisoned(&self) -> bool {
@@ -85,30 +87,40 @@ impl<'a> Unread<'a> {
         })
     }
 
-    /// Whether an honest device that entered the message's epoch must still have it in escrow. For a
-    /// reader that has been removed, it must also have been there before the gap: see open bug X3.
-    fn has_supplier(&self) -> bool {
-        let before_gap = self.epoch.checked_sub(self.missed_commits().len() as u64);
-        let can_answer = |it: &Diary| {
-            self.epochs.ledger.seat(self.epochs.group, self.diary.device, self.record).is_none()
-                || before_gap.is_some_and(|epoch| self.epochs.has(epoch, it.device))
-        };
-        let supplies = |it: &&Diary| {
+    /// The honest devices that entered the message's epoch, and must still have it in escrow.
+    fn suppliers(&self) -> impl Iterator<Item = &&Diary> {
+        self.diaries.iter().filter(|it| {
             self.epochs.has(self.epoch, it.device)
-                && !it.restored
-                && self.has_stayed(it)
-                && can_answer(it)
-        };
-        self.diaries.iter().any(supplies)
+                && !(it.restored || self.has_lapsed(it) || self.is_removed(it))
+        })
     }
 
-    /// Whether a device has kept the seat that it had at the message, with no record expiring unread.
-    fn has_stayed(&self, diary: &Diary) -> bool {
-        let Self { epochs: &Epochs { group, ledger, .. }, record, .. } = *self;
-        let has_lapsed = diary.seen_in(group).any(|(_, event)| {
+    /// Whether the reader has been removed, a commit cut it off, and no supplier was there before
+    /// that: open bug X3.
+    fn is_unanswerable(&self) -> bool {
+        let before_gap = self.epoch.checked_sub(self.missed_commits().len() as u64);
+        let was_there =
+            |it: &Diary| before_gap.is_some_and(|epoch| self.epochs.has(epoch, it.device));
+        self.is_removed(self.diary)
+            && was_there(self.diary)
+            && !self.suppliers().any(|it| was_there(it))
+    }
+
+    fn is_still_delayed(&self) -> bool {
+        self.diary.delaying.contains(&self.epochs.group)
+    }
+
+    /// Whether a device has lost the seat that it had at the message.
+    fn is_removed(&self, diary: &Diary) -> bool {
+        self.epochs.ledger.seat(self.epochs.group, diary.device, self.record).is_some()
+    }
+
+    /// Whether a device has quit, or a record after the message has expired unread.
+    fn has_lapsed(&self, diary: &Diary) -> bool {
+        let Self { epochs: &Epochs { group, .. }, record, .. } = *self;
+        diary.has_quit(group) || diary.seen_in(group).any(|(_, event)| {
             matches!(event, GroupEvent::Gap { from, cause: GapCause::Expired, .. } if *from > record)
-        });
-        !diary.has_quit(group) && !has_lapsed && ledger.seat(group, diary.device, record).is_none()
+        })
     }
 
     /// The records that began the epochs of its seat that the reader did not enter, without a break

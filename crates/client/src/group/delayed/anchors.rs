@@ -93,7 +93,8 @@ impl Delayed {
         }
         (self.window, self.request) = (None, None);
         let lost = self.held.values().filter(|it| {
-            let may_open = self.is_anchored(it.at.epoch) || self.unlocked.contains_key(&it.at.epoch);
+            let may_open =
+                self.is_anchored(it.at.epoch) || self.unlocked.contains_key(&it.at.epoch);
             it.is_unread() && (it.is_want() || !may_open)
         });
         for record in Vec::from_iter(lost.map(|it| it.at.record)) {

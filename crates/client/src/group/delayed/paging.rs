@@ -81,7 +81,11 @@ impl Delayed {
     /// The run that has this record.
     pub(super) fn run_with(&self, record: u64) -> Option<u64> {
         let has_it = |run: &Run| run.records.binary_search(&record).is_ok();
-        self.pages.runs.range(..=record).copied().rfind(|it| self.held[it].run().is_some_and(has_it))
+        self.pages
+            .runs
+            .range(..=record)
+            .copied()
+            .rfind(|it| self.held[it].run().is_some_and(has_it))
     }
 
     /// Gives up the unread messages of runs, but for those of unlocked epochs and of these.

@@ -205,3 +205,44 @@ fn a_false_answer_to_a_removed_victim_only_delays_the_true_one() {
     world.run(60_000);
     assert_eq!(world.phones[2].heard(group), ["missed"]);
 }
+
+/// Phone 1 is added and cut off, by its Welcome or by the next commit. Phone 2 is added with it or
+/// later, and writes. Phone 1 returns once it is removed, when only phone 2 is there.
+fn heard_from_a_later_member(is_by_welcome: bool, is_added_with_it: bool) -> Vec<String> {
+    let (mut world, group) = World::with_group(1);
+    let [victim, other] = ["victim", "other"].map(|person| world.enrol(person));
+    world.settle();
+    world.go_offline(victim);
+    let victims = spoiling(&mut world);
+    if is_by_welcome {
+        victims.borrow_mut().insert(world.view(0, group).epoch().unwrap() + 1, [victim].into());
+    }
+    let first = [victim].into_iter().chain(is_added_with_it.then_some(other));
+    world.grant(0, group, Intent::Add(first.map(|phone| world.id(phone)).collect()));
+    cut_off(&mut world, &victims, 0, &[victim], group);
+    world.grant(0, group, Intent::Add(vec![world.id(other)]));
+    say(&mut world, other, group, "missed");
+    world.grant(0, group, Intent::Rotate);
+    say(&mut world, other, group, "missed too");
+    world.grant(0, group, Intent::Remove(vec![world.id(victim)]));
+    world.go_offline(0);
+    say(&mut world, other, group, "not for it");
+    world.crash(other);
+    come_back(&mut world, [victim]);
+    world.phones[victim].heard(group)
+}
+
+#[test]
+fn any_member_can_answer_the_removed_victim_of_a_spoilt_welcome() {
+    for is_added_with_it in [true, false] {
+        assert_eq!(heard_from_a_later_member(true, is_added_with_it), ["missed", "missed too"]);
+    }
+}
+
+/// Bug X3. A later member cannot tell which keys the victim held before the commit.
+#[test]
+#[should_panic(expected = "nobody could check its anchor")]
+fn any_member_can_answer_the_removed_victim_of_a_spoilt_commit() {
+    assert_eq!(heard_from_a_later_member(false, true).len(), 2, "the control has failed");
+    assert_eq!(heard_from_a_later_member(false, false).len(), 2, "nobody could check its anchor");
+}

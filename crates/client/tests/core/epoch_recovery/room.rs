@@ -1,4 +1,4 @@
-//! What does not fit on a victim is left with the relays, and fetched again.
+//! What does not fit on a victim whose driver reads no pages is left with the relays, and fetched again.
 
 use hawser_client::{GroupEvent, Intent, Status};
 use hawser_mls::epoch_recovery::Head;
@@ -9,12 +9,12 @@ use super::{a_sender_without_escrow, come_back, cut_off, say, spoiling};
 use crate::world::{Crash, World};
 
 /// Phone 1 sends so many numbered messages of 100 KiB.
-fn flood(world: &mut World, group: GroupId, numbers: std::ops::Range<usize>) {
+pub(super) fn flood(world: &mut World, group: GroupId, numbers: std::ops::Range<usize>) {
     numbers.for_each(|it| say(world, 1, group, &format!("x{it:04}{}", "x".repeat(100 << 10))));
 }
 
 /// Phone 2 is cut off and offline. Phone 0 sends a few words into the gap, and phone 1 66 MiB.
-fn a_flooded_gap() -> (World, GroupId) {
+pub(super) fn a_flooded_gap() -> (World, GroupId) {
     a_flooded_gap_for(3)
 }
 
@@ -30,7 +30,7 @@ fn a_flooded_gap_for(members: usize) -> (World, GroupId) {
 }
 
 /// How many of the words and of the flood phone 2 has heard, which must be in order.
-fn heard_of_the_flood(world: &World, group: GroupId) -> [usize; 2] {
+pub(super) fn heard_of_the_flood(world: &World, group: GroupId) -> [usize; 2] {
     let heard = world.phones[2].heard(group);
     assert!(heard.iter().filter(|it| it.starts_with('x')).is_sorted_by(|a, b| a < b));
     ["words", "x"].map(|start| heard.iter().filter(|it| it.starts_with(start)).count())
@@ -41,7 +41,7 @@ fn stored_mib(world: &World, phone: usize) -> usize {
 }
 
 /// Phone 2 returns and asks, while nobody is there to answer.
-fn ask_in_vain(world: &mut World) {
+pub(super) fn ask_in_vain(world: &mut World) {
     [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
     come_back(world, [2]);
 }
@@ -132,8 +132,7 @@ fn a_relay_that_alters_what_was_left_with_it_forges_nothing_and_no_secret_stays(
 }
 
 /// The flood, and more words, have expired on the relays before anybody answers.
-fn heard_after_a_flood_has_expired() -> [usize; 2] {
-    let (mut world, group) = a_flooded_gap();
+pub(super) fn heard_after_a_flood_has_expired(mut world: World, group: GroupId) -> [usize; 2] {
     say(&mut world, 0, group, "words after the flood");
     ask_in_vain(&mut world);
     world.skip_days(20);
@@ -152,25 +151,9 @@ fn heard_after_a_flood_has_expired() -> [usize; 2] {
 
 #[test]
 fn a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired() {
-    let [words, flood] = heard_after_a_flood_has_expired();
+    let (world, group) = a_flooded_gap();
+    let [words, flood] = heard_after_a_flood_has_expired(world, group);
     assert!(words == 3 && (640..660).contains(&flood), "{words} {flood}");
-}
-
-/// Bug X3. What does not fit on the victim waits only for as long as the relays keep it.
-#[test]
-#[should_panic(expected = "the rest expired on the relays")]
-fn a_gap_of_any_size_is_filled_however_late_the_answer_comes() {
-    assert_eq!(heard_after_a_flood_has_expired(), [3, 660], "the rest expired on the relays");
-}
-
-#[test]
-#[should_panic(expected = "there was no room")]
-fn any_amount_can_wait_behind_a_delayed_message() {
-    let (mut world, group) = a_sender_without_escrow();
-    flood(&mut world, group, 0..1320);
-    come_back(&mut world, [0]);
-    assert_eq!(heard_of_the_flood(&world, group), [0, 1320]);
-    assert!(world.phones[2].heard(group)[0] == "missed", "there was no room");
 }
 
 #[test]

@@ -146,6 +146,25 @@ fn the_leaf_key_of_a_package_gets_neither_the_epoch_of_its_addition_nor_a_later_
     assert!(opened(&world, group, &[adders.keys(), erased.path].concat()).is_empty());
 }
 
+/// The same, but the only member that answers came after the newcomer.
+#[test]
+fn nor_does_it_get_any_epoch_from_a_later_member() {
+    let (mut world, group) = World::with_group(1);
+    let [newcomer, later] = ["newcomer", "later"].map(|person| world.enrol(person));
+    world.settle();
+    let adders = Held::by(&world, 0, group);
+    world.grant(0, group, Intent::Add(vec![world.id(newcomer)]));
+    world.grant(0, group, Intent::Add(vec![world.id(later)]));
+    world.grant(0, group, Intent::Rotate);
+    let stolen = Held::by(&world, newcomer, group);
+    remove(&mut world, newcomer, group);
+    world.go_offline(0);
+    ask(&mut world, newcomer, group, &adders);
+    assert_eq!(notes(&world, group).len(), 2, "the control");
+    let opened = opened(&world, group, &stolen.keys());
+    assert!(opened.is_empty(), "the thief has opened {opened:?}");
+}
+
 /// A crowd changes its packages' keys at once, so most of them do it by a proposal.
 #[test]
 fn the_epoch_in_which_another_member_changed_a_key_takes_both_the_old_keys_and_the_new() {
