@@ -185,6 +185,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 - [No member can stop a group: bound what is handed on, and let a removal stand alone](decisions/no-member-can-stop-a-group.md)
 - [Token buckets leave senders time between commits](decisions/commits-are-paced.md)
+- [Held messages are paged out to the store](decisions/held-messages-are-paged.md)
 - [After a poisoned commit, reseat the group instead of resetting it](decisions/reseat-after-poison.md)
 - [A device reseats only on evidence that the committer signed](decisions/reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)

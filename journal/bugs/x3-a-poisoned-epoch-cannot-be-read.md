@@ -102,6 +102,10 @@ follows the log again from that record. It reads no new record meanwhile, as one
 The hostile simulator, with every ciphertext left, found that one which waited behind an unreadable message was not fetched before it expired
 (`what_was_left_behind_a_message_that_nobody_supplies_is_fetched_before_it_expires`).
 
+That still lost what expired on the relays first, and all beyond 128 MiB of places and plaintexts. So every app's device now [pages held messages out to its store](../decisions/held-messages-are-paged.md), with no limit.
+Leaving them remains for a driver that reads no pages, and for what an earlier release left. [`paging.rs`](../../crates/client/tests/core/epoch_recovery/paging.rs) has the tests, of which
+`any_amount_can_wait_behind_a_delayed_message` and `a_gap_of_any_size_is_filled_however_late_the_answer_comes` were expected failures.
+
 ## A victim that is removed
 
 A removed device may not post and is served no later record, and a removal may not wait for a supplier to connect. At first the commit that removed it carried up to 22 masks, unasked.
@@ -119,6 +123,18 @@ If it is added again meanwhile, those senders' later messages wait behind them. 
 
 **Tests.** [`parting.rs`](../../crates/client/tests/core/epoch_recovery/parting.rs) tests delivery, and [`thieves.rs`](../../crates/client/tests/core/epoch_recovery/thieves.rs) plays the attacks.
 `a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member` and `a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` were expected failures.
+
+## A removed victim of a Welcome
+
+Its anchor is its package's init key, which a member learnt only from the commit that added it. So those who came in that commit or later could not answer, and nobody could answer a founding member.
+
+A package's leaf now repeats the init key in an extension. The tree hash vouches for that, so every member can seal to it, however late it came. Whoever has that key and the leaf's could have opened a sound Welcome, so a thief gains nothing.
+Checking the commit against the transcript hash, as a review proposed, would have helped neither later members nor founding ones.
+
+**The cost** is 37 bytes in each package, and in its leaf until the first change of key. A package that an earlier release made has no such key.
+
+**Tests.** `any_member_can_answer_the_removed_victim_of_a_spoilt_welcome` and `nor_does_it_get_any_epoch_from_a_later_member`. The hostile simulator met this in seed 156876022082297, and its oracle had been eased for that.
+It now excuses a removed reader only in the case that is left, and only if the message has ended or the group still counts some as delayed.
 
 ## What was rejected
 
@@ -140,15 +156,19 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 
 ## What is left
 
-In each of these, the device shows every message that it gives up as undecryptable.
+A victim that a *commit* cut off, and that is then removed, can be answered only by a member that was in the epoch before the gap. A later member has only the asker's word for which keys it held then.
+The device shows those messages as delayed, and after 60 days as undecryptable.
 
-- A removed victim can be answered only by a member that can check its anchor: one that was in the epoch before the gap, or saw the commit that added it. A member that came later, or in the same commit, has only the asker's word for which keys those were, and a thief would name keys that he has.
-  The hostile simulator meets this in seed 156876022082297, where a stranger founded the group with its victims in it.
-  For the same reason a device that was added by a package whose secret it had erased gets nothing once it is removed: it holds just what the thief of a phone that had joined by that package would.
-- All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
-  whose keys have been used and wiped. A ciphertext that was left with the relays is lost if it expires there first. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../../SECURITY.md#limits) on escrow can lose messages too.
+**Tried.** We had a later member seal its answer to the asker's leaf alone, which is the one key that it can check. The victim then read everything, and the expected failure below passed.
+But so did the thief of a removed phone: in `nor_does_it_get_any_epoch_from_a_later_member` he opened an epoch that the phone had read and erased. That weakens removal, so it was undone.
 
-Open: Messages that a faulty key change has delayed are lost if over 200,000 or 64 MiB of them pile up unanswered, or if their reader is removed first and no honest member from before that change is left.
+No answer can be safe with today's trees. The later member's keys and tree are the same whether or not the asker entered its epochs, and a thief has the asker's leaf and signature keys.
+It would take new evidence: a forward-secure signature key in every leaf, which each member updates in every epoch, or the log from before the later member joined. Neither was built.
+
+A device that was added by a package whose secret it had erased also gets nothing once it is removed. It holds just what the thief of a phone that had joined by that package would.
+The [limits](../../SECURITY.md#limits) on escrow can lose messages too.
+
+Open: Messages that a faulty key change has delayed are lost if their reader is removed first, and no honest member from before that change is left.
 
 ## The cost
 
@@ -176,7 +196,4 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../../crates/client/tests/core/epoch_recovery.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/client/tests/core/escrow.rs) plays the attacks.
-`any_amount_can_wait_behind_a_delayed_message` is an expected failure.
-So is `a_gap_of_any_size_is_filled_however_late_the_answer_comes`, in the scene in which `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` bounds today's loss.
-
-[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that what is left has fixes to try: held messages could go to the disk, and a member that the same commit added can check that commit's key packages.
+`any_member_can_answer_the_removed_victim_of_a_spoilt_commit` is the expected failure.
