@@ -49,6 +49,7 @@ const STORED: &[&str] = &[
     "Retention",
     "Revocation",
     "Sibling",
+    "SignedCount",
     "Warrants",
 ];
 
@@ -73,7 +74,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config.boxed(".hawser.v1.Chunk.rest.entry").boxed(".hawser.v1.Chunk.rest.range");
     config.boxed(".hawser.v1.Grant.clerk").boxed(".hawser.v1.Hello.recovery");
     config.boxed(".hawser.v1.Lookup.administered").boxed(".hawser.v1.Found.next_place");
-    config.boxed(".hawser.v1.Ready.node_count").boxed(".hawser.v1.Found.node_count");
+    config.boxed(".hawser.v1.Hello.node_count").boxed(".hawser.v1.Lookup.node_count");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

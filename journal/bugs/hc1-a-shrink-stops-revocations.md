@@ -4,12 +4,11 @@ Bug: HC1
 
 Found by: the independent test of the fixes at `8495624a`.
 
-Open: After a shrink without the authority's key, if too few relays are up for a majority of the old number, devices can neither revoke nor add anybody until `admin count-nodes` is run.
-
 **How it showed.** Two of five nodes were being removed when a third went down. Writes went on, but `devices revoke` exited with 5, and the stolen phone read on.
 
-**Cause,** by reading. The new count of nodes is published only after history is recoded, and that command seems to wait for an attested Lookup. It came with A25's fix.
+**Cause.** The new count of nodes was published only after history was recoded, and only with the authority's key. That command waited for an attested Lookup. It came with A25's fix.
 
-**Tried.** `admin remove` now publishes the count as soon as the votes have changed, and that case holds. Without the authority's key it cannot. `devices revoke` should need no attestation, and that was not built.
+**Fix.** [The nodes sign their own number](../decisions/the-nodes-count-themselves.md), and a shrink completes only once the old majority has. No revocation waits for an attestation: while a device's own list is in doubt, it signs over the empty prefix.
+The command line catches up by a Lookup of nobody, which needs none either.
 
-**Test.** [`hc1_a_shrink_stops_revocations.py`](../../audit/bugs/attesting/hc1_a_shrink_stops_revocations.py), expected to fail.
+**Test.** `a_device_that_slept_while_five_nodes_became_two_still_adds_people` and `no_revocation_waits_for_an_attestation`.

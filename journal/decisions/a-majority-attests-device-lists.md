@@ -9,7 +9,7 @@ could have a reader added ([A25](../bugs/a25-a-captured-relay-can-revive-a-revok
   The device takes the answer once a majority has signed it.
 - Whoever puts an Add in a proposal or a commit first has that device shown as valid by such a list. One rule covers people, device ids, a person's own devices, others' Additions and seatings.
 - A newcomer checks its adder likewise, whose Welcome says that it has passed the same check. Otherwise it checks every member before it first writes.
-- A device knows how many nodes there are from its invitation, and then from counts that the authority signs.
+- A device knows how many nodes there are from its invitation, and then from [signed counts](the-nodes-count-themselves.md).
 - A node compares each snapshot with the state that it replaces, and attests no list that has gone back. Otherwise a captured leader could rewind the honest nodes.
 
 **Options.** These were weighed on paper, and not built.
@@ -20,7 +20,6 @@ could have a reader added ([A25](../bugs/a25-a-captured-relay-can-revive-a-revok
 | Nodes sign "this device is valid", for many devices at once | Followers do not check the signatures in an entry, so a captured leader could log a forged link. With the list, the device checks them |
 | Any two nodes | A cluster can shrink to one, so this needs the count too, and a removed node's key would be half of it |
 | The authority lists the nodes' keys | Every replacement would need its key. With a count, only a change of size does |
-| The old nodes sign the new count | After `declare-dead --accept-loss` there is no old majority. That is just what a captured node would say |
 | Every member checks every addition | 8,000 Lookups for each, and a hostile member can leak what it reads anyway |
 | A newcomer trusts any valid signer of its tree | An honest member of the thief's group signs one whenever it rotates. To stop that, it could not commit the thief's removal either |
 
@@ -29,7 +28,6 @@ could have a reader added ([A25](../bugs/a25-a-captured-relay-can-revive-a-revok
 - A Lookup by handle takes a signature on every node, and about 175 bytes from each to the device: 7 kB on 40 nodes, of which it verifies 21. These figures are calculated. Nothing was timed at 40 nodes.
 - An addition by device id, a seating and a newcomer's first message each wait for one more Lookup, and so for every shard to have a leader. A removal does not.
 - A newcomer looks up every member if its adder has ended since, runs an earlier release, or made a Welcome that did not open. In a group of 8,000 people on 40 nodes, that is 56 MB, once.
-- Shrinking the cluster needs the authority's key, at the time or by `hawser admin count-nodes` later. Until then devices want a majority of the old number.
 
 **What it leaves.** A relay can hold answers back: a nonce and a verdict each last five minutes, and a claimed key package an hour. A device that has heard no honest relay since the cluster grew wants
 a majority of the old number. A removed node's directory key still counts. A node forgets what a snapshot undid when it restarts.

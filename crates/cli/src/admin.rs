@@ -124,8 +124,6 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Tell devices how many nodes there are, after a change that was made without the authority's key
-    CountNodes,
     /// Give nodes new keys and certificates, which they take up on SIGHUP
     Renew {
         /// [default: every node of the cluster, and the operator]
@@ -279,12 +277,6 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
-        Command::CountNodes => {
-            load_authority(&directory.path, &directory.federation)?;
-            let console = reconciled(directory)?;
-            node_count::publish(&console)?;
-            console.say(serde_json::json!({ "counted": true }), "Devices are told as they connect.")
-        }
         Command::CallOff => call_off::run(console(directory)?),
         Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {

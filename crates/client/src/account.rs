@@ -9,7 +9,8 @@ use bytes::Bytes;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event as ListEvent;
 use hawser_protocol::wire::{
-    DeviceList, Found, Hello, ListEntry, Lookup, Message, Reason, Recovery, Refusal, Renew,
+    DeviceList, Found, Hello, ListEntry, ListHead, Lookup, Message, Reason, Recovery, Refusal,
+    Renew,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
@@ -242,10 +243,12 @@ impl OwnAccount {
             cx.look_up(lookup);
         }
         if self.sent.is_none()
-            && self.refresh.is_none()
             && let Some(action) = self.next_action(cx)
+            && (self.refresh.is_none() || matches!(action, Action::Revoke(it) if it != cx.id))
         {
-            let amendment = cx.identity.amend(action.clone(), self.list.head());
+            // A revocation does not wait for a list in doubt to be attested. Every list has the empty prefix.
+            let seen = if self.refresh.is_none() { self.list.head() } else { ListHead::default() };
+            let amendment = cx.identity.amend(action.clone(), seen);
             self.sent = Some((action, amendment.number()));
             cx.request(amendment, &mut self.repeat);
         }

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Attestation, Found, Lookup};
+use hawser_protocol::limits::DAY_MS;
+use hawser_protocol::wire::{Attestation, Federation, Found, Grant, Lookup, NodeCount};
 use hawser_protocol::{DeviceId, Trust};
 
 use crate::event::LookupId;
@@ -18,6 +19,16 @@ use crate::rng::DeviceRng;
 const FRESH_MS: u64 = 5 * 60 * 1000;
 /// A device that is not valid may be later, if a restore of the relays has lost its enrolment.
 const REFUSED_MS: u64 = 5000;
+
+/// The count that a device goes by. One that came with its invitation is dated a day before the grant,
+/// whose maker's clock may have been ahead.
+pub(crate) fn node_count(federation: &Federation, grant: &Grant) -> NodeCount {
+    let mut count = federation.node_count.clone().unwrap_or_default();
+    if count.issued_ms == 0 {
+        count.issued_ms = grant.valid_until_ms.saturating_sub(grant.term_ms).saturating_sub(DAY_MS);
+    }
+    count
+}
 
 /// The Lookups that are unanswered. None of this is saved.
 #[derive(Debug, Default)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hawser_mls::{KeyPackage, Unverified};
 use hawser_protocol::wire::{
-    Certificate, CommitBody, Entry, Lookup, MessageBody, Refusal, Request, Retention,
+    Certificate, CommitBody, Entry, Lookup, MessageBody, NodeCount, Refusal, Request, Retention,
 };
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub(crate) rng: DeviceRng,
     pub(crate) output: DurableOutput,
     pub(crate) revoked: Revocations,
+    pub(crate) node_count: NodeCount,
     pub(crate) lookups: OpenLookups,
     pub(crate) verdicts: Verdicts,
     /// The devices whose revocation has been asked for, and not answered.
@@ -121,7 +122,8 @@ impl Context {
     /// Sends a Lookup, or repeats it. No other's answer is taken.
     pub(crate) fn look_up(&mut self, lookup: Lookup) {
         let lookup = self.lookups.ask(lookup, &mut self.rng, self.now_ms);
-        self.output.request(lookup.into());
+        let node_count = Some(self.node_count.clone().into());
+        self.output.request(Lookup { node_count, ..lookup }.into());
     }
 
     /// Whether a majority of the nodes has lately shown this package's device as valid. `None` until

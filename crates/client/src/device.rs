@@ -169,6 +169,7 @@ impl Device {
             ),
             cx: Context {
                 id: identity.device(),
+                node_count: crate::attested::node_count(&federation, &identity.certificate().grant),
                 identity,
                 trust: Trust::from(&*federation),
                 output: DurableOutput::new(config.persistent),

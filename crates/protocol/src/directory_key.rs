@@ -5,10 +5,12 @@ use hawser_mls::SigningKey;
 
 use crate::certificate::BadCredential;
 use crate::statement::{Statement, public_key};
-use crate::wire::{Amendment, Attestation, Countersignature, DeviceList, Lookup};
+use crate::wire::{
+    Amendment, Attestation, Countersignature, DeviceList, Lookup, NodeCount, SignedCount,
+};
 
 /// A relay's signing key, endorsed by the authority. It can vouch that a device list took an
-/// amendment which a device signed, or that a list is current, and nothing else.
+/// amendment which a device signed, that a list is current, and for the number of nodes.
 #[derive(Debug, Clone)]
 pub struct DirectoryKey {
     key: SigningKey,
@@ -48,10 +50,21 @@ impl DirectoryKey {
 
     /// Vouches for an amendment. The result must be shown to nobody unless the list takes it.
     pub fn countersign(&self, amendment: &Amendment) -> Countersignature {
+        self.sign(Statement::countersignature(amendment))
+    }
+
+    /// Vouches that there were so many nodes, at this time or since.
+    pub fn count_nodes(&self, nodes: u32, issued_ms: u64) -> SignedCount {
+        let count = NodeCount { nodes, issued_ms, signature: Bytes::new() };
+        let countersignatures = vec![self.sign(Statement::node_count(&count))];
+        SignedCount { countersignatures, ..count.into() }
+    }
+
+    fn sign(&self, statement: Statement) -> Countersignature {
         Countersignature {
             key: public_key(&self.key),
             endorsement: self.endorsement.clone(),
-            signature: Statement::countersignature(amendment).sign(&self.key),
+            signature: statement.sign(&self.key),
         }
     }
 }

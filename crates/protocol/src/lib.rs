@@ -30,6 +30,7 @@ mod invitation;
 pub mod limits;
 mod message_view;
 mod name;
+mod node_count;
 pub mod packed;
 mod payload;
 mod planted;

@@ -13,7 +13,7 @@ pub(crate) const SNAPSHOT_VERSION: u8 = 3;
 /// Of the kinds of entry in `node/log.rs`, and their batches. Entries do not repeat it.
 const LOG_ENTRY_VERSION: u32 = 2;
 /// Of `node/datagram.rs`. Datagrams do not repeat it, as they only follow a handshake.
-const DATAGRAM_VERSION: u32 = 3;
+const DATAGRAM_VERSION: u32 = 4;
 
 type Format = (&'static str, u32);
 

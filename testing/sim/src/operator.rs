@@ -429,15 +429,11 @@ impl Operator {
     }
 }
 
-/// Has the authority tell a server of the number of voters, if that has changed.
+/// Has the authority count the nodes, if too few are left to tell devices themselves.
 fn count_nodes(world: &mut World, server: usize) {
     let Some(node) = world.servers[server].node() else { return };
-    let cluster = node.cluster();
-    let votes = |id| cluster.standing(id).is_some_and(NodeState::votes);
-    let voters = cluster.members().filter(|it| votes(it.id)).count() as u32;
-    let last = node.decrees().node_count.as_ref();
-    if last.map_or(world.shape.nodes as u32, |it| it.nodes) != voters {
-        let count = world.authority.count_nodes(voters, world.true_ms());
+    if node.attestations_wanted() > node.counted_nodes() {
+        let count = world.authority.count_nodes(node.counted_nodes(), node.time_ms());
         world.with_node(server, |node| _ = node.decree(Decree::CountNodes(count)));
     }
 }

@@ -1,53 +1,37 @@
-//! Telling devices how many nodes there are, as they believe only what a majority of those attests.
+//! The authority's word on how many nodes there are, for when too few are left to say so themselves.
 //!
-//! Only the authority can say so. If the nodes could, one of them could say that it is the last.
+//! Devices take a new number from a majority of the old. After `declare-dead --accept-loss` there is
+//! none, nor after a restore from before the cluster doubled.
 
 use anyhow::Result;
-use hawser_relay::admin::{Decree, NodeState, Status};
+use hawser_relay::admin::Decree;
 use hawser_relay::federation::load_authority;
-use jiff::Timestamp;
 
-use super::console::Console;
+use super::console::{Console, Survey};
 
-/// Has the cluster log the present count. Without the authority's key, it warns if that is needed.
-pub(super) fn publish(console: &Console) -> Result<()> {
-    let authority = load_authority(&console.directory.path, &console.directory.federation);
-    loop {
-        let survey = console.survey(&[]);
-        let Some((_, view)) = survey.best().ok().filter(|(_, view)| view.ready) else {
-            console.pause()?;
-            continue;
-        };
-        let Ok(authority) = &authority else {
-            warning(view).inspect(|it| eprintln!("Warning: {it}"));
-            return Ok(());
-        };
-        let issued_ms = view.time_ms.max(Timestamp::now().as_millisecond() as u64);
-        let issued_ms = issued_ms.max(view.node_count.as_ref().map_or(0, |it| it.issued_ms + 1));
-        return console.decree(Decree::CountNodes(authority.count_nodes(voters(view), issued_ms)));
+/// Has the cluster log the authority's count, if the folder has its key. It does so only if devices
+/// are known to need it, or the disks may be backups, whose nodes cannot know. Without the key it warns.
+pub(super) fn correct(console: &Console, may_be_restored: bool) -> Result<()> {
+    let (survey, directory) = (console.survey(&[]), &console.directory);
+    let warning = warning(&survey);
+    let view = survey.best().ok().map(|(_, it)| it).filter(|it| it.ready && it.counted_nodes > 0);
+    match (load_authority(&directory.path, &directory.federation), view) {
+        (Ok(authority), Some(view)) if may_be_restored || warning.is_some() => {
+            let count = authority.count_nodes(view.counted_nodes, view.time_ms);
+            console.decree(Decree::CountNodes(count))?;
+        }
+        _ => warning.iter().for_each(|it| eprintln!("Warning: {it}")),
     }
+    Ok(())
 }
 
-/// Says so if devices may go by another number of nodes than there are.
-pub(super) fn warning(view: &Status) -> Option<String> {
-    let has_lost_nodes = view.nodes.iter().any(|it| !it.standing.is_member());
-    let is_wrong = view.node_count.as_ref().map_or(has_lost_nodes, |it| it.nodes != voters(view));
-    (view.ready && is_wrong).then(|| {
-        "devices have not been told how many nodes there are now, and add nobody to a group without \
-         a majority of the number that they know. Run `hawser admin count-nodes` with the authority's key."
-            .into()
-    })
-}
-
-fn voters(view: &Status) -> u32 {
-    view.nodes
-        .iter()
-        .filter(|it| it.standing.is_member() && it.standing != NodeState::Joining)
-        .count() as u32
-}
-
-/// [Publishes](publish) the count if it is out of date, as after an interrupted change or a restore.
-pub(super) fn correct(console: &Console) -> Result<()> {
-    let is_wrong = console.survey(&[]).best().is_ok_and(|(_, view)| warning(view).is_some());
-    if is_wrong { publish(console) } else { Ok(()) }
+/// Says so if devices want the word of more nodes than there are.
+pub(super) fn warning(survey: &Survey) -> Option<String> {
+    let view =
+        survey.statuses().find(|it| it.ready && it.attestations_wanted > it.counted_nodes)?;
+    Some(format!(
+        "some devices add nobody to a group without the word of {} nodes, and the cluster now has \
+         {}. Run `hawser admin resume` in a folder that has the authority's key, which tells them so.",
+        view.attestations_wanted, view.counted_nodes
+    ))
 }

@@ -114,7 +114,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
         orders.extend(members.chain(added).map(|node| Order::SkipWait(node.clone())));
     }
-    let (mut said, mut is_counted) = (String::new(), false);
+    let mut said = String::new();
     loop {
         let survey = console.checked_survey(&names)?;
         console.skip_silent(&survey);
@@ -123,11 +123,6 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
                 let is_recorded = give(&console, asked, since, orders.clone())
                     .with_context(|| names.join(", "))?;
                 let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
-                // Recoding can take hours, and devices must not want the old majority meanwhile.
-                if removes_votes && is_recorded && is_reached && !is_counted {
-                    node_count::publish(&console)?;
-                    is_counted = true;
-                }
                 match if removes_votes { exposed_bytes(&view.archive)? } else { 0 } {
                     _ if !is_recorded || !is_reached => obstacle(view, is_recorded),
                     bytes @ 1.. => format!(
@@ -159,8 +154,8 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             "Copy federation.toml to every node, which finds the others by it if it loses its disk."
         );
     }
-    if !is_counted && goals.iter().any(|(_, goal)| *goal != Goal::Drained) {
-        node_count::publish(&console)?;
+    if goals.iter().any(|(_, goal)| matches!(goal, Goal::Dead { .. })) {
+        node_count::correct(&console, false)?;
     }
     Ok(())
 }

@@ -85,7 +85,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         console.pause()?;
     }
-    super::node_count::correct(&console)?;
+    super::node_count::correct(&console, has_ordered)?;
     let text = if has_ordered { "The cluster has resumed." } else { "The cluster is running." };
     console.say(json!({ "resumed": has_ordered }), text)?;
     if args.cancel_invitations {

@@ -84,7 +84,7 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
         }
         console.pause()?;
     }
-    super::node_count::correct(console)?;
+    super::node_count::correct(console, false)?;
     console.say(json!({ "whole": true }), "Every node votes, and history outlasts any minority.")
 }
 

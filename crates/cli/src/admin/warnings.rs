@@ -24,7 +24,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(view.impairments().into_iter().filter_map(impaired));
     warnings.extend(view.nodes.iter().filter_map(|node| waiting_death(survey, node)));
     warnings.extend(mixed_push_keys(answers().map(|(_, status)| status)));
-    warnings.extend(node_count::warning(view));
+    warnings.extend(node_count::warning(survey));
     warnings.extend(slow_disks(view));
     warnings.extend(clocks(view));
     warnings.extend(expiring_operator(console.operator_expires_s()));

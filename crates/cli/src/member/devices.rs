@@ -93,7 +93,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             share(other(&me, &device, own(&me, session).await?)?, session).await
         }
         Command::Revoke { device } => {
-            let device = other(&me, &device, listed(&me, session).await?)?;
+            // This needs a relay, but no attestation unless the device's own list is out of date.
+            session.ask(session.client.lookup("", false)).await?;
+            let device = match other(&me, &device, session.client.inspect(in_own_list).await?) {
+                Ok(device) => device,
+                Err(_) => other(&me, &device, listed(&me, session).await?)?,
+            };
             session.queue_and_finish(session.client.revoke(device)).await?;
             see_out(device, session).await?;
             let text = format!(
@@ -132,6 +137,10 @@ fn identify(device: &Device) -> Peer {
     device.identity().certificate().clone().into()
 }
 
+fn in_own_list(device: &Device) -> Vec<Peer> {
+    device.device_list().valid_devices().map(|it| it.certificate.clone().into()).collect()
+}
+
 async fn own(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
     Ok(session.ask(session.client.lookup(&me.person, false)).await?.devices)
 }
@@ -142,7 +151,7 @@ async fn listed(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
     // A lookup leaves out the whole of a list that lacks a known revocation, as it does after a restore.
     let is_left_out = devices.is_empty();
     let rest = move |it: &Device| match is_left_out {
-        true => it.device_list().valid_devices().map(|it| it.certificate.clone().into()).collect(),
+        true => in_own_list(it),
         false => it.impostors(),
     };
     devices.extend(session.client.inspect(rest).await?);

@@ -3,12 +3,19 @@
 use std::fs;
 use std::process::Command;
 
+use hawser_protocol::wire::Invitation;
+
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
 use crate::rollback::copy_folders;
 
 fn rename(fleet: &Fleet, from: &str, to: &str) {
     fs::rename(fleet.dir.path().join(from), fleet.dir.path().join(to)).unwrap();
+}
+
+fn shell(fleet: &Fleet, script: &str) {
+    let status = Command::new("sh").args(["-c", script]).current_dir(&fleet.dir).status();
+    assert!(status.unwrap().success());
 }
 
 /// Bug A25. The node runs alone, on a disk from before the revocation.
@@ -18,6 +25,8 @@ fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_
     let (ada, stolen) = (Member::enrol(&fleet, "ada", 0), Member::at(&fleet, "stolen"));
     let enrolled = stolen.ok(&["enrol", &fleet.invite(&["bram"]).to_code()]);
     ada.ok(&["create", "Quay"]);
+    let link = ada.ok(&["devices", "link", "--no-wait"]);
+    let spare = Member::at(&fleet, "spare").ok(&["enrol", text(&link[0]["invitation"])]);
     // A node may answer before its own disk has the entry. One that has restarted has caught up.
     fleet.end(0, "KILL");
     fleet.launch(0);
@@ -37,22 +46,59 @@ fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_
         fleet.hawser(&order).status.success().then_some(())
     });
     let warnings = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
-    assert!(warnings.contains("count-nodes"), "{warnings}");
+    assert!(warnings.contains("the word of 2 nodes"), "{warnings}");
     ada.ok(&["send", "Quay", "the node works"]);
     ada.fails(&["--timeout=5s", "add", "Quay", "bram"], 4, "not confirmed");
+    // Bug HC1.
+    ada.ok(&["devices", "revoke", text(&spare[0]["device"])]);
 
     rename(&fleet, "offline", "authority");
-    fleet.admin(&["count-nodes"]);
+    fleet.admin(&["resume"]);
     ada.ok(&["send", "Quay", "welcome"]);
     stolen.expect("Quay", &["ada: welcome"]);
 }
 
+/// Bug HC1.
 #[test]
 fn a_device_that_slept_while_five_nodes_became_two_still_adds_people() {
     let mut fleet = Fleet::start(5, "");
     let [ada, _] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    rename(&fleet, "authority", "offline");
     fleet.admin(&["remove", "n2", "n3", "n4"]);
     (2..5).for_each(|node| _ = fleet.end(node, "KILL"));
+    ada.ok(&["create", "Quay", "bram"]);
+}
+
+/// The number of nodes that a device goes by once it has connected, as its links show.
+fn nodes_known_to(member: &Member) -> u32 {
+    let link = member.ok(&["devices", "link", "--no-wait"]);
+    let link: Invitation = text(&link[0]["invitation"]).parse().unwrap();
+    link.federation.node_count.as_ref().unwrap().nodes
+}
+
+/// Bugs HC4 and HC3.
+#[test]
+fn devices_learn_of_growth_without_the_authority_and_of_a_restore_from_before_it_by_resume() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, _] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    fleet.end(0, "KILL");
+    shell(&fleet, "mkdir backup && cp -a federation.toml nodes/n0 backup");
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    (0..2).for_each(|_| fleet.spare());
+    rename(&fleet, "authority", "offline");
+    fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
+    eventually("ada to count three", || (nodes_known_to(&ada) == 3).then_some(()));
+
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    shell(&fleet, "rm -r nodes/n0 && mv backup/n0 nodes && mv backup/federation.toml .");
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    ada.ok(&["status"]);
+    let warnings = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+    assert!(warnings.contains("the word of 2 nodes"), "{warnings}");
+    rename(&fleet, "offline", "authority");
+    fleet.admin(&["resume"]);
     ada.ok(&["create", "Quay", "bram"]);
 }
 
@@ -60,10 +106,7 @@ fn a_device_that_slept_while_five_nodes_became_two_still_adds_people() {
 #[test]
 fn a_revoked_operator_is_refused_by_every_node_even_before_it_has_its_log() {
     let mut fleet = Fleet::start(3, "");
-    let copy = "mkdir stolen && cp -a federation.toml operator stolen";
-    assert!(
-        Command::new("sh").args(["-c", copy]).current_dir(&fleet.dir).status().unwrap().success()
-    );
+    shell(&fleet, "mkdir stolen && cp -a federation.toml operator stolen");
     let status = ["status", "--federation=stolen"];
     fleet.admin(&status);
     fleet.admin_refuses(&["revoke-operators", "--federation=stolen"], "authority.key");

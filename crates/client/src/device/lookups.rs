@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use hawser_protocol::limits::DAY_MS;
-use hawser_protocol::wire::{Attestation, Found, NodeCount};
+use hawser_protocol::wire::{Attestation, Found, SignedCount};
 
 use super::Device;
 use crate::store::Key;
@@ -12,7 +10,7 @@ use crate::store::Key;
 impl Device {
     pub(super) fn handle_found(&mut self, found: Found) {
         let id = found.id;
-        self.learn_node_count(found.node_count.as_deref());
+        self.learn_node_count(&found.node_counts);
         self.cx.lookups.handle_found(found);
         self.pass_on_answer(id);
     }
@@ -23,7 +21,7 @@ impl Device {
     }
 
     fn pass_on_answer(&mut self, id: u64) {
-        let quorum = self.node_count().quorum();
+        let quorum = self.cx.node_count.quorum();
         let Some(found) = self.cx.lookups.take(id, quorum, self.cx.now_ms) else {
             return;
         };
@@ -34,24 +32,12 @@ impl Device {
         }
     }
 
-    /// Takes a count that the authority has signed, if it is later than the device's own.
-    pub(super) fn learn_node_count(&mut self, count: Option<&NodeCount>) {
-        let grant = &self.cx.identity.certificate().grant;
-        let known_ms = match self.node_count().issued_ms {
-            // The count came with the invitation, whose maker's clock may have been ahead.
-            0 => grant.valid_until_ms.saturating_sub(grant.term_ms).saturating_sub(DAY_MS),
-            issued_ms => issued_ms,
-        };
-        if let Some(count) = count.filter(|it| it.issued_ms > known_ms)
-            && self.cx.trust.verify_node_count(count).is_ok()
-        {
-            let count = NodeCount { signature: Bytes::new(), ..*count };
-            Arc::make_mut(&mut self.federation).node_count = Some(count);
+    pub(super) fn learn_node_count(&mut self, counts: &[SignedCount]) {
+        let count = self.cx.node_count.follow(counts, &self.cx.trust);
+        if count != self.cx.node_count {
+            Arc::make_mut(&mut self.federation).node_count = Some(count.clone());
+            self.cx.node_count = count;
             self.cx.output.touch(Key::Identity);
         }
-    }
-
-    fn node_count(&self) -> &NodeCount {
-        self.federation.node_count.as_ref().expect("it was fixed when the device was assembled")
     }
 }

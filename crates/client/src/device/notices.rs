@@ -250,6 +250,7 @@ impl Device {
             chunk_credit: self
                 .chunks
                 .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
+            node_count: Some(self.cx.node_count.clone().into()),
             block_version: self.blocks.list().version,
             ..self.cx.identity.hello(challenge)
         };
@@ -272,7 +273,7 @@ impl Device {
         }
         self.groups.iter_mut().for_each(|(id, it)| it.date_changes(&mut self.cx.scope(*id)));
         self.cx.learn_retention(ready.retention);
-        self.learn_node_count(ready.node_count.as_deref());
+        self.learn_node_count(&ready.node_counts);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.inbox.hold.handle_ready(ready.held_ms);
         self.push.handle_ready(&ready.push_key);

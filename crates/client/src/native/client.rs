@@ -115,9 +115,10 @@ impl Client {
     /// The same, for only a part of that.
     pub async fn catch_up_on(&self, on: CatchUp) -> Result<(), Error> {
         let asking = self.handle.ask(move |session, reply| {
-            let (person, now_ms) = (session.device.person().to_owned(), session.now_ms());
+            let now_ms = session.now_ms();
             on.begin(&mut session.device, now_ms);
-            Question::Seats(session.device.lookup(&person, false, session.now_ms()), on, reply)
+            // A lookup of nobody is answered as late as any other, and needs no attestation.
+            Question::Seats(session.device.lookup("", false, now_ms), on, reply)
         });
         asking.await?;
         if matches!(on, CatchUp::All | CatchUp::Newest(None) | CatchUp::Keys)

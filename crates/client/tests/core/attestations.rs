@@ -4,7 +4,9 @@ use bytes::Bytes;
 use hawser_client::{Device, Hold, Intent, Outcome};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{DeviceList, Invitation, NodeCount, Notice, Policy, notice, request};
+use hawser_protocol::wire::{
+    DeviceList, Invitation, NodeCount, Notice, Policy, SignedCount, notice, request,
+};
 use hawser_protocol::{Authority, Clerk, GroupId, Terms};
 use hawser_sequencer::Decree;
 
@@ -135,6 +137,13 @@ fn with_revived_phone() -> (World, GroupId, usize) {
     (world, group, stolen)
 }
 
+/// A new count, which so many of the attesters have signed.
+fn count_by(world: &World, signers: usize, nodes: u32) -> SignedCount {
+    let each = world.attesters.keys[..signers].iter().map(|it| it.count_nodes(nodes, world.now_ms));
+    let countersignatures = each.flat_map(|it| it.countersignatures).collect();
+    SignedCount { nodes, issued_ms: world.now_ms, signature: Bytes::new(), countersignatures }
+}
+
 #[test]
 fn a_relay_gains_nothing_by_repeating_its_signature_or_making_up_keys_or_a_count() {
     let (mut world, group, stolen) = with_revived_phone();
@@ -144,10 +153,11 @@ fn a_relay_gains_nothing_by_repeating_its_signature_or_making_up_keys_or_a_count
     world.attesters.captured = usize::MAX;
     // The second is from when the federation had one node, long before these phones were invited.
     let counts = [impostor.count_nodes(1, u64::MAX), world.authority.count_nodes(1, DAY_MS)];
-    for count in counts {
+    let counts = counts.map(SignedCount::from);
+    for count in counts.into_iter().chain([count_by(&world, 18, 1)]) {
         world.tamper = Box::new(move |_, mut notice| {
             if let Some(notice::Kind::Found(found)) = &mut notice.kind {
-                found.node_count = Some(count.clone().into());
+                found.node_counts = vec![count.clone()];
             }
             vec![notice]
         });
@@ -199,6 +209,47 @@ fn a_device_takes_fewer_signatures_only_once_the_authority_has_counted_fewer_nod
     world.crash(2);
     let link = world.phones[2].device.sponsor(DAY_MS, world.now_ms);
     assert!(matches!(link.federation.node_count, Some(NodeCount { nodes: 3, .. })));
+}
+
+/// Bugs HC1 and HC4. Each step is a number of signers and their count, after a count of nine.
+#[test]
+fn a_device_that_was_away_takes_each_count_that_a_majority_of_the_one_before_has_signed() {
+    for (steps, expected) in [
+        (&[(5, 15)][..], 15),
+        (&[(4, 15)], 9),
+        (&[(4, 5)], 9),
+        (&[(5, 5), (3, 3), (2, 1)], 1),
+        (&[(5, 5), (2, 1)], 5),
+        (&[(9, 3), (2, 9)], 9),
+    ] {
+        let (mut world, _) = World::with_group(2);
+        world.go_offline(1);
+        for (signers, nodes) in [&[(9, 9)], steps].concat() {
+            let (count, host) = (count_by(&world, signers, nodes), &mut world.relay.host);
+            host.sequencer.decree(host.now, Decree::CountersignCount(count));
+            world.run(1000);
+        }
+        world.go_online(1);
+        world.settle();
+        world.crash(1);
+        let count = world.phones[1].device.federation().node_count.as_ref();
+        assert_eq!(count.unwrap().nodes, expected, "{steps:?}");
+    }
+}
+
+/// Bug HC1. After the first revocation, the device wants its own list attested.
+#[test]
+fn no_revocation_waits_for_an_attestation() {
+    let (mut world, _) = World::with_group(2);
+    let lost = [world.enrol_sibling(1), world.enrol_sibling(1)];
+    world.run(10_000);
+    world.attesters.keys.clear();
+    for phone in lost {
+        let id = world.id(phone);
+        world.phones[1].device.revoke(id, world.now_ms);
+        world.run(1000);
+        assert!(world.phones[1].device.device_list().device(id).unwrap().ended.is_some());
+    }
 }
 
 #[test]

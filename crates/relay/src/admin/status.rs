@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Readability, SpaceLevel};
-use hawser_protocol::wire::{NodeCount, Retention};
+use hawser_protocol::wire::Retention;
 use hawser_sequencer::{HaltCounts, Rollback};
 use serde::{Deserialize, Serialize};
 
@@ -58,9 +58,12 @@ pub struct Status {
     /// How long records are kept.
     #[serde(default)]
     pub retention: Retention,
-    /// How many nodes the authority has last told devices that there are, if it ever has.
+    /// How many nodes vote, or will after the change that is under way if that is fewer.
     #[serde(default)]
-    pub node_count: Option<NodeCount>,
+    pub counted_nodes: u32,
+    /// The most nodes whose word devices are known to want for a device list.
+    #[serde(default)]
+    pub attestations_wanted: u32,
     /// Devices' connections to this node.
     pub connections: u64,
     /// The halted groups among those that this node leads.

@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::DiskSpace;
 use hawser_cluster::Lane;
 use hawser_protocol::limits::MESSAGE_BYTES;
-use hawser_protocol::wire::{Message, Notice, Request, Retention, request::Kind};
+use hawser_protocol::wire::{Message, Notice, Request, Retention, SignedCount, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::balance::Report;
@@ -38,6 +38,8 @@ pub(crate) enum Datagram {
     Space(DiskSpace, Condition),
     /// To shard 0's leader: the operator's change.
     Retain(Retention),
+    /// To shard 0's leader: the sender's signature on the latest count of the nodes.
+    Count(SignedCount),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -91,6 +93,10 @@ impl Datagram {
                 out.put_u8(9);
                 retention.encode_raw(&mut out);
             }
+            Self::Count(count) => {
+                out.put_u8(10);
+                count.encode_raw(&mut out);
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload =
@@ -142,6 +148,7 @@ impl Datagram {
                 get_condition(&mut bytes)?,
             ),
             9 => Self::Retain(get_message(&bytes)?),
+            10 => Self::Count(get_message(&bytes)?),
             _ => return Err(Unreadable),
         })
     }
@@ -212,6 +219,7 @@ mod tests {
                 },
             ),
             Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),
+            Datagram::Count(SignedCount { nodes: 3, issued_ms: 7, ..SignedCount::default() }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),

@@ -115,7 +115,7 @@ impl Node {
         if !waiting || !with(NodeState::Joining).all(|node| cluster.is_live(node.id)) {
             return;
         }
-        if self.would_change_stop_messages() {
+        if self.would_change_stop_messages() || self.is_shrink_unsigned() {
             return;
         }
         // The archive's verdicts hold only for the list that it was last given.

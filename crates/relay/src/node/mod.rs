@@ -4,6 +4,7 @@ mod admission;
 mod balance;
 mod batch_timer;
 mod conditions;
+mod counting;
 pub(crate) mod datagram;
 mod deferred;
 mod error;
@@ -124,6 +125,7 @@ pub struct Node {
     /// How many times the consensus thread is known to have stalled the gateways.
     alarms: u64,
     change_timeout: members::ChangeTimeout,
+    last_signed: Option<counting::Signed>,
     space: space::Space,
     conditions: conditions::Conditions,
     started: Instant,
@@ -171,6 +173,7 @@ impl Node {
             stale_shards: Vec::new(),
             alarms: 0,
             change_timeout: members::ChangeTimeout::default(),
+            last_signed: None,
             space: space::Space::default(),
             conditions: conditions::Conditions::default(),
             started: now.instant,
@@ -516,6 +519,7 @@ impl Node {
             Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
+            Ok(Datagram::Count(count)) => self.log_peers_count(count),
             Ok(Datagram::Space(space, condition)) => {
                 self.archive.set_disk_space(archive_id(from), space);
                 self.conditions.heard.insert(from, condition);
@@ -545,6 +549,7 @@ impl Node {
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster, self.now.instant);
+        self.sign_node_count();
         self.complete_changes();
         self.abort_blocking_changes();
         self.review_balance();

@@ -122,8 +122,15 @@ fn costliest(
             (
                 "Lookup",
                 18,
-                Lookup { id, handle: "eve".into(), prefix: nth % 2 == 1, administered, nonce: 1 }
-                    .into(),
+                Lookup {
+                    id,
+                    handle: "eve".into(),
+                    prefix: nth % 2 == 1,
+                    administered,
+                    nonce: 1,
+                    ..Lookup::default()
+                }
+                .into(),
             )
         }
         Kind::Amend(_) => ("Amend", 8, eve[0].revoke(eve[2 + nth % 2].device()).into()),

@@ -1,4 +1,6 @@
-//! Logging the authority's [decrees](crate::Decree).
+//! Logging [decrees](crate::Decree).
+
+use hawser_protocol::wire::NodeCount;
 
 use super::Sequencer;
 use crate::decree::{Decree, Decrees};
@@ -9,6 +11,20 @@ impl Sequencer {
     /// Those that this node has applied.
     pub fn decrees(&self) -> &Decrees {
         self.state.decrees(0)
+    }
+
+    /// The most attestations that devices are known to want, once they have been sent the counts.
+    pub fn attestations_wanted(&self) -> usize {
+        let counts = &self.decrees().node_counts;
+        counts.quorum_after(None).max(counts.quorum_after(self.highest_count.as_ref()))
+    }
+
+    /// After a restore from backups, only devices know that there have been more nodes.
+    pub(super) fn note_devices_count(&mut self, count: Option<&NodeCount>) {
+        let count = count.filter(|it| it.issued_ms <= self.now.wall_ms);
+        if self.decrees().node_counts.quorum_after(count) > self.attestations_wanted() {
+            self.highest_count = count.cloned();
+        }
     }
 
     /// Logs one whose signature has been checked, if it is new and this node leads shard 0.

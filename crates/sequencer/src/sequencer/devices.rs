@@ -59,7 +59,7 @@ impl Sequencer {
                 time_ms: now.wall_ms,
                 shelf: device.shelf(now.wall_ms),
                 list,
-                node_count: self.decrees().node_count.clone().map(Box::new),
+                node_counts: self.decrees().node_counts.after(hello.node_count.as_deref()),
                 push_subscribed: self.state.subscriber(id).is_some_and(|it| !it.is_dropped),
                 ..Ready::default()
             })

@@ -36,8 +36,9 @@ impl Sequencer {
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
         let found = look_up(&self.state, origin.device, lookup)?;
-        let count = self.decrees().node_count.as_ref().filter(|_| lookup.wants_attestations());
-        self.notify(origin, Found { node_count: count.cloned().map(Box::new), ..found });
+        self.note_devices_count(lookup.node_count.as_deref());
+        let node_counts = self.decrees().node_counts.after(lookup.node_count.as_deref());
+        self.notify(origin, Found { node_counts, ..found });
         Ok(())
     }
 }

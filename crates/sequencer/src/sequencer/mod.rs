@@ -123,6 +123,8 @@ pub struct Sequencer {
     group_rate: u64,
     revokers: Revokers,
     rewinds: restores::Rewinds,
+    /// The count of the device that wants the most attestations, if that is more than others do.
+    highest_count: Option<hawser_protocol::wire::NodeCount>,
     shut_out: ShutOutChecks,
     push: Dispatcher,
     now: Now,
@@ -153,6 +155,7 @@ impl Sequencer {
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
             rewinds: Default::default(),
+            highest_count: None,
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout),
             now,

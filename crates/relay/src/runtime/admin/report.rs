@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel, Spreads};
 use hawser_cluster::{ColdStart, Driver, NodeId, PeerTraffic};
-use hawser_protocol::wire::{NodeCount, Retention};
+use hawser_protocol::wire::Retention;
 use rustls::pki_types::UnixTime;
 
 use crate::admin::{
@@ -48,7 +48,8 @@ struct Inside {
     share: Share,
     space: SpaceLevel,
     retention: Retention,
-    node_count: Option<NodeCount>,
+    counted_nodes: u32,
+    attestations_wanted: u32,
     /// For each shard.
     retention_serials: Vec<u64>,
     archiving_stalled: Vec<bool>,
@@ -134,7 +135,8 @@ impl Report {
                 && is_indispensable(config.member().id, &inside.nodes),
             space: inside.space,
             retention: inside.retention.clone(),
-            node_count: inside.node_count.clone(),
+            counted_nodes: inside.counted_nodes,
+            attestations_wanted: inside.attestations_wanted,
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
@@ -195,7 +197,8 @@ impl Inside {
             share: archive.share(),
             space: node.space_level(),
             retention: node.retention().clone(),
-            node_count: node.decrees().node_count.clone(),
+            counted_nodes: node.counted_nodes(),
+            attestations_wanted: node.attestations_wanted(),
             retention_serials: Vec::from_iter(
                 cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
             ),
