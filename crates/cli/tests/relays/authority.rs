@@ -26,7 +26,7 @@ fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_
     let enrolled = stolen.ok(&["enrol", &fleet.invite(&["bram"]).to_code()]);
     ada.ok(&["create", "Quay"]);
     let link = ada.ok(&["devices", "link", "--no-wait"]);
-    let spare = Member::at(&fleet, "spare").ok(&["enrol", text(&link[0]["invitation"])]);
+    let spare = Member::at(&fleet, "spare").ok(&["enrol", text(&link[0]["code"])]);
     // A node may answer before its own disk has the entry. One that has restarted has caught up.
     fleet.end(0, "KILL");
     fleet.launch(0);
@@ -72,7 +72,7 @@ fn a_device_that_slept_while_five_nodes_became_two_still_adds_people() {
 /// The number of nodes that a device goes by once it has connected, as its links show.
 fn nodes_known_to(member: &Member) -> u32 {
     let link = member.ok(&["devices", "link", "--no-wait"]);
-    let link: Invitation = text(&link[0]["invitation"]).parse().unwrap();
+    let link: Invitation = text(&link[0]["code"]).parse().unwrap();
     link.federation.node_count.as_ref().unwrap().nodes
 }
 
