@@ -247,14 +247,18 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             certificates::certify(directory, &nodes, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {
-            let (directory, survey) = refreshed(directory)?;
+            let (mut directory, survey) = refreshed(directory)?;
+            if nodes.is_empty() && !survey.best().is_ok_and(|(_, it)| it.ready) {
+                operators::learn_generation(&mut directory, lifetime.valid_for)?;
+            }
             let views = survey.best().into_iter().map(|(_, view)| view);
             let joining =
                 Vec::from_iter(views.flat_map(|it| joiners(&directory.federation, it)).cloned());
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::RevokeOperators { lifetime } => {
-            operators::revoke(directory, lifetime.valid_for, console)
+            let console = operators::console(directory, lifetime.valid_for, json)?;
+            operators::revoke(console.with_timeout(timeout), lifetime.valid_for)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::EnablePush => {

@@ -153,10 +153,10 @@ impl Authority {
         NodeCount { signature: Statement::node_count(&count).sign(&self.key), ..count }
     }
 
-    /// Ends every operator's certificate whose validity starts before this time.
-    pub fn revoke_operators(&self, not_before_s: u64) -> OperatorRevocation {
-        let signature = Statement::operator_revocation(not_before_s).sign(&self.key);
-        OperatorRevocation { not_before_s, signature }
+    /// Ends every operator's certificate of an earlier generation.
+    pub fn revoke_operators(&self, generation: u64) -> OperatorRevocation {
+        let signature = Statement::operator_revocation(generation).sign(&self.key);
+        OperatorRevocation { generation, signature }
     }
 
     /// Makes this a relay's directory key.

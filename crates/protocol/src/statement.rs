@@ -73,8 +73,8 @@ impl Statement {
         Self::new("hawser node count").number(count.nodes.into()).number(count.issued_ms)
     }
 
-    pub(crate) fn operator_revocation(not_before_s: u64) -> Self {
-        Self::new("hawser operator revocation").number(not_before_s)
+    pub(crate) fn operator_revocation(generation: u64) -> Self {
+        Self::new("hawser operator revocation").number(generation)
     }
 
     /// A list's last entry holds the hash of all before it.

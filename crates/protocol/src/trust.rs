@@ -130,7 +130,7 @@ impl Trust {
 
     /// Checks that the authority revoked these certificates.
     pub fn verify_operator_revocation(&self, it: &OperatorRevocation) -> Result<(), BadCredential> {
-        let statement = Statement::operator_revocation(it.not_before_s);
+        let statement = Statement::operator_revocation(it.generation);
         require(statement.is_signed_by(&self.authority_key, &it.signature))
     }
 

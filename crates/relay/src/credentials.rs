@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::federation::{Federation, OPERATOR};
+use crate::federation::{Federation, GENERATION, OPERATOR};
 use crate::file::{self, FileError};
 
 pub(crate) struct Credentials {
@@ -96,10 +96,16 @@ pub(crate) fn validity_s(federation: &Federation, leaf: &CertificateDer) -> Rang
     nearest(0)..=nearest(1 << 40)
 }
 
-/// When a chain's validity starts, if it is an operator's and is valid now. It may have been revoked.
-pub(crate) fn operator_since_s(federation: &Federation, chain: &[CertificateDer]) -> Option<u64> {
+/// A chain's generation, if it is an operator's and is valid now. It may have been revoked.
+/// Earlier releases named none, which stands for 0.
+pub(crate) fn operator_generation(
+    federation: &Federation,
+    chain: &[CertificateDer],
+) -> Option<u64> {
     verify(federation, OPERATOR, chain, UnixTime::now()).ok()?;
-    Some(*validity_s(federation, &chain[0]).start())
+    let leaf = webpki::EndEntityCert::try_from(&chain[0]).ok()?;
+    let named = leaf.valid_dns_names().find_map(|it| it.strip_prefix(GENERATION)?.parse().ok());
+    Some(named.unwrap_or(0))
 }
 
 /// The federation's root, alone.

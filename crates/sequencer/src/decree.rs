@@ -23,8 +23,8 @@ pub enum Decree {
 pub struct Decrees {
     /// How many nodes there are.
     pub node_counts: NodeCounts,
-    /// An operator's certificate is revoked if its validity starts before this second.
-    pub operators_from_s: u64,
+    /// An operator's certificate is revoked if it is of an earlier generation.
+    pub operator_generation: u64,
 }
 
 impl Decree {
@@ -46,7 +46,7 @@ impl Decrees {
         match decree {
             Decree::CountNodes(count) => self.node_counts.include(count.clone().into()),
             Decree::CountersignCount(count) => self.node_counts.include(count.clone()),
-            Decree::RevokeOperators(it) => it.not_before_s <= self.operators_from_s,
+            Decree::RevokeOperators(it) => it.generation <= self.operator_generation,
         }
     }
 
@@ -55,7 +55,7 @@ impl Decrees {
             _ if self.include(&decree) => {}
             Decree::CountNodes(count) => self.node_counts.add(count.into()),
             Decree::CountersignCount(count) => self.node_counts.add(count),
-            Decree::RevokeOperators(it) => self.operators_from_s = it.not_before_s,
+            Decree::RevokeOperators(it) => self.operator_generation = it.generation,
         }
     }
 }

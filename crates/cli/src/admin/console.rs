@@ -34,14 +34,12 @@ pub(super) struct Survey(pub(super) Vec<(Member, Result<Status, OrderError>)>);
 impl Console {
     pub(super) fn new(directory: Directory, json: bool) -> Result<Self> {
         let operator = Operator::load(&directory).context("cannot act as the operator")?;
-        Ok(Self {
-            directory,
-            operator,
-            json,
-            silent: Vec::new(),
-            deadline: None,
-            tolerates_conflict: false,
-        })
+        Ok(Self::acting_as(operator, directory, json))
+    }
+
+    pub(super) fn acting_as(operator: Operator, directory: Directory, json: bool) -> Self {
+        let (silent, deadline, tolerates_conflict) = Default::default();
+        Self { directory, operator, json, silent, deadline, tolerates_conflict }
     }
 
     pub(super) fn with_timeout(self, timeout: Option<Duration>) -> Self {

@@ -1,33 +1,54 @@
-//! `hawser admin revoke-operators`.
+//! `hawser admin revoke-operators`, and the generations of operators' certificates.
 
-use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use hawser_relay::admin::{Decree, Operator, Order};
 use hawser_relay::federation::{Directory, load_authority};
 use serde_json::json;
 
-use super::console::Console;
+use super::console::{Console, Survey};
 
-pub(super) fn revoke(
-    mut directory: Directory,
-    lifetime: Duration,
-    console: impl FnOnce(Directory) -> Result<Console>,
-) -> Result<()> {
-    let authority = load_authority(&directory.path, &directory.federation)?;
-    let old_s = Operator::load(&directory).ok().map(|it| it.not_before_s());
-    // Certificates are dated to the second, and one may just have been made.
-    thread::sleep(Duration::from_secs(1));
-    directory.renew_operator(lifetime)?;
-    let new_s = Operator::load(&directory)?.not_before_s();
-    ensure!(old_s < Some(new_s), "this machine's clock is behind the one that made the old key");
-    directory.set_operators_from(new_s)?;
+/// No honest node is so many generations ahead of a folder. One that lies must not use them all up.
+const MOST_AHEAD: u64 = 1 << 32;
 
-    let mut console = console(directory)?;
-    let decree = Decree::RevokeOperators(authority.revoke_operators(new_s));
-    console.reconcile(&[])?.best()?;
+/// A console for the holder of the authority's key, whose operator's key may be lost or revoked.
+pub(super) fn console(directory: Directory, lifetime: Duration, json: bool) -> Result<Console> {
+    load_authority(&directory.path, &directory.federation)?;
+    Ok(Console::acting_as(Operator::unsaved(&directory, lifetime)?, directory, json))
+}
+
+/// The latest generation that the folder or any node knows of.
+fn generation(directory: &Directory, survey: &Survey) -> u64 {
+    let own = directory.federation.operator_generation.unwrap_or(0);
+    let others = survey.statuses().map(|it| it.operator_generation);
+    others.filter(|it| it.saturating_sub(own) < MOST_AHEAD).fold(own, u64::max)
+}
+
+/// Notes a revocation that was made in another copy of the folder, so that a new key is not refused.
+pub(super) fn learn_generation(directory: &mut Directory, lifetime: Duration) -> Result<()> {
+    let console =
+        Console::acting_as(Operator::unsaved(directory, lifetime)?, directory.clone(), false);
+    match generation(directory, &console.survey(&[])) {
+        0 => Ok(()),
+        generation => Ok(directory.set_operator_generation(generation)?),
+    }
+}
+
+pub(super) fn revoke(mut console: Console, lifetime: Duration) -> Result<()> {
+    let authority = load_authority(&console.directory.path, &console.directory.federation)?;
+    let generation = loop {
+        let survey = console.reconcile(&[])?;
+        if survey.best()?.1.ready {
+            break generation(&console.directory, &survey) + 1;
+        }
+        console.pause()?;
+    };
+    let decree = Decree::RevokeOperators(authority.revoke_operators(generation));
+    // No key is saved for a generation that has not been logged, as the next revocation would spare it.
     console.decree(decree.clone())?;
+    console.directory.set_operator_generation(generation)?;
+    console.directory.renew_operator(lifetime)?;
     let order = Order::Decree(decree);
     let lags = |node| matches!(console.order(node, &order), Ok(false));
     let listed = console.directory.federation.nodes.iter().filter(|it| it.listed);
@@ -45,7 +66,7 @@ pub(super) fn revoke(
         );
     }
     console.say(
-        json!({ "operators_from_s": new_s, "absent": absent }),
+        json!({ "operator_generation": generation, "absent": absent }),
         "Every earlier operator's key is revoked. Copy operator/ to the other operators, and \
          federation.toml to every node.",
     )

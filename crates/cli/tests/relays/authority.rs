@@ -130,3 +130,28 @@ fn a_revoked_operator_is_refused_by_every_node_even_before_it_has_its_log() {
         );
     }
 }
+
+/// Bug HC2. Only the operator's machine has the wrong clock.
+#[test]
+fn no_clock_decides_which_operators_are_revoked() {
+    let fleet = Fleet::start(1, "").with_movable_clock();
+    let admin_ahead = |days: f64, command: &str| {
+        fleet.skip_to(days);
+        let hawser = env!("CARGO_BIN_EXE_hawser");
+        shell(
+            &fleet,
+            &format!("LD_PRELOAD=./shim.so HAWSER_SHIM_CLOCK=clock '{hawser}' admin {command}"),
+        );
+    };
+    admin_ahead(100.0, "renew");
+    shell(&fleet, "mkdir copy && cp -a federation.toml authority operator copy");
+    fleet.admin(&["renew"]);
+    fleet.admin(&["revoke-operators"]);
+    fleet.admin_refuses(&["status", "--federation=copy"], "has been revoked");
+
+    // Each folder has missed the other's revocation.
+    admin_ahead(300.0, "revoke-operators --federation=copy");
+    fleet.admin_refuses(&["status"], "has been revoked");
+    fleet.admin(&["renew"]);
+    fleet.admin(&["status"]);
+}

@@ -2,19 +2,20 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_net::{Route, explain};
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::sign::SingleCertAndKey;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use super::{Order, PATH, pass};
 use crate::credentials::{Credentials, roots, validity_s};
-use crate::federation::{Directory, Member, OPERATOR};
+use crate::federation::{Directory, DirectoryError, Federation, Member, OPERATOR};
 use crate::file::FileError;
 
 /// How long to wait for a connection, and then for each read.
@@ -28,7 +29,7 @@ const ANSWER_BYTES: u64 = 16 << 20;
 pub struct Operator {
     tls: Arc<ClientConfig>,
     pass: Vec<u8>,
-    validity_s: RangeInclusive<u64>,
+    expires_s: u64,
 }
 
 /// Why an order got no useful answer.
@@ -48,24 +49,34 @@ impl Operator {
         let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
         let Credentials { certified, .. } =
             Credentials::load(federation, OPERATOR, &certificate, &key)?;
-        let validity_s = validity_s(federation, &certified.cert[0]);
+        Ok(Self::new(federation, certified))
+    }
+
+    /// One whose key is never saved, and is of a generation that cannot be revoked. With it the holder
+    /// of the authority's key can ask the nodes which generation they obey.
+    pub fn unsaved(directory: &Directory, lifetime: Duration) -> Result<Self, DirectoryError> {
+        const SOUND: &str = "it has just been made";
+        let pem = directory.certify_operator(u64::MAX, lifetime)?;
+        let chain = vec![CertificateDer::from_pem_slice(pem.certificate.as_bytes()).expect(SOUND)];
+        let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes()).expect(SOUND);
+        let certified = CertifiedKey::from_der(chain, key, &default_provider()).expect(SOUND);
+        Ok(Self::new(&directory.federation, certified.into()))
+    }
+
+    fn new(federation: &Federation, certified: Arc<CertifiedKey>) -> Self {
+        let expires_s = *validity_s(federation, &certified.cert[0]).end();
         let pass = pass::encode(&certified.cert[0]);
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots(federation))
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
-        Ok(Self { tls: tls.into(), pass, validity_s })
+        Self { tls: tls.into(), pass, expires_s }
     }
 
     /// When the operator's certificate expires, in seconds since 1970.
     pub fn expires_s(&self) -> u64 {
-        *self.validity_s.end()
-    }
-
-    /// When its validity starts, which is later for each one that is made.
-    pub fn not_before_s(&self) -> u64 {
-        *self.validity_s.start()
+        self.expires_s
     }
 
     /// Gives one node an order, and returns its answer.

@@ -18,7 +18,7 @@ pub(super) fn encode(certificate: &[u8]) -> Vec<u8> {
     [&[FIRST_BYTE], &(certificate.len() as u16).to_be_bytes()[..], certificate].concat()
 }
 
-/// Takes a pass from a stream, and says when its validity starts if it is an operator's.
+/// Takes a pass from a stream, and gives its generation if it is an operator's.
 pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Result<Option<u64>> {
     let mut head = [0; 3];
     stream.read_exact(&mut head)?;
@@ -29,5 +29,5 @@ pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Resul
     let mut certificate = vec![0; length];
     stream.read_exact(&mut certificate)?;
     let chain = [CertificateDer::from(certificate)];
-    Ok(credentials::operator_since_s(federation, &chain))
+    Ok(credentials::operator_generation(federation, &chain))
 }

@@ -64,6 +64,9 @@ pub struct Status {
     /// The most nodes whose word devices are known to want for a device list.
     #[serde(default)]
     pub attestations_wanted: u32,
+    /// The earliest generation of operators' certificates that this node obeys.
+    #[serde(default)]
+    pub operator_generation: u64,
     /// Devices' connections to this node.
     pub connections: u64,
     /// The halted groups among those that this node leads.

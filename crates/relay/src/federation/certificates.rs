@@ -10,9 +10,9 @@ use rcgen::{
 pub(super) const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 /// A certificate and its key, in PEM.
-pub(super) struct Pem {
-    pub(super) certificate: String,
-    pub(super) key: String,
+pub(crate) struct Pem {
+    pub(crate) certificate: String,
+    pub(crate) key: String,
 }
 
 pub(super) struct Root(Issuer<'static, KeyPair>);
@@ -29,7 +29,7 @@ impl Root {
         Ok(Self(Issuer::new(root_params(federation)?, KeyPair::from_pem(key)?)))
     }
 
-    /// Certifies a new key, under a name and any other that browsers will dial.
+    /// Certifies a new key, under a name and any second one.
     pub(super) fn certify(
         &self,
         name: &str,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::certificates::{Pem, Root, YEAR};
 use super::node_plan::NodePlan;
-use super::{FILE, Federation, Member, OPERATOR, load_authority, split_address};
+use super::{FILE, Federation, GENERATION, Member, OPERATOR, load_authority, split_address};
 use crate::file::{self, FileError};
 use crate::push::{KEY_FILE, VapidKey};
 
@@ -140,10 +140,11 @@ impl Directory {
         self.publish()
     }
 
-    /// Notes which [operators' certificates](Federation::operators_from_s) are revoked.
-    pub fn set_operators_from(&mut self, time_s: u64) -> Result<(), DirectoryError> {
+    /// Notes which [operators' certificates](Federation::operator_generation) are revoked.
+    pub fn set_operator_generation(&mut self, generation: u64) -> Result<(), DirectoryError> {
         let _lock = self.lock_and_merge()?;
-        self.federation.operators_from_s = self.federation.operators_from_s.max(Some(time_s));
+        self.federation.operator_generation =
+            self.federation.operator_generation.max(Some(generation));
         self.publish()
     }
 
@@ -209,7 +210,16 @@ impl Directory {
     }
 
     pub(super) fn issue_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
-        write_pair(&self.operator_files(), &self.root()?.certify(OPERATOR, None, lifetime)?)
+        let generation = self.federation.operator_generation.unwrap_or(0);
+        write_pair(&self.operator_files(), &self.certify_operator(generation, lifetime)?)
+    }
+
+    pub(crate) fn certify_operator(
+        &self,
+        generation: u64,
+        lifetime: Duration,
+    ) -> Result<Pem, DirectoryError> {
+        Ok(self.root()?.certify(OPERATOR, Some(&format!("{GENERATION}{generation}")), lifetime)?)
     }
 
     pub(super) fn equip(

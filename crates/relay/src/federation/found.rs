@@ -77,7 +77,7 @@ fn describe(plan: &Plan, authority: &Authority, tls_root: String) -> Federation 
         authority_key: authority.public_key().to_vec(),
         tls_root,
         fallback_address: None,
-        operators_from_s: None,
+        operator_generation: None,
         nodes: (0..).zip(&plan.nodes).map(|(id, node)| node.member(id, true)).collect(),
     }
 }

@@ -33,6 +33,8 @@ use crate::file::{self, FileError};
 pub const FILE: &str = "federation.toml";
 /// The name in an operator's certificate, which no node may have.
 pub(crate) const OPERATOR: &str = hawser_cluster::OPERATOR_NAME;
+/// Its second name is this and a number, which each revocation raises. No clock has a say in that.
+pub(crate) const GENERATION: &str = "operator-generation-";
 const FORMAT: u32 = 1;
 const AUTHORITY_KEY: &str = "authority/authority.key";
 
@@ -57,10 +59,10 @@ pub struct Federation {
     /// devices to dial when all the relays that they know are gone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fallback_address: Option<String>,
-    /// An operator's certificate is revoked if its validity starts before this second. Nodes learn
+    /// An operator's certificate is revoked if it is of an earlier generation. Nodes learn
     /// that from the log too, so this is for one that has yet to catch up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub operators_from_s: Option<u64>,
+    pub operator_generation: Option<u64>,
     /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,

@@ -13,13 +13,13 @@ pub(super) struct Snapshot {
     push: PushState,
     blocks: BlockLists,
     node_count: Option<NodeCount>,
-    operators_from_s: u64,
+    operator_generation: u64,
 }
 
 impl From<Snapshot> for super::Snapshot {
     fn from(old: Snapshot) -> Self {
-        let Snapshot { shard, debts, push, blocks, node_count, operators_from_s } = old;
-        let mut decrees = Decrees { operators_from_s, ..Decrees::default() };
+        let Snapshot { shard, debts, push, blocks, node_count, operator_generation } = old;
+        let mut decrees = Decrees { operator_generation, ..Decrees::default() };
         node_count.into_iter().for_each(|count| decrees.node_counts.add(count.into()));
         Self { shard, debts, push, blocks, decrees }
     }

@@ -42,7 +42,7 @@ const HANDSHAKE: u8 = 22;
 enum Rank {
     Stranger,
     Monitor,
-    /// With the start of its certificate's validity. It may have been revoked.
+    /// With its certificate's generation. It may have been revoked.
     Operator(u64),
 }
 
@@ -115,9 +115,9 @@ impl Port {
         let mut tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
         tls.complete_io(&mut socket)?;
         let chain = tls.peer_certificates().unwrap_or_default();
-        let since_s = credentials::operator_since_s(&self.config.federation, chain);
+        let generation = credentials::operator_generation(&self.config.federation, chain);
         let mut stream = StreamOwned::new(tls, socket);
-        let rank = since_s.map_or(rank, Rank::Operator);
+        let rank = generation.map_or(rank, Rank::Operator);
         self.converse(&mut stream, caller, rank, shared)?;
         stream.conn.send_close_notify();
         stream.flush()
@@ -137,13 +137,18 @@ impl Port {
     }
 
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
-        if let Rank::Operator(since_s) = rank
-            && since_s < self.revoked.learn(shared.visit(|node| node.decrees().operators_from_s)?)
+        if let Rank::Operator(generation) = rank
+            && generation
+                < self.revoked.learn(shared.visit(|node| node.decrees().operator_generation)?)
         {
             return Some(Response::text(403, "this operator's certificate has been revoked"));
         }
-        let report =
-            || Report::gather(&self.config, &self.certificate, self.push_key.clone(), shared);
+        let report = || {
+            let mut report =
+                Report::gather(&self.config, &self.certificate, self.push_key.clone(), shared)?;
+            report.status.operator_generation = self.revoked.learn(0);
+            Some(report)
+        };
         Some(match request.path.as_str() {
             "/healthz" if shared.is_any_thread_stuck() => Response::text(503, report::STUCK),
             "/healthz" => {

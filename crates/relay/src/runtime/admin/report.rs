@@ -135,6 +135,7 @@ impl Report {
                 && is_indispensable(config.member().id, &inside.nodes),
             space: inside.space,
             retention: inside.retention.clone(),
+            operator_generation: 0,
             counted_nodes: inside.counted_nodes,
             attestations_wanted: inside.attestations_wanted,
             archive: ArchiveStatus {

@@ -11,26 +11,29 @@ use crate::{federation, file};
 
 pub(super) struct RevokedOperators {
     path: PathBuf,
-    /// Those whose validity starts before this second.
-    from_s: Mutex<u64>,
+    /// Those of any earlier one.
+    generation: Mutex<u64>,
 }
 
 impl RevokedOperators {
     pub(super) fn load(config: &Config) -> Self {
         let path = config.file.key.with_file_name("learned").join("operators-from");
         let saved = file::read(&path).ok().and_then(|text| text.trim().parse().ok());
-        Self { path, from_s: saved.max(config.federation.operators_from_s).unwrap_or(0).into() }
+        Self {
+            path,
+            generation: saved.max(config.federation.operator_generation).unwrap_or(0).into(),
+        }
     }
 
-    /// Takes what the log says, or 0, and returns the earliest start of a certificate that is not revoked.
-    pub(super) fn learn(&self, logged_s: u64) -> u64 {
-        let mut from_s = self.from_s.lock().unwrap_or_else(PoisonError::into_inner);
-        if *from_s < logged_s {
-            *from_s = logged_s;
-            let saved = federation::write(&self.path, &format!("{logged_s}\n"), federation::PUBLIC);
+    /// Takes what the log says, or 0, and returns the earliest generation that is not revoked.
+    pub(super) fn learn(&self, logged: u64) -> u64 {
+        let mut generation = self.generation.lock().unwrap_or_else(PoisonError::into_inner);
+        if *generation < logged {
+            *generation = logged;
+            let saved = federation::write(&self.path, &format!("{logged}\n"), federation::PUBLIC);
             _ = saved
                 .inspect_err(|error| tracing::warn!(%error, "the revoked operators are not saved"));
         }
-        *from_s
+        *generation
     }
 }
