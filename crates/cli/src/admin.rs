@@ -124,8 +124,6 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Tell devices how many nodes there are, after a change that was made without the authority's key
-    CountNodes,
     /// Give nodes new keys and certificates, which they take up on SIGHUP
     Renew {
         /// [default: every node of the cluster, and the operator]
@@ -249,14 +247,18 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             certificates::certify(directory, &nodes, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {
-            let (directory, survey) = refreshed(directory)?;
+            let (mut directory, survey) = refreshed(directory)?;
+            if nodes.is_empty() && !survey.best().is_ok_and(|(_, it)| it.ready) {
+                operators::learn_generation(&mut directory, lifetime.valid_for)?;
+            }
             let views = survey.best().into_iter().map(|(_, view)| view);
             let joining =
                 Vec::from_iter(views.flat_map(|it| joiners(&directory.federation, it)).cloned());
             certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::RevokeOperators { lifetime } => {
-            operators::revoke(directory, lifetime.valid_for, console)
+            let console = operators::console(directory, lifetime.valid_for, json)?;
+            operators::revoke(console.with_timeout(timeout), lifetime.valid_for)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::EnablePush => {
@@ -279,12 +281,6 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
-        Command::CountNodes => {
-            load_authority(&directory.path, &directory.federation)?;
-            let console = reconciled(directory)?;
-            node_count::publish(&console)?;
-            console.say(serde_json::json!({ "counted": true }), "Devices are told as they connect.")
-        }
         Command::CallOff => call_off::run(console(directory)?),
         Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {
