@@ -44,6 +44,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
+- [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
@@ -185,6 +186,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 - [No member can stop a group: bound what is handed on, and let a removal stand alone](decisions/no-member-can-stop-a-group.md)
 - [Token buckets leave senders time between commits](decisions/commits-are-paced.md)
+- [Held messages are paged out to the store](decisions/held-messages-are-paged.md)
 - [After a poisoned commit, reseat the group instead of resetting it](decisions/reseat-after-poison.md)
 - [A device reseats only on evidence that the committer signed](decisions/reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)
