@@ -327,7 +327,8 @@ export interface Queries {
     partial: boolean;
   };
   groupsNamed(_: { words: string }): string[];
-  readList(_: { text: string }): { row: number; person: string }[];
+  /** `titles` are the numbers of the rows that were not read. */
+  readList(_: { text: string }): { rows: { row: number; person: string }[]; titles: number[] };
   lacking(_: { device: string }): number;
   lookup(_: { person: string; prefix: boolean }): Listing;
   copy(_: { position: number }): Bytes | null;

@@ -100,6 +100,20 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
   expect(digest(readFileSync(`${harbor.dir}/saved.bin`))).toBe(digest(content));
 });
 
+// Bug VD6.
+test("a photo goes as it is if the browser spoils what is drawn", async ({ harbor, phone }) => {
+  const chidi = await harbor.member("chidi");
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await chidi(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const original = await scene(ada.page);
+  await ada.page.evaluate(() => {
+    OffscreenCanvasRenderingContext2D.prototype.getImageData = () => new ImageData(4, 4);
+  });
+  await hand(ada, "paste", "quay.jpg", "image/jpeg", original);
+  await ada.sees("May say where it was taken");
+});
+
 test("a hostile file is never shown, whatever it is called", async ({ harbor, phone }) => {
   const chidi = await harbor.member("chidi");
   const ada = await (await phone()).join(await harbor.invite("ada"));

@@ -84,6 +84,9 @@ test("a spreadsheet's list adds its people, and each bad row is named with its c
   await choose(Buffer.from("DANA\nemre\n"));
   await expect(ada.page.locator(".problems li")).toHaveText([`Row 2: "emre" is not in the group`]);
   await ada.tap("Clear");
+  await choose(Buffer.from("müller,\n\nhandle,note\ndana,left\n"));
+  await ada.sees("Row 1 is taken for a title, and is not read");
+  await ada.tap("Clear");
   await choose(Buffer.from("ADA\ndana\n"));
   await ada.tap("Remove 2");
   await ada.tap("Remove");

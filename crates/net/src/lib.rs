@@ -12,5 +12,5 @@ mod route;
 
 pub use failure::explain;
 pub use listener::listen;
-pub use racing::race;
+pub use racing::{ATTEMPT_DELAY, race};
 pub use route::{Route, is_loopback};

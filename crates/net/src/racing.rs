@@ -16,7 +16,7 @@ use tower_service::Service;
 use crate::failure::flatten;
 
 /// How long one address is tried alone before the next joins it (RFC 8305, section 5).
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+pub const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Connects to whichever of these addresses answers first, and blocks meanwhile. They are started
 /// in order, with the families interleaved, and each is given at least `timeout`.

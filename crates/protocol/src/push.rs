@@ -8,7 +8,7 @@ pub const URL_BYTES: usize = 1024;
 /// The most groups in a report.
 pub const GROUPS: usize = 4096;
 /// The most devices that one message can mention.
-pub const MENTIONS: usize = 64;
+pub const MENTIONS: usize = crate::limits::GROUP_MEMBERS;
 /// A device that is awake reports a message at once, unless its last report was less than this long
 /// ago. It then does so when this has passed.
 pub const REPORT_MS: u64 = 10_000;

@@ -318,7 +318,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::GroupsNamed { words } => queries::groups_named(phone, &words),
         Request::ReadList { text } => {
             let rows = PeopleList::parse(&text)?.rows.into_iter();
-            rows.map(|it| json!({ "row": it.number, "person": it.person })).collect()
+            let rows = rows.map(|it| json!({ "row": it.number, "person": it.person }));
+            json!({ "rows": Vec::from_iter(rows), "titles": PeopleList::title_rows(&text)? })
         }
         Request::Lacking { device } => phone.device.groups_without(device.parse()?).count().into(),
 

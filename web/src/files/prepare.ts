@@ -24,11 +24,21 @@ export interface Prepared {
 
 export async function prepare(file: File): Promise<Prepared> {
   // A photo is known by its content, as its name may have no ending.
-  const bitmap = KEPT.includes(file.type) ? null : await createImageBitmap(file).catch(() => null);
+  const mayRedraw = !KEPT.includes(file.type) && isCanvasTrue();
+  const bitmap = mayRedraw ? await createImageBitmap(file).catch(() => null) : null;
   const it = bitmap ? await redraw(file, bitmap) : null;
   if ((it?.content ?? file).size > FILE_BYTES)
     throw new Error(`${file.name} is larger than the 25 MB allowed`);
   return it ?? copy(file);
+}
+
+/** A browser that resists fingerprinting may give a page noise in place of what it has drawn. */
+function isCanvasTrue() {
+  const brush = new OffscreenCanvas(4, 4).getContext("2d")!;
+  brush.fillStyle = "#808080";
+  brush.fillRect(0, 0, 4, 4);
+  // Others change only the lowest bits, which harms no photo.
+  return brush.getImageData(0, 0, 4, 4).data.every((it, at) => at % 4 === 3 || Math.abs(it - 0x80) < 8);
 }
 
 /** It is read now, as the original may have changed or gone by the time that it is sent. */

@@ -56,14 +56,16 @@ export function Chosen({ chosen, onChange, check }: Picking & { check: Check }) 
     input.value = "";
     setProblems([]);
     try {
-      const rows = await readList(file);
+      const { rows, titles } = await readList(file);
+      const unread = titles.map((row) => `Row ${row} is taken for a title, and is not read`);
+      if (isWanted()) setProblems(unread);
       const people = rows.map(({ person }) => person);
       onChange([...new Set([...chosen, ...people])]);
       const causes = await check(people, isWanted);
       const found = rows.flatMap(({ row, person }, at) =>
         causes[at] ? `Row ${row}: "${person}" ${causes[at]}` : [],
       );
-      if (isWanted()) setProblems(found);
+      if (isWanted()) setProblems([...unread, ...found]);
     } catch (error) {
       if (isWanted()) setProblems([`${file.name}: ${(error as Error).message}`]);
     }

@@ -92,17 +92,13 @@ impl Which {
         session.named.set(found.first().copied());
         let name = &self.group;
         let (wanted, namesakes) = (fold(name), found.clone());
-        let former = move |device: &Device| {
-            // A stranger's request must not stand in for a group of the user's own.
-            if namesakes.iter().filter_map(|id| device.group(*id)).any(|it| it.is_accepted()) {
-                return None;
-            }
-            let had_it = |it: &GroupView| it.unverified_name().is_some_and(|it| fold(it) == wanted);
-            device.groups().find(had_it).map(|it| it.id())
-        };
-        if let Some(id) = session.client.inspect(former).await? {
+        if !found.iter().any(|it| self.is_id_of(*it))
+            && let Some(id) =
+                session.client.inspect(move |it| renamed_rival(it, &wanted, &namesakes)).await?
+        {
             return Err(usage(format!(
-                "\"{name}\" has been renamed, and this device has yet to learn to what; its id is {id}"
+                "\"{name}\" may be group {id}, which has been renamed, and this device has yet to \
+                 learn to what; use an id"
             )));
         }
         match found[..] {
@@ -169,6 +165,18 @@ impl Which {
         // The name may be in a message, if the device could not read it in its commit.
         Ok(!self.stored(session).await?.is_empty() || session.try_catch_up(CatchUp::All).await?)
     }
+}
+
+/// A group whose new name is unknown, and which the user may mean: it had the wanted name, or it is
+/// one of her own and only strangers' requests have that name.
+fn renamed_rival(device: &Device, wanted: &str, namesakes: &[GroupId]) -> Option<GroupId> {
+    let is_accepted = |id: &GroupId| device.group(*id).is_some_and(|it| it.is_accepted());
+    let fits_only_requests = !namesakes.is_empty() && !namesakes.iter().any(is_accepted);
+    let may_be_meant = |it: &GroupView| {
+        it.unverified_name().is_some_and(|it| fold(it) == wanted)
+            || (fits_only_requests && it.is_accepted() && it.status() != Status::Removed)
+    };
+    device.groups().filter(GroupView::has_missed_rename).find(may_be_meant).map(|it| it.id())
 }
 
 fn may_be_going(group: &GroupView, device: &Device) -> bool {

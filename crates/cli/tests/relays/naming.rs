@@ -57,11 +57,11 @@ fn a_name_is_checked_with_a_relay_that_answers_late() {
     assert!(said(&eve.timeline(&old)).is_empty());
 }
 
-/// Bugs JC1 and JC4.
+/// Bugs JC1, JC4, DC3 and VD1.
 #[test]
 fn a_name_that_is_known_to_be_replaced_picks_no_group() {
     let fleet = Fleet::start(1, "");
-    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let [ana, ben, eve, mal] = ["ana", "ben", "eve", "mal"].map(|it| Member::enrol(&fleet, it, 0));
     let group = create(&ana, &["Crew", "ben"]);
     ben.ok(&["accept", "Crew"]);
     let backup = ben.home.with_extension("backup");
@@ -71,6 +71,14 @@ fn a_name_that_is_known_to_be_replaced_picks_no_group() {
     std::fs::remove_dir_all(&ben.home).unwrap();
     std::fs::rename(&backup, &ben.home).unwrap();
     ben.fails(&["send", "Crew", "secret"], 2, "has been renamed");
+
+    let accepted = create(&eve, &["Crew", "ben"]);
+    ben.fails(&["send", "Crew", "secret"], 2, "has been renamed");
+    ben.ok(&["accept", &accepted]);
+    create(&mal, &["Old crew", "ben"]);
+    for name in ["Crew", "Old crew"] {
+        ben.fails(&["send", name, "secret"], 2, "has been renamed");
+    }
     assert!(said(&ana.timeline(&group)).is_empty());
 }
 

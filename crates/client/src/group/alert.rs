@@ -1,7 +1,6 @@
 //! What the relay is told about a message, so that it wakes the right devices.
 
 use hawser_protocol::DeviceId;
-use hawser_protocol::push::MENTIONS;
 use hawser_protocol::text::Mentions;
 use hawser_protocol::wire::{Payload, payload::Kind};
 
@@ -24,5 +23,5 @@ pub(super) fn alert(content: &Content, roster: &Roster) -> Option<Vec<DeviceId>>
     let mentioned = roster
         .peers()
         .filter(|peer| mentions.contains(&peer.person) && !not_mentioned.contains(&peer.person));
-    Some(mentioned.map(|peer| peer.device).take(MENTIONS).collect())
+    Some(mentioned.map(|peer| peer.device).collect())
 }

@@ -261,6 +261,17 @@ fn reactions_edits_commits_and_ones_own_messages_wake_nobody() {
     assert_eq!(text(&mut world, group, "hello"), MESSAGE);
 }
 
+/// Bug VD7.
+#[test]
+fn the_last_of_seventy_people_who_are_mentioned_is_woken() {
+    let (mut world, group) = World::with_group(71);
+    subscribe(&mut world, 70, "last");
+    world.phones[70].device.set_push_muted(group, true, world.now_ms);
+    visit(&mut world, 70);
+    let rota = String::from_iter((1..=70).map(|it| format!("@p{it} ")));
+    assert_eq!(text(&mut world, group, &rota), [(70, true)]);
+}
+
 #[test]
 fn only_mentions_pass_a_mute_and_they_are_a_minute_apart() {
     let (mut world, group) = asleep();

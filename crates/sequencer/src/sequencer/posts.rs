@@ -125,7 +125,7 @@ impl Sequencer {
             }
         }
         let (sequence, epoch) = (header.sequence, header.epoch);
-        let bytes = post.ciphertext.len();
+        let bytes = post.ciphertext.len() + size_of_val(&post.mentions[..]);
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
         if !self.scheduler(group)?.starved_senders.admits(sender, sequence, now.instant) {
             return Err(Reason::Halted.because("a removal must be committed first"));

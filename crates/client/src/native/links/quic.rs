@@ -93,6 +93,11 @@ impl Quic {
         self.lock().client.heard().is_some()
     }
 
+    /// How long it is since the relay's last packet, or else since the dial.
+    pub(super) fn silence(&self) -> Duration {
+        self.lock().client.heard().unwrap_or(self.dialled).elapsed()
+    }
+
     pub(super) fn is_throttled(&self) -> bool {
         self.lock().client.is_throttled()
     }

@@ -4,14 +4,15 @@
 //! the device's QUIC handshakes is under way, as several at once can fill a thin uplink. Neither is
 //! ever left out of the race, since the other may be blocked.
 
-use std::collections::VecDeque;
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_net::Route;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use hawser_net::quic::{Dialer, is_refusal};
+use hawser_net::{ATTEMPT_DELAY, Route};
 use hawser_protocol::wire::Federation;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -28,6 +29,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const ANSWERED_HEAD_START: Duration = Duration::from_secs(2);
 /// That of a WebSocket, when it goes first.
 const WEBSOCKET_HEAD_START: Duration = Duration::from_secs(3);
+/// A handshake that has been silent for this long no longer holds back the device's others.
+const SILENT_HANDSHAKE: Duration = Duration::from_secs(3);
 /// How long a relay may be silent between its certificate and its first frame, before it is dialled again.
 const FIRST_FRAME: Duration = Duration::from_secs(20);
 /// How long QUIC is in disfavour after a connection has fallen silent early, or been throttled.
@@ -36,7 +39,7 @@ const DISFAVOUR: Duration = Duration::from_secs(600);
 /// A connection on which the relay has spoken, or is about to.
 pub(super) enum Opened {
     /// With its first frames, and how it ended if it has already.
-    Quic(Arc<Quic>, Vec<Bytes>, std::io::Result<()>),
+    Quic(Arc<Quic>, Vec<Bytes>, io::Result<()>),
     WebSocket(Box<WebSocket>),
 }
 
@@ -113,7 +116,7 @@ impl Race<'_> {
             return self.websocket().await;
         };
         if tls.is_none() {
-            return self.quic(dialer, || Ok(())).await;
+            return self.quic(dialer, |_| Ok(())).await;
         }
         let is_favoured = *lock(quic_disfavoured_until) <= Some(Instant::now());
         if is_favoured && handshake.available_permits() > 0 {
@@ -138,11 +141,12 @@ impl Race<'_> {
     async fn quic_first(&self, dialer: &Dialer, handshake: &Semaphore) -> Result<Opened, Broken> {
         let (answered, failed) = (Notify::new(), Notify::new());
         let quic = async {
-            let mut permit = None;
-            let on_answer = || {
-                if permit.is_none() {
+            let (mut permit, mut is_first) = (None, true);
+            let on_answer = |silence| {
+                if std::mem::take(&mut is_first) {
                     permit = Some(handshake.try_acquire().map_err(|_| Outrun)?);
                 }
+                drop(permit.take_if(|_| silence >= SILENT_HANDSHAKE));
                 answered.notify_one();
                 Ok(())
             };
@@ -187,7 +191,7 @@ impl Race<'_> {
                 drop(permit);
                 std::future::pending().await
             };
-            tokio::select! { opened = self.quic(dialer, || Ok(())) => opened, never = turn => never }
+            tokio::select! { opened = self.quic(dialer, |_| Ok(())) => opened, never = turn => never }
         };
         let websocket = self.websocket();
         tokio::pin!(websocket);
@@ -210,45 +214,59 @@ impl Race<'_> {
         Ok(Opened::WebSocket(opening.await?.into()))
     }
 
-    /// Tries the host's addresses in turn. If one is silent, the WebSocket will find another.
+    /// From the relay's first answer to its first frame, `on_answer` is told how long it has been silent.
     async fn quic(
         &self,
         dialer: &Dialer,
-        mut on_answer: impl FnMut() -> Result<(), Outrun>,
+        mut on_answer: impl FnMut(Duration) -> Result<(), Outrun>,
     ) -> Result<Opened, Broken> {
-        let mut failure = std::io::ErrorKind::NotFound.into();
-        let mut addresses = VecDeque::from_iter(tokio::net::lookup_host(self.address).await?);
-        while let Some(address) = addresses.pop_front() {
-            let quic = match dialer.dial(address, self.route.host()) {
-                Ok(client) => Arc::new(Quic::new(client, self.moved.clone())?),
-                Err(error) => {
-                    failure = error;
-                    continue;
-                }
-            };
+        'dials: loop {
+            let (quic, mut frames, mut outcome) = self.first_to_answer(dialer).await?;
             *lock(&self.attempt.0) = Arc::downgrade(&quic);
-            let (mut frames, mut certified) = (Vec::new(), None);
-            failure = loop {
+            let mut certified = None;
+            while frames.is_empty() {
+                outcome?;
+                on_answer(quic.silence())?;
                 certified = certified.or_else(|| quic.certificate().map(|_| Instant::now()));
-                let left =
-                    certified.map_or(Duration::MAX, |at| FIRST_FRAME.saturating_sub(at.elapsed()));
-                let Ok(outcome) = timeout(left, quic.receive(&mut frames)).await else {
+                if certified.is_some_and(|at| at.elapsed() >= FIRST_FRAME) {
                     quic.close();
-                    addresses.push_back(address);
-                    break std::io::ErrorKind::TimedOut.into();
-                };
-                match outcome {
-                    outcome if !frames.is_empty() => {
-                        return Ok(Opened::Quic(quic, frames, outcome));
-                    }
-                    Ok(()) if quic.is_answered() => on_answer()?,
-                    Ok(()) => {}
-                    Err(error) if quic.is_answered() => return Err(error.into()),
-                    Err(error) => break error,
+                    continue 'dials;
                 }
-            };
+                let receiving = timeout(SILENT_HANDSHAKE, quic.receive(&mut frames));
+                outcome = receiving.await.unwrap_or(Ok(()));
+            }
+            return Ok(Opened::Quic(quic, frames, outcome));
         }
-        Err(failure.into())
+    }
+
+    /// Races the host's addresses, as for TCP. Gives what the winner has received too.
+    async fn first_to_answer(
+        &self,
+        dialer: &Dialer,
+    ) -> io::Result<(Arc<Quic>, Vec<Bytes>, io::Result<()>)> {
+        let dial = async |address| {
+            let client = dialer.dial(address, self.route.host())?;
+            let (quic, mut frames) = (Arc::new(Quic::new(client, self.moved.clone())?), Vec::new());
+            *lock(&self.attempt.0) = Arc::downgrade(&quic);
+            loop {
+                match quic.receive(&mut frames).await {
+                    outcome if quic.is_answered() => return Ok((quic, frames, outcome)),
+                    outcome => outcome?,
+                }
+            }
+        };
+        let mut addresses = tokio::net::lookup_host(self.address).await?.peekable();
+        let (mut dials, mut failure) = (FuturesUnordered::new(), io::ErrorKind::NotFound.into());
+        loop {
+            dials.extend(addresses.next().map(&dial));
+            let delay = if addresses.peek().is_some() { ATTEMPT_DELAY } else { Duration::MAX };
+            match timeout(delay, dials.next()).await {
+                Ok(Some(Ok(answered))) => return Ok(answered),
+                Ok(Some(Err(error))) => failure = error,
+                Ok(None) => return Err(failure),
+                Err(_) => {}
+            }
+        }
     }
 }
 
