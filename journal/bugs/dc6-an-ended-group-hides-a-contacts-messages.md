@@ -4,12 +4,13 @@ Bug: DC6
 
 Found by: the independent test of the fixes at `c8a84c5a`.
 
-Open: If you have two devices and have left a group, a declined group to which you are added again stays hidden, even when a contact then adds you and writes there.
-
 **How it showed.** Ana had two devices, and had left an accepted group. She declined Sam's group, and he added her again. Both devices hid it, and neither left. A contact's `add` changed nothing, and his message reached neither.
 
 **Cause,** by reading. Since VC7's fix, a device with a sibling takes an ended group's members to be unknown. So each leaves the decision to the other.
 
-**Tried.** Showing the request again, where a device cannot decide, failed `a_declined_request_stays_declined_on_every_device_unless_a_contact_asks`, and was undone. A device could instead record whether it took its contacts from the ended group.
+**Fix.** A request is [either left or shown](fc3-an-old-decline-kept-her-in-a-group-unseen.md), and no device waits for another. One that cannot tell shows it, and a device that has left it then tells that one.
+An ended group leaves doubt only on a device that left it while another of hers stayed.
 
-**Test.** [`dc6_an_ended_group_hides_a_contacts_messages.py`](../../audit/bugs/carrying/dc6_an_ended_group_hides_a_contacts_messages.py), expected to fail.
+**Cost.** A device that lacks one of her groups shows a stranger's repeat until another device has declined it.
+
+**Tests.** `a_group_that_has_ended_leaves_no_doubt_about_who_is_a_stranger` and `a_repeat_that_none_of_her_devices_can_judge_is_shown`.

@@ -4,20 +4,20 @@ Bug: FC3
 
 Found by: the independent test of the fixes at `bf903d15`.
 
-Open: A block from a replaced phone or an earlier release hides that person's new group without leaving it, so a contact's messages there stay hidden until the block is lifted or repeated.
-
 **How it showed.** Ana declined a stranger's group and replaced her phone. The stranger added her again, and she stayed a member with the group hidden. A contact's `add` then changed nothing, and his message never arrived.
 
 **Cause.** Since [K13](k13-the-block-list-is-unsigned-so-a.md), an entry that no valid device has signed only hid a group.
 
-**Fix.** A decline hides a group only while the device finds out who added it. If any of her devices signed it, even one that has ended, it turns away a stranger's repeat. Otherwise it counts for nothing.
+**Fix.** The first covered only declines. Now every request is either left or shown, and is hidden only while an answer from the relays is on its way.
 
-**What is left.** A block has the same fault, and no fix was built. Leaving on it would let a stolen phone's block leave groups, which is K13. Ignoring it would show her a blocked person after each recovery.
-She would have to be asked which of the old blocks are hers.
-By reading, a declined group also stays hidden if she has several devices and each lacks one of her accepted groups, as each then leaves the verdict to another.
+| What was hidden for good | Now |
+|---|---|
+| An ended device's block | Left, if the adder is a stranger or she has enrolled a device since. Otherwise shown |
+| An earlier release's block | The device that stored it signs it after its upgrade, if it still stands. Until then, shown |
+| A forged block | Shown |
+| A blocked adder whom only the relay names: in a replacement's Seat, or after 8 MiB of his trees | Left |
+| A repeat on a device that lacks some contacts ([DC6](dc6-an-ended-group-hides-a-contacts-messages.md)) | Shown |
 
-**Cost.** A thief's decline goes on turning strangers away from that one group, until she unblocks its sender. A request that an earlier release declined is shown once more if it is repeated.
-So is any repeat on an only device that lacks one of her accepted groups, and so cannot tell a stranger from a contact.
+**Cost.** Each of those choices [can be wrong](cd2-a-block-that-cannot-be-verified.md).
 
-**Tests.** `a_revoked_phones_decline_turns_a_stranger_away_and_lets_a_contact_add_her` and `a_decline_that_a_relay_forges_leaves_no_group`.
-[A script](../../audit/bugs/signal/fc3_an_old_block_hides_a_contacts_messages.py) shows what is left.
+**Tests.** `a_replaced_phones_block_leaves_the_group_so_that_a_contact_can_add_her`, `a_revoked_phones_decline_turns_a_stranger_away_and_lets_a_contact_add_her` and `a_block_that_came_with_no_answers_makes_a_request_and_leaves_no_group`.

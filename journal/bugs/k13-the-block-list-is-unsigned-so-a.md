@@ -15,5 +15,7 @@ Until it is revoked, a stolen phone is still its owner.
 **Cost.** 64 bytes for each of those facts. Each addition by a blocked person costs a tree, up to 8 MiB for that person, after which his groups are only hidden. Once the device that made a block has ended, as after a recovery,
 the block only hides until it is repeated. Devices store format 25, and the sequencer 12.
 
+**Since.** What this fix hid is now [either left or shown](fc3-an-old-decline-kept-her-in-a-group-unseen.md).
+
 **Tests.** `a_block_that_a_relay_forges_leaves_no_group`, `a_decline_that_a_relay_forges_leaves_no_group`, `a_relay_that_names_a_blocked_person_as_the_adder_costs_no_group` and
 `a_stolen_phones_block_leaves_no_group_once_that_phone_is_revoked`.

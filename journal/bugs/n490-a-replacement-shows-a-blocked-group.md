@@ -13,5 +13,7 @@ A new phone hides a place that none of her devices kept, if another of them had 
 
 **Limits.** A released program recorded nothing as kept, so its blocks cannot tell such a place from one that she chose to stay in, and the place shows. So does one whose devices had already changed before the upgrade.
 
+**Since.** What this fix hid is now [either left or shown](fc3-an-old-decline-kept-her-in-a-group-unseen.md).
+
 **Tests.** `a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecessor_to`, `a_replacement_does_not_show_a_place_that_a_blocked_person_gave_in_anothers_group` and
 `a_place_is_judged_by_who_began_it_through_a_vacancy_and_two_replacements`.

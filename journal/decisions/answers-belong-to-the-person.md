@@ -20,14 +20,17 @@ An acceptance is signed, and does make contacts on every device. Without that, [
 |---|---|
 | The place is kept | Ordinary |
 | The place is declined, or a stranger repeats a declined request | Leave |
-| The relays have a block of its adder or of all its admins, and it is known who began the place | Leave |
-| The same, but one of those is lacking | Hidden, and not fetched |
+| The relays have a block of its adder, or a stranger adds her and all its admins are blocked | Leave |
+| The same, but an Entry, a backlog or the relays' confirmation is on its way | Hidden until that comes |
 | The adder is a contact, or the place was an earlier device's and is not recorded as unanswered | Ordinary, and then kept |
 | Otherwise | A request |
 
-A device that may lack some of her contacts hides what it would leave only as a stranger's. Leaving also takes a valid device's [signature](../bugs/k13-the-block-list-is-unsigned-so-a.md), and an Entry that shows who began the place. A block that was made before devices recorded what they keep proves nothing by a missing record. It only hides, until the person is blocked again.
+Leaving takes the [signature](../bugs/k13-the-block-list-is-unsigned-so-a.md) of one of her devices. A device that may lack some of her contacts shows what it would leave only as a stranger's.
 
-**What failed.** We first dated blocks, and left only places that began later. That needs a tree for each addition, compares two shards' clocks, and leaves standing the groups for which a flooder was blocked.
+**Hiding failed.** Wherever proof was lacking, a device used to keep its seat and hide the group. Nobody can add a member again, so whatever others wrote there was never shown, and they could not tell.
+That was patched four times before [the state was removed](../bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md). Each doubtful case is now left or shown, and [can be wrong](../bugs/cd2-a-block-that-cannot-be-verified.md), but somebody sees it.
+
+**Dating failed.** We first dated blocks, and left only places that began later. That needs a tree for each addition, compares two shards' clocks, and leaves standing the groups for which a flooder was blocked.
 
 ## Cost
 

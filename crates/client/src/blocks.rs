@@ -24,8 +24,9 @@ struct Saved {
     pending: BlockList,
     /// The ids of this device's new blocks that the relays have never had.
     unconfirmed: Vec<u64>,
-    /// The places that were left unseen. They are offered only with an unblock, as until then the
-    /// block says as much, and so a blocked person causes no requests.
+    /// Its answers are the places that were left unseen. They are offered only with an unblock, or if
+    /// another device shows one, as otherwise the block says as much. So a blocked person causes no
+    /// requests. Its entries are those that an earlier release stored here, which have yet to be signed.
     unsent: BlockList,
     /// The bytes of the trees that were fetched only to judge offers, by whose allowance they took.
     examined: BTreeMap<Option<AccountId>, usize>,
@@ -102,10 +103,17 @@ impl Blocks {
     pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
         let lifted =
             self.list.entries.iter().filter(|it| it.account == person).map(Block::lift).collect();
-        let unsent = std::mem::take(&mut self.saved.unsent);
+        let answers = std::mem::take(&mut self.saved.unsent.answers);
         self.saved.examined.retain(|payer, _| payer.is_some_and(|it| it != person));
         self.saved.still_blocked.retain(|it| it.account != person);
-        self.edit(&BlockList { lifted, ..unsent }, cx);
+        self.edit(&BlockList { lifted, answers, ..BlockList::default() }, cx);
+    }
+
+    /// Lifts the declines of a group that the user has now accepted.
+    pub(crate) fn lift_declines(&mut self, group: GroupId, cx: &mut Context) {
+        let declines = self.list.entries.iter().filter(|it| it.group == Some(group));
+        let lifted = declines.map(Block::lift).collect();
+        self.edit(&BlockList { lifted, ..BlockList::default() }, cx);
     }
 
     /// Records how a place stands. Unanswered requests make no room for more, or strangers could
@@ -214,11 +222,26 @@ impl Blocks {
             }
         };
         self.adopt(list);
+        self.offer_unsent(cx);
         self.refresh_shown();
         (self.is_behind, self.is_sent, self.is_put_off) = (false, false, false);
         self.repeat.reset();
         cx.output.touch(Key::Blocks);
         true
+    }
+
+    /// Signs an earlier release's entries that still stand, and declines what another device shows
+    /// although this one has left it.
+    fn offer_unsent(&mut self, cx: &mut Context) {
+        for Block { account, handle, group, .. } in std::mem::take(&mut self.saved.unsent.entries) {
+            if self.list.entries.iter().any(|it| (it.account, it.group) == (account, group)) {
+                self.add(Person { account, person: handle }, group, cx);
+            }
+        }
+        let is_shown =
+            |it: &mut Answer| self.list.answer(it.group, 0, Standing::Unanswered).is_some();
+        let answers = self.saved.unsent.answers.extract_if(.., is_shown).collect();
+        self.edit(&BlockList { answers, ..BlockList::default() }, cx);
     }
 
     fn adopt(&mut self, list: BlockList) {

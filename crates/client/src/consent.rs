@@ -103,9 +103,6 @@ pub(crate) struct Pending {
     /// Whether the offer says that the adder began that place.
     #[serde(skip)]
     pub(crate) is_origin: bool,
-    /// Whether an Entry has shown that.
-    #[serde(skip)]
-    pub(crate) is_proven: bool,
     /// Whether its Entry has been fetched and turned down.
     #[serde(skip)]
     pub(crate) is_examined: bool,
@@ -116,7 +113,7 @@ pub(crate) struct Pending {
     pub(crate) visibility: Visibility,
 }
 
-/// Whether a request may be a blocked person's.
+/// A request is shown unless the device is finding out whether to leave it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Visibility {
     #[default]
@@ -147,7 +144,6 @@ impl Consent {
             arriving: 0,
             since: None,
             is_origin: false,
-            is_proven: false,
             is_examined: false,
             admins: Vec::new(),
             visibility: Visibility::Shown,

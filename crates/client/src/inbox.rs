@@ -191,7 +191,7 @@ impl Inbox {
             let (person, is_shown) =
                 (pending.adder.account, pending.visibility == Visibility::Shown);
             paused = paused || (pending.bytes.is_some() && !following.take(person, quota.requests));
-            let is_delayed = paused && is_shown && cx.connected;
+            let is_delayed = paused && pending.visibility != Visibility::Hidden && cx.connected;
             let left_ms = is_delayed.then(|| overdue::left_ms(group, cx)).flatten();
             self.hold.is_wanted |= paused && is_shown && !group.is_over();
             let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);

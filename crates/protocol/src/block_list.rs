@@ -35,6 +35,11 @@ impl Block {
         Statement::block(device.account(), self).is_signed_by(&device.device_key, &self.signature)
     }
 
+    /// Whether it blocks this person, and does not only decline a request of theirs.
+    pub fn is_block_of(&self, person: AccountId) -> bool {
+        self.account == person && self.group.is_none()
+    }
+
     /// What lifts it.
     pub fn lift(&self) -> Self {
         Self { signature: <_>::default(), ..self.clone() }
@@ -110,7 +115,7 @@ impl BlockList {
 
     /// Whether this person is blocked.
     pub fn blocks(&self, person: AccountId) -> bool {
-        self.entries.iter().any(|it| it.account == person && it.group.is_none())
+        self.entries.iter().any(|it| it.is_block_of(person))
     }
 
     /// Whether a request for this group has been declined.

@@ -1,20 +1,18 @@
 //! Blocking people, and keeping each group in step with the user's [answers](crate::blocks).
 //!
-//! Only proof leaves a group or erases it. One of the user's valid devices must have signed what rules
-//! the place out, it must be known from more than the relay's word who began the place, and none of
-//! her devices may have kept it. Short of that, what a blocked person may have begun is hidden and not
-//! fetched.
+//! A request is either left or shown. Nobody can add a member again, so a seat that stayed hidden
+//! would hide whatever others wrote there. It is hidden only until its [`Verdict`] is known: while its
+//! Entry is fetched, the user's contacts are brought up to date, or the relays confirm a block.
 //!
-//! A decline hides a group only until her devices know who added her, as nobody can add a member again.
-//! If its maker has ended it still turns a stranger away from that one group, and unsigned it does nothing.
+//! Leaving takes an entry that [counts](Device::counts), and a place that none of her devices has kept.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
 use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Standing};
-use hawser_protocol::{AccountId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Device;
 use super::commands::check_length;
-use crate::consent::Consent;
+use crate::consent::{Consent, Visibility};
 use crate::error::CommandError;
 use crate::group::Group;
 use crate::inbox::Inbox;
@@ -25,12 +23,12 @@ use crate::roster::Roster;
 #[derive(Clone, Copy)]
 struct Evidence<'a> {
     group: GroupId,
-    /// When the user's place began, and the earliest epoch that the device has yet to leave.
+    /// The epochs at which the user's place began, and this device's seat.
     since: u64,
     epoch: u64,
     adder: &'a Peer,
-    /// Whether the adder began that place.
-    is_proven: bool,
+    /// Whether the Entry is still to be fetched, and may name another adder than the offer does.
+    awaits_entry: bool,
     /// Whether he may yet turn out to be a contact.
     may_be_contact: bool,
     admins: &'a [AccountId],
@@ -40,8 +38,9 @@ struct Evidence<'a> {
 enum Verdict {
     Keep,
     Ask,
-    Hide,
     Leave,
+    /// It waits for an answer from the relays, and never for another device or for the user.
+    Undecided,
 }
 
 impl Device {
@@ -121,22 +120,36 @@ impl Device {
 
     /// Whether the user may have contacts in a group whose members this device does not know.
     fn may_lack_contacts(&self, besides: GroupId) -> bool {
-        let is_known = |it: &Group| match it.is_over() {
-            true => !self.has_sibling(),
-            false => it.has_member(self.id()),
+        let is_known = |answer: &Answer| match self.groups.get(&answer.group) {
+            Some(group) if group.is_over() => {
+                let may_go_on =
+                    self.inbox.left.contains(&answer.group) || answer.epoch > group.open_epochs().1;
+                !may_go_on || self.siblings().next().is_none()
+            }
+            group => group.is_some_and(|it| it.has_member(self.id())),
         };
-        let mut groups = self.accepted_groups().filter(|id| *id != besides);
-        groups.any(|id| !self.groups.get(&id).is_some_and(|it| is_known(it)))
+        let mut answers = self.blocks.list().answers.iter();
+        answers
+            .any(|it| it.standing() == Standing::Accepted && it.group != besides && !is_known(it))
     }
 
-    fn has_sibling(&self) -> bool {
-        self.account.list().valid_devices().count() > 1
+    fn siblings(&self) -> impl Iterator<Item = DeviceId> {
+        self.account.list().valid_devices().map(|it| it.id).filter(|it| *it != self.id())
     }
 
     /// Remembers a leave, as the user's place may outlast it through another device.
     pub(super) fn note_leaving(&mut self, id: GroupId) {
         if self.blocks.list().keeps(id, 0) {
             self.inbox.set_left(id, true, &mut self.cx);
+            self.review_leaving(id);
+        }
+    }
+
+    /// Forgets it if this is the last of her devices to go.
+    fn review_leaving(&mut self, id: GroupId) {
+        let is_last = |group: &Group| self.siblings().all(|it| group.is_without(it));
+        if self.inbox.left.contains(&id) && self.groups.get(&id).is_some_and(|it| is_last(it)) {
+            self.inbox.set_left(id, false, &mut self.cx);
         }
     }
 
@@ -157,6 +170,7 @@ impl Device {
 
     /// Acts on the verdict on a request, or records that an ordinary group is kept.
     pub(super) fn apply_answers(&mut self, id: GroupId) {
+        self.review_leaving(id);
         self.adopt_acceptance(id);
         let Some(verdict) = self.judge_request(id) else { return self.note_if_kept(id) };
         match verdict {
@@ -165,7 +179,7 @@ impl Device {
                 self.tell(id, |group, cx| group.set_consent(consent, cx));
             }
             Verdict::Leave => self.leave_unseen(id),
-            Verdict::Ask | Verdict::Hide => self.note_unanswered(id),
+            Verdict::Ask | Verdict::Undecided => self.note_unanswered(id),
         }
     }
 
@@ -174,26 +188,25 @@ impl Device {
         let group = self.groups.get(&id)?;
         let Consent::Pending(pending) = &group.consent else { return None };
         let (since, adder) = (group.place_since(self.account()), &pending.adder);
-        let is_proven = pending.is_proven
-            || pending.paused.is_some()
-            || self.was_shown_as(adder.account, id, since);
+        let was_shown = pending.paused.is_some() || self.was_shown_as(adder.account, id, since);
         // Who runs the group tells whose request it is only when the place begins.
-        let (epoch, admins) = (group.open_epochs().0, &pending.admins[..]);
+        let (epoch, admins) = (group.seat_epoch(self.id()), &pending.admins[..]);
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
-        let may_examine = !is_proven && self.blocks.may_examine(adder.account, bytes);
-        let may_be_contact =
-            self.inbox.provisional.contains(&id) || (may_examine && group.awaits_examination());
-        let verdict = self.judge(&Evidence {
-            group: id,
-            since,
-            epoch,
-            adder,
-            is_proven,
-            may_be_contact,
-            admins,
+        let awaits_entry = !was_shown
+            && group.awaits_examination()
+            && self.blocks.may_examine(adder.account, bytes);
+        let may_be_contact = awaits_entry || self.inbox.provisional.contains(&id);
+        let evidence =
+            Evidence { group: id, since, epoch, adder, awaits_entry, may_be_contact, admins };
+        let verdict = self.judge(&evidence);
+        // What has been shown does not vanish at each start, while the contacts are caught up on.
+        let is_standing = was_shown && !self.blocks.list().blocks(adder.account);
+        self.groups.get_mut(&id)?.set_visibility(match verdict {
+            Verdict::Keep | Verdict::Ask => Visibility::Shown,
+            Verdict::Undecided if awaits_entry => Visibility::Examining,
+            Verdict::Undecided if is_standing => Visibility::Shown,
+            Verdict::Undecided | Verdict::Leave => Visibility::Hidden,
         });
-        let is_hidden = matches!(verdict, Verdict::Hide | Verdict::Leave);
-        self.groups.get_mut(&id)?.set_hidden(is_hidden, may_examine);
         Some(verdict)
     }
 
@@ -215,11 +228,29 @@ impl Device {
         self.account.list().valid_devices().any(|it| is_signed_by(&it.certificate))
     }
 
-    /// The confirmed blocks of a person whose makers recorded the groups that they kept. Any other
-    /// proves nothing by the absence of such a record.
-    pub(super) fn firm_blocks(&self, person: AccountId) -> impl Iterator<Item = &Block> {
-        let blocks = self.blocks.confirmed().filter(move |it| it.account == person);
-        blocks.filter(|it| it.group.is_none() && it.id >= Block::FIRST_ID)
+    /// Whether an entry may make the device leave a group. One of the user's devices must have signed
+    /// it. If that one has ended it may have been stolen, so its entry turns no contact away until she
+    /// enrols another device, which takes the list over as it stands.
+    fn counts(&self, entry: &Block, is_stranger: impl Fn() -> bool) -> bool {
+        let is_taken_over =
+            self.account.list().valid_devices().any(|it| it.enrolled_ms >= entry.id);
+        self.is_by_valid_device(|it| entry.is_signed_by(it))
+            || (self.is_by_any_device(|it| entry.is_signed_by(it))
+                && (is_taken_over || is_stranger()))
+    }
+
+    /// Whether another device has blocked this person, and so had recorded the groups that she keeps. A
+    /// block that was made here may have come before this device was given them.
+    pub(super) fn is_blocked_elsewhere(&self, person: AccountId) -> bool {
+        let mut blocks = self.blocks.confirmed().filter(|it| it.is_block_of(person));
+        blocks
+            .any(|it| it.id >= Block::FIRST_ID && !it.is_signed_by(self.cx.identity.certificate()))
+    }
+
+    /// The answer that declines a seat, unless one of her devices has been asked again since.
+    pub(super) fn decline_of(&self, group: GroupId, epoch: u64) -> Option<&Answer> {
+        let declined = self.blocks.list().answer(group, epoch, Standing::Declined)?;
+        self.blocks.asker(group, declined.epoch.saturating_add(1)).is_none().then_some(declined)
     }
 
     /// Hides the requests that were hidden when the device was saved. Any may have been provisional.
@@ -233,79 +264,66 @@ impl Device {
 
     fn judge(&self, request: &Evidence) -> Verdict {
         let (list, Evidence { group, adder, admins, .. }) = (self.blocks.list(), *request);
-        let are_admins = |is_blocked: &dyn Fn(AccountId) -> bool| {
-            !admins.is_empty() && admins.iter().all(|it| is_blocked(*it))
-        };
-        let is_hers = |it: &Block| self.is_by_valid_device(|device| it.is_signed_by(device));
-        let is_firmly_blocked = |person| self.firm_blocks(person).any(is_hers);
-        let declines = || list.entries.iter().filter(|it| it.group == Some(group));
-        let was_hers = |it: &Block| self.is_by_any_device(|device| it.is_signed_by(device));
-        // The list has no say in this, as a thief may have written it.
-        let is_stranger =
-            || Inbox::classify(group, adder.clone(), &self.groups, &self.cx).request().is_some();
-        let turns_away = |it: &Block| is_hers(it) || (was_hers(it) && is_stranger());
-        let declined = list.answer(group, request.epoch, Standing::Declined);
-        // It cannot tell whether the adder is a stranger, but another of her devices may.
-        let is_left_to_sibling = || self.has_sibling() && declines().any(is_hers);
-        let bars_strangers =
-            declines().any(turns_away) || (request.is_proven && are_admins(&is_firmly_blocked));
         if list
             .keeps(group, self.answered_from(group, (request.since, request.epoch), adder.account))
         {
-            Verdict::Keep
-        } else if (bars_strangers && !request.may_be_contact && !self.may_lack_contacts(group))
-            || declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device)))
-            || (request.is_proven && is_firmly_blocked(adder.account))
-        {
-            Verdict::Leave
-        } else if (request.may_be_contact && declines().any(was_hers))
-            || is_left_to_sibling()
-            || list.blocks(adder.account)
-            || are_admins(&|it| list.blocks(it))
-        {
-            Verdict::Hide
-        } else {
-            Verdict::Ask
+            return Verdict::Keep;
+        }
+        let declined = self.decline_of(group, request.epoch);
+        if declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device))) {
+            return Verdict::Leave;
+        }
+        // The list has no say in this, as a thief may have written it.
+        let is_stranger =
+            || Inbox::classify(group, adder.clone(), &self.groups, &self.cx).request().is_some();
+        let find = |is_about: &dyn Fn(&Block) -> bool| {
+            list.entries.iter().find(|it| is_about(it) && self.counts(it, is_stranger))
+        };
+        let block_of = |person| find(&|it| it.is_block_of(person));
+        // Until the relays have a block, another device may have kept the group unbeknown to this one.
+        let is_confirmed = |block: &Block| self.blocks.confirmed().any(|it| it == block);
+        let leave_if = |is_sure| if is_sure { Verdict::Leave } else { Verdict::Undecided };
+        if let Some(block) = block_of(adder.account) {
+            return leave_if(is_confirmed(block) && !request.awaits_entry);
+        }
+        // A decline, or blocks of all the admins, turn only strangers away.
+        let bars: Option<Vec<_>> = match find(&|it| it.group == Some(group)) {
+            Some(decline) => Some(vec![decline]),
+            None => admins.iter().map(|it| block_of(*it)).collect(),
+        };
+        match bars.filter(|it| !it.is_empty()) {
+            Some(_) if request.may_be_contact => Verdict::Undecided,
+            Some(bars) if !self.may_lack_contacts(group) => {
+                leave_if(bars.into_iter().all(is_confirmed))
+            }
+            _ => Verdict::Ask,
         }
     }
 
     /// Judges a membership before it is entered. Returns whether it may be.
     pub(super) fn admit(&mut self, entry: &Entry, roster: &Roster) -> bool {
         let id = entry.group;
-        let Some((request, since, is_proven)) = self.as_request(entry, roster) else { return true };
+        let Some((request, since)) = self.as_request(entry, roster) else { return true };
         let (epoch, adder) = (entry.epoch, &request);
         let is_new = self.blocks.asker(id, since).is_none();
         let admins = if is_new || since == epoch { &roster.policy().admins[..] } else { &[] };
-        let may_be_contact = self.inbox.provisional.contains(&id);
-        let verdict = self.judge(&Evidence {
-            group: id,
-            since,
-            epoch,
-            adder,
-            is_proven,
-            may_be_contact,
-            admins,
-        });
-        if matches!(verdict, Verdict::Keep | Verdict::Ask) {
+        let (awaits_entry, may_be_contact) = (false, self.inbox.provisional.contains(&id));
+        let evidence =
+            Evidence { group: id, since, epoch, adder, awaits_entry, may_be_contact, admins };
+        if matches!(self.judge(&evidence), Verdict::Keep | Verdict::Ask) {
             return true;
         }
         if let Some(offered) = self.groups[&id].consent.request() {
             let bytes = entry.tree.len() + entry.welcome.len() + entry.group_info.len();
             self.blocks.charge(offered.adder.account, bytes, &mut self.cx);
         }
-        let mut is_last = false;
-        self.tell(id, |group, _| {
-            is_last = group.turn_down_entry(request, admins, since, is_proven)
-        });
-        if verdict == Verdict::Leave && is_last {
-            self.leave_unseen(id);
-        }
+        self.tell(id, |group, _| group.turn_down_entry(request, admins, since));
+        self.apply_answers(id);
         false
     }
 
-    /// Who is taken to have begun the place that an Entry is for, when, and whether that is proven.
-    /// `None` if it is no request.
-    fn as_request(&self, entry: &Entry, roster: &Roster) -> Option<(Peer, u64, bool)> {
+    /// Who is taken to have begun the place that an Entry is for, and when. `None` if it is no request.
+    fn as_request(&self, entry: &Entry, roster: &Roster) -> Option<(Peer, u64)> {
         let (id, me, list) = (entry.group, self.account(), self.blocks.list());
         let (place, signer) = (roster.roll().place(me)?, roster.signer_of(&entry.group_info)?);
         let proven = match place.since < roster.epoch() && !self.inbox.left.contains(&id) {
@@ -313,8 +331,6 @@ impl Device {
             false => Some(signer.clone()),
         };
         let asker = self.blocks.asker(id, place.since);
-        let is_proven = proven.is_some()
-            || asker.as_ref().is_some_and(|it| self.was_shown_as(it.account, id, place.since));
         let offered = match &self.groups[&id].consent {
             Consent::Pending(it) if it.is_origin && list.blocks(it.adder.account) => {
                 Some(it.adder.clone())
@@ -324,22 +340,24 @@ impl Device {
         let origin = proven.or(asker).or(offered.filter(|_| signer.account != me));
         let adder = match origin {
             None if self.groups[&id].consent.is_inherited(self.id()) => {
-                // Her earlier devices kept all that they showed, if they kept anything.
+                // The devices that blocked them recorded all that they showed as kept.
                 let admins = &roster.policy().admins;
                 let owner = *admins.first().unwrap_or(&signer.account);
-                let is_theirs = list.blocks(owner) && admins.iter().all(|it| list.blocks(*it));
-                let place = roster.roll().place(owner);
-                Peer::absent(place.filter(|_| {
-                    is_theirs && list.answers.iter().any(|it| it.standing().is_kept())
-                })?)
+                let is_theirs =
+                    admins.iter().chain([&owner]).all(|it| self.is_blocked_elsewhere(*it));
+                Peer::absent(roster.roll().place(owner).filter(|_| is_theirs)?)
             }
             origin => origin.unwrap_or(signer),
         };
         let consent = self.classify(id, (place.since, entry.epoch), adder);
-        Some((consent.request()?.adder, place.since, is_proven))
+        Some((consent.request()?.adder, place.since))
     }
 
+    /// Leaves the first seat. Any later one is offered again, and judged by who gave it.
     fn leave_unseen(&mut self, id: GroupId) {
+        if self.groups.get_mut(&id).is_some_and(|it| it.forget_later_seats()) {
+            self.inbox.backlog.await_all();
+        }
         self.blocks.note_left(id, self.groups[&id].open_epochs().1, &mut self.cx);
         self.tell(id, |group, cx| group.decline(cx));
         self.inbox.backlog.note_declined(self.cx.now_ms);
@@ -351,7 +369,11 @@ impl Device {
         let Consent::Pending(pending) = &group.consent else { return };
         if pending.paused.is_some() && !group.is_over() {
             let Peer { device: adder, account, person: handle } = pending.adder.clone();
-            let answer = Answer::new(id, group.place_since(self.account()), Standing::Unanswered);
+            // A device that has slept through a decline keeps the place open, so this seat may be newer.
+            let since = group.place_since(self.account());
+            let declined = self.blocks.list().answer(id, since, Standing::Declined);
+            let epoch = declined.map_or(since, |_| group.seat_epoch(self.id()));
+            let answer = Answer::new(id, epoch, Standing::Unanswered);
             self.blocks.note(Answer { adder, account, handle, ..answer }, &mut self.cx);
         }
     }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Answer, Block, Entry, Follow, Offered, Offers, Seat, Standing};
+use hawser_protocol::wire::{Answer, Entry, Follow, Offered, Offers, Seat, Standing};
 
 use super::Device;
 use crate::consent::Consent;
@@ -82,6 +82,7 @@ impl Device {
         if self.make_contacts(id) {
             let answer = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Accepted);
             self.blocks.note(answer, &mut self.cx);
+            self.blocks.lift_declines(id, &mut self.cx);
             self.hurry();
         }
     }
@@ -103,7 +104,7 @@ impl Device {
         let is_blocked =
             self.blocks.confirmed().any(|it| it.account == adder.account && it.group.is_none());
         let is_kept = list.keeps(id, self.answered_from(id, (since, epoch), adder.account));
-        let consent = match is_blocked || list.answer(id, epoch, Standing::Declined).is_some() {
+        let consent = match is_blocked || self.decline_of(id, epoch).is_some() {
             true => Consent::pending(adder, None),
             false => Inbox::classify(id, adder, &self.groups, &self.cx),
         };
@@ -125,9 +126,7 @@ impl Device {
         let (id, since, list) = (seat.group, seat.since.unwrap_or(seat.epoch), self.blocks.list());
         let asker = self.blocks.asker(id, since).filter(|_| seat.is_replacement);
         let is_declined = list.answer(id, since, Standing::Declined).is_some();
-        // A block that was made here came before this device could record what it keeps.
-        let is_inherited = |it: &Block| !it.is_signed_by(self.cx.identity.certificate());
-        let is_unwanted = seat.is_origin && self.firm_blocks(seat.account).any(is_inherited);
+        let is_unwanted = seat.is_origin && self.is_blocked_elsewhere(seat.account);
         if seat.is_replacement
             && !is_unwanted
             && asker.is_none()

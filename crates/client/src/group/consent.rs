@@ -68,36 +68,29 @@ impl Group {
             && self.seats.first_key_value() == Some((&entry.record, &entry.epoch))
     }
 
-    /// Does not enter the next membership, which is this person's request. If that is proven and a
-    /// later one is on offer, it is passed over. Returns whether it is the last.
-    pub(crate) fn turn_down_entry(
-        &mut self,
-        adder: Peer,
-        admins: &[AccountId],
-        since: u64,
-        is_proven: bool,
-    ) -> bool {
-        let is_last = self.seats.len() == 1;
+    /// Does not enter the next membership, which is this person's request.
+    pub(crate) fn turn_down_entry(&mut self, adder: Peer, admins: &[AccountId], since: u64) {
         self.consent = Consent::pending(adder, None);
-        if is_proven && !is_last {
-            let passed = self.seats.pop_first().map_or(0, |(record, _)| record);
-            self.restart_at(passed.saturating_add(1));
-        } else if let Consent::Pending(pending) = &mut self.consent {
-            (pending.since, pending.is_proven, pending.is_examined) =
-                (Some(since), is_proven, true);
+        if let Consent::Pending(pending) = &mut self.consent {
+            (pending.since, pending.is_examined) = (Some(since), true);
             pending.admins = admins.into();
-            self.restart_at(self.feed.cursor);
         }
-        is_last
+        self.restart_at(self.feed.cursor);
     }
 
-    /// A hidden request is examined again when somebody adds the device once more.
-    pub(super) fn reopen_if_hidden(&mut self) {
-        if self.consent.is_hidden()
-            && let Consent::Pending(pending) = &mut self.consent
-        {
-            (pending.is_proven, pending.is_examined) = (false, false);
+    /// Forgets all offers but the first, unless it has entered the group. Returns whether it had any.
+    pub(crate) fn forget_later_seats(&mut self) -> bool {
+        let has_later = self.roster().is_none() && self.seats.len() > 1;
+        if has_later {
+            self.seats = self.seats.pop_first().into_iter().collect();
         }
+        has_later
+    }
+
+    /// When the seat began that the device has, or is to enter next.
+    pub(crate) fn seat_epoch(&self, device: DeviceId) -> u64 {
+        let member = self.roster().and_then(|it| it.member(device));
+        member.map_or(self.open_epochs().0, |it| it.since().0)
     }
 
     /// When the user's place began, as far as that is known. It is never too early.
@@ -123,14 +116,10 @@ impl Group {
             && matches!(&self.consent, Consent::Pending(it) if !it.is_examined)
     }
 
-    pub(crate) fn set_hidden(&mut self, is_hidden: bool, may_examine: bool) {
-        let is_examining = may_examine && self.awaits_examination();
-        let Consent::Pending(pending) = &mut self.consent else { return };
-        pending.visibility = match is_hidden {
-            false => Visibility::Shown,
-            true if is_examining => Visibility::Examining,
-            true => Visibility::Hidden,
-        };
+    pub(crate) fn set_visibility(&mut self, visibility: Visibility) {
+        if let Consent::Pending(pending) = &mut self.consent {
+            pending.visibility = visibility;
+        }
     }
 
     /// Whether the user is to see nothing of the group.
@@ -141,6 +130,11 @@ impl Group {
 
     pub(crate) fn has_member(&self, device: DeviceId) -> bool {
         self.roster().is_some_and(|roster| roster.contains(device))
+    }
+
+    /// Whether the whole log shows that this device is no member, or is departing.
+    pub(crate) fn is_without(&self, device: DeviceId) -> bool {
+        self.is_caught_up() && (!self.has_member(device) || self.departing.contains(&device))
     }
 
     /// Whether the device has left or been removed, and has not been added again.

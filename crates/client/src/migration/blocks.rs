@@ -34,8 +34,10 @@ pub(super) fn part_edits(pairs: &mut BTreeMap<Key, Zeroizing<Vec<u8>>>) -> Resul
             }
         }
     }
-    // What follows those two was not kept, and so is empty.
+    let entries = logged.entries.iter().chain(&pending.entries).cloned().collect();
+    let unsigned = BlockList { entries, ..BlockList::default() };
+    // The rest was not kept, and so is empty.
     let none = Vec::<()>::new();
-    *value = encode(&(logged, pending, &none, BlockList::default(), &none, &none)).into();
+    *value = encode(&(logged, pending, &none, unsigned, &none, &none)).into();
     Ok(())
 }

@@ -59,8 +59,7 @@ impl Interest {
         };
         let is_barred = || {
             state.has_blocked(account, adder())
-                || is_run_by_blocked()
-                || (is_declined() && !is_contact())
+                || ((is_run_by_blocked() || is_declined()) && !is_contact())
         };
         // The device would decline this group without showing it.
         let is_unwanted = is_new && ((is_barred() && !is_kept()) || undoes_leave());

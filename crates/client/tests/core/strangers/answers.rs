@@ -86,7 +86,7 @@ fn a_device_that_misses_a_change_asks_for_the_whole_list() {
 
 /// A device that has not been upgraded sends whole lists, and records no groups as kept.
 #[test]
-fn a_block_that_came_with_no_answers_hides_a_group_but_leaves_none() {
+fn a_block_that_came_with_no_answers_makes_a_request_and_leaves_no_group() {
     let (mut world, _) = scene(1);
     let entries = vec![Block { account: account("stranger0"), ..Block::default() }];
     let mut whole = Some(BlockList { version: u64::MAX, entries, ..BlockList::default() });
@@ -100,8 +100,7 @@ fn a_block_that_came_with_no_answers_hides_a_group_but_leaves_none() {
     world.settle();
     let group = create(&mut world, PEST, Policy::open());
     add_victim(&mut world, PEST, group);
-    assert!(!has_ever_shown(&world, VICTIM, group));
-    unblock(&mut world, VICTIM, "stranger0");
+    assert!(world.view(VICTIM, group).request().is_some());
     assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
 }
 
@@ -320,7 +319,7 @@ fn a_place_is_judged_by_who_began_it_through_a_vacancy_and_two_replacements() {
         world.intercept = Box::new(|_| None);
         world.relay.fail_over();
         world.run(120_000);
-        assert_eq!(world.view(3, unwanted).member_count(), 3);
+        assert_eq!([kept, unwanted].map(|it| world.view(3, it).member_count()), [3, 2]);
         assert_eq!([kept, unwanted].map(|it| has_ever_shown(&world, new, it)), [true, false]);
     }
 }

@@ -5,12 +5,7 @@ use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Standing, notice};
 
 use super::blocking::{PEST, add_victim, block, create};
 use super::{FRIEND, VICTIM, accept, reconnect, scene};
-use crate::world::{World, account};
-
-fn unblock(world: &mut World, person: &str) {
-    world.phones[VICTIM].device.unblock(account(person), world.now_ms).unwrap();
-    world.run(10_000);
-}
+use crate::world::account;
 
 #[test]
 fn a_decline_that_a_relay_forges_leaves_no_group() {
@@ -67,7 +62,6 @@ fn a_stolen_phones_block_leaves_no_group_once_that_phone_is_revoked() {
     add_victim(&mut world, FRIEND, group);
     reconnect(&mut world);
     assert_eq!(world.view(FRIEND, group).member_count(), 2, "the thief has made it leave");
-    unblock(&mut world, "p0");
     assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
 }
 

@@ -84,6 +84,23 @@ fn a_group_that_was_declined_wakes_a_device_if_a_contact_adds_it_again() {
     }
 }
 
+/// Bug CD4.
+#[test]
+fn a_group_whose_admins_are_blocked_wakes_a_device_if_a_contact_adds_it() {
+    for adder in [FRIEND, 3] {
+        let (mut world, _) = scene(2);
+        let admins = vec![crate::world::account("stranger0")];
+        let group = create(&mut world, PEST, Policy { admins, ..Policy::open() });
+        world.grant(PEST, group, Intent::Add(vec![world.id(adder)]));
+        accept(&mut world, adder, group);
+        block(&mut world, VICTIM, "stranger0");
+        world.run(10_000);
+        sleep(&mut world, VICTIM);
+        add_victim(&mut world, adder, group);
+        assert_eq!(wakes(&mut world, adder, group), adder == FRIEND);
+    }
+}
+
 /// Bug Y11.
 #[test]
 fn a_report_that_was_held_up_does_not_undo_a_later_one() {

@@ -1,0 +1,17 @@
+# A device that slept through a decline leaves a group that she was added to again
+
+Bug: CD1
+
+Found by: following a lead of the independent tests after `e8b29c23`.
+
+Open: A device that slept through a decline and a new addition leaves that group if it connects before your other devices, which keep it.
+
+**How it showed.** Ana's phone left a blocked person's group while her laptop slept. She unblocked him, and he added her again, which seated only the phone. The laptop woke and left, without his message.
+
+**Cause.** The laptop still had the first seat, which the phone had recorded as declined. That seat also held her place open, so the decline covered the phone's record of the new request.
+
+**Fix.** Such a request is recorded at its own seat's epoch, and a later request outdates a decline.
+
+**Not reached.** If the laptop connects first, nothing in the list tells it of the second addition. It would have to ask the relays for her other seats before it leaves. `devices share` brings it back.
+
+**Tests.** `a_device_that_slept_through_a_decline_stays_if_she_has_been_asked_again`, and `a_device_that_slept_through_a_decline_stays_although_it_is_the_first_to_wake`, which is expected to fail.

@@ -1,0 +1,17 @@
+# A block that a device cannot verify is sometimes judged wrongly
+
+Bug: CD2
+
+Found by: the fix of FC3.
+
+Open: After you revoke a device, a contact whom it blocked can send requests until you enrol another, and from then on even a thief's blocks count until you lift them.
+
+**Cause.** Since [FC3](fc3-an-old-decline-kept-her-in-a-group-unseen.md), a group is either left or shown. Hiding it kept both D192 and K13's rule, but lost other people's messages in plain use.
+
+**Proof.** Ana blocks Sam on a tablet, and revokes that. Or a thief blocks Sam on it, and she revokes it. Her phone gets the same bytes in both cases, and then Sam adds her.
+If it leaves, the thief has cost her a group. If it shows the group, her block has failed. If it stays and shows nothing, she is a member who gets no messages.
+An unsigned block, which an earlier release or a captured relay may have made, is the same. So is an adder whom only the relay names.
+
+**Not built.** The proof does not rule out a smaller error. A device could follow a hidden group, and show it once somebody who is not blocked writes there. Or a revocation could ask her which blocks are hers.
+
+**Test.** `a_block_of_a_contact_outlasts_the_revocation_of_the_device_that_made_it`, expected to fail.

@@ -1,0 +1,11 @@
+# A contact's addition brought no push if the group's admins were all blocked
+
+Bug: CD4
+
+Found by: following a lead of the independent tests after `e8b29c23`.
+
+**Cause.** A device turns only a stranger away from such a group. The relays silenced it whoever had added her.
+
+**Fix.** They now make the same exception for a contact as after a decline.
+
+**Test.** `a_group_whose_admins_are_blocked_wakes_a_device_if_a_contact_adds_it`.
