@@ -65,7 +65,7 @@ class Relay:
     def start(self):
         # These checks restart and restore every relay with no operator at hand, which takes this setting.
         if has_list_lifetimes(self.hawser):
-            unaided = f"\n[cluster]\nlist_lifetime_s = {0 if self.host.startswith('127.') else 86400}\n"
+            unaided = "\n[cluster]\nlist_lifetime_s = 0\n"
             self.configure(lambda text: text if "\nlist_lifetime_s" in text else text.replace("\n[cluster]\n", unaided))
         command = [self.hawser, "relay", "--config", self.folder / "relay.toml"]
         with open(self.folder / "log", "a") as log:

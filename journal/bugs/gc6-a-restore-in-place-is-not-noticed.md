@@ -4,10 +4,10 @@ Bug: GC6
 
 Found by: the independent test of the fixes at `8495624a`.
 
-Open: On loopback, a relay that is restored by copying only its changed files resumes unasked, and a revoked device's invitation works again.
+**How it showed.** On loopback, a relay was restored by copying only its changed files. It resumed unasked, and a revoked device's invitation worked again.
 
-**Cause.** A copy is known by the time of change of one file, which changes once for each process. A restore that copies only changed files leaves it alone.
+**Cause.** A copy was known by the time of change of one file, which changed once for each process. Such a restore left it alone.
 
-**Not reached.** No fix has been tried.
+**Fix.** That check is deleted. Every cold start [waits for the operator](../decisions/a-full-restart-waits-for-the-operator.md), on loopback too. That entry has the cost.
 
-**Test.** [`gc6_a_restore_in_place_is_not_noticed.py`](../../audit/bugs/votes/gc6_a_restore_in_place_is_not_noticed.py), expected to fail.
+**Test.** `a_relay_that_is_restored_in_place_waits_for_the_operator`.

@@ -4,8 +4,6 @@ Bug: N161
 
 Found by: an independent tester of the operator's tools.
 
-Open: If `cluster.list_lifetime_s` is set, or on loopback after a file system snapshot or an earlier release's backup is put back, relays resume unasked, and an invitation that was open then works again, even if its device has since been revoked, until the operator cancels it.
-
 **How it showed.** On real relays, a thief's device enrolled and was revoked after a backup, and every relay was then restored. The guide says to revoke again, but `revoke` answered that no such device had enrolled.
 At its next connection the device enrolled by itself, and it read its owner's next group. A person who had been invited and off-boarded in that period came back likewise. That breaks promises D35, D37 and P15.
 
@@ -19,7 +17,7 @@ Recording the revocation of a device that is not listed would not have been enou
 
 **Invitations that the backup has as open.** Restored relays now [wait for the operator](../decisions/a-full-restart-waits-for-the-operator.md), and `resume` makes her choose between `--cancel-invitations` and `--keep-invitations`.
 The first has every node refuse the earlier invitations before any resumes, as a revoked device would otherwise enrol in the moment before they are cancelled. The test is `a_voided_invitation_enrols_nobody_even_before_it_is_cancelled`.
-Relays on loopback ask too, [if their files are copies](r3-restored-founders-formed-a-second-cluster.md): see `a_relay_on_loopback_asks_about_invitations_after_a_restore_but_not_after_a_restart`.
+They do so on loopback too, and however short the outage.
 Cancelling without asking would void every recovery code at each power cut.
 
 **Cost.** An honest device that enrolled in the lost period, and is not back before the proof, needs a new invitation or link. It is told why, and erases nothing.
@@ -29,7 +27,7 @@ A link is 7 bytes longer. The device protocol is now version 4, so older apps ar
 The leader of the account's shard refuses only once it has applied the proof, which may be in another shard's log.
 
 **Tests.** `a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again`, on a real relay, and `only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it` fail without the fix.
-`a_restore_does_not_revive_an_invitation_whose_device_was_revoked` is expected to fail. Voiding registered invitations too would make every power cut void them.
+So does `a_restore_does_not_revive_an_invitation_whose_device_was_revoked`.
 The independent client in `foreign.rs` names the new version.
 
 **Attacked independently** on real relays. That found [N191](n191-dated-links-broke-stored-lists.md), which the fix had caused. Six kinds of forgotten invitation and link were refused.

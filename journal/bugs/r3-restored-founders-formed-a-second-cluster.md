@@ -4,13 +4,9 @@ Bug: R3
 
 Found by: the independent review of `48cb672` (consensus). Its ledger of known faults lists all or part of it too.
 
-Open: If `cluster.list_lifetime_s` is set and the list has not expired, all the relays of an earlier list form a second cluster if they are restored together and no other relay reaches them in their first two seconds; on loopback, so do those restored from file system snapshots or an earlier release's backups.
-
-Its last case was narrowed by [letting an old list expire](../decisions/old-lists-expire.md), and closed off loopback, under the default settings, by [waiting for the operator](../decisions/a-full-restart-waits-for-the-operator.md). What is left is the expected failure `restored_founders_whose_list_has_not_expired_do_not_fork_the_cluster`.
-
-On loopback, relays now wait for the operator too if all their files [are copies](../../crates/cluster/src/driver/origin.rs). A restart or a reboot still ends unattended, and an image of the one machine brings back every node, so that none is left to fork from.
-A snapshot of only some nodes' folders is not noticed, nor is a backup from before this check. The cost is one command after a restore, a move to another disk, or a `chown` of the files.
-The test is `a_founder_that_is_put_back_from_a_copy_does_not_resume_while_the_others_are_down`.
+Its last case, in which nobody can reach the restored relays, is closed because every cold start now [waits for the operator](../decisions/a-full-restart-waits-for-the-operator.md). That entry has the cost.
+An expiry of old lists, and on loopback a check for copied files, had only narrowed it.
+The tests are `restored_founders_whose_list_has_not_expired_do_not_fork_the_cluster` and, on real relays, `a_founder_that_is_put_back_from_a_copy_does_not_resume_while_the_others_are_down`.
 
 **How it showed.** Three relays were backed up, the cluster grew to seven, and the three were put back with their configurations. They
 became ready by themselves, and a group got two commits for one epoch. `admin status` listed only the three, and succeeded. Emptied founders

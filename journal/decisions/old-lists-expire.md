@@ -1,5 +1,7 @@
 # An old list of nodes expires, and then only the operator can resume it
 
+[Every cold start now waits for the operator](a-full-restart-waits-for-the-operator.md), however new its list. The date and the wait for new nodes remain, so that she can tell old images.
+
 **The problem.** Nodes that are restored from images, out of everybody's reach, hold the same bits as after a power cut. So they resumed, as a second cluster ([R3](../bugs/r3-restored-founders-formed-a-second-cluster.md)).
 That entry proves it unavoidable, but the proof assumes that a power cut of *any* length must end without an operator. That assumption is now dropped.
 

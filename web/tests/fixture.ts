@@ -69,7 +69,14 @@ export class Fixture {
     const args = ["relay", "--config", "nodes/relay-1/relay.toml"];
     this.relay = spawn(HAWSER, args, { env: this.env, cwd: this.dir, stdio: "ignore" });
     const url = `http://${this.host}:7402/readyz`;
-    await expect.poll(() => fetch(url).then((it) => it.ok, String)).toBe(true);
+    const isReady = async () => {
+      const answer = await fetch(url);
+      if ((await answer.text()).includes("admin resume")) {
+        this.run("admin", "resume", "--keep-invitations");
+      }
+      return answer.ok;
+    };
+    await expect.poll(() => isReady().catch(String)).toBe(true);
   }
 
   async stopRelay() {

@@ -31,7 +31,7 @@ pub struct Config {
     pub timing: Timing,
 }
 
-/// Timers. Only the list's lifetime, and the wait for a newer list before a cold start, bear on safety.
+/// Timers. Only the list's lifetime, and the waits before a cold start, bear on safety.
 /// The defaults suit round trips of up to 200 ms.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -49,16 +49,17 @@ pub struct Timing {
     pub settle: Duration,
     /// How long entries are kept after a snapshot has covered them, for slow followers.
     pub trim_delay: Duration,
-    /// How long a cluster may be down and still start cold without an operator, and how long new
-    /// nodes wait before they may be a majority. Zero turns both off. The same on every node.
-    // This keeps restored images from forming a second cluster. It is off here as it needs true wall
+    /// How long new nodes wait before they may be a majority, so that an image which does not know
+    /// them is at least that old. The same on every node.
+    // This lets an operator tell old images by their date. It is off here as it needs true wall
     // clocks, and a relay turns it on unless it is on loopback. See
     // journal/decisions/old-lists-expire.md.
     pub list_lifetime: Duration,
-    /// Whether nodes that have all restarted resume without an operator within that lifetime.
-    // This ends a power cut unattended. A relay has it on only if its operator sets the lifetime, as
-    // images with a wrong clock, or from before a change that did not wait, could fork the log. See
-    // journal/decisions/a-full-restart-waits-for-the-operator.md.
+    /// Whether restarted nodes start cold without [an operator's word](crate::Cluster::resume).
+    /// They never do if lists have a lifetime.
+    // This ends a power cut unattended. A relay has it on only if its operator sets the lifetime to
+    // zero, as restored disks could then fork the log. That suits a cluster whose data does not
+    // matter. See journal/decisions/a-full-restart-waits-for-the-operator.md.
     pub resumes_unaided: bool,
 }
 
@@ -78,6 +79,11 @@ impl Default for Timing {
 }
 
 impl Timing {
+    /// Whether a restarted node takes part in a cold start only at an operator's word.
+    pub fn waits_for_operator(&self) -> bool {
+        !self.resumes_unaided || !self.list_lifetime.is_zero()
+    }
+
     /// How long a peer may go without echoing our clock before it counts as out of touch.
     pub(crate) fn touch_timeout(&self) -> Duration {
         2 * self.election_timeout

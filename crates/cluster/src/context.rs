@@ -58,6 +58,9 @@ pub(crate) struct Context {
     pub(crate) has_listened: bool,
     /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
     pub(crate) had_leader: bool,
+    /// Whether the disk is known to be no old image: in this run the node has been level with every
+    /// shard's leader, or an operator has said so. This is never written, so no image holds it.
+    pub(crate) is_vouched_for: bool,
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
     pub(crate) claims: BTreeMap<NodeId, NodeList>,
@@ -106,6 +109,7 @@ impl Context {
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
             regions: Region::all(&node_list, config.id),
             expiry: ListExpiry::new(&config.timing),
+            is_vouched_for: !config.timing.waits_for_operator(),
             node_list,
             config,
             requests: Vec::new(),
@@ -367,7 +371,7 @@ impl Context {
         if node_list.succeeds(&self.node_list)
             || is_same && node_list.renewed_at > self.node_list.renewed_at
         {
-            (self.node_list.renewed_at, self.expiry.is_waived) = (node_list.renewed_at, false);
+            self.node_list.renewed_at = node_list.renewed_at;
         }
         if node_list.succeeds(&self.node_list) {
             // The configuration may have given a request's id to another node than the cluster did.

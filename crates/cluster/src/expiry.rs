@@ -1,16 +1,11 @@
-//! Keeping nodes that are restored from old images from resuming as a second cluster.
+//! Dating the list of nodes, so that an operator can tell old images from disks that were only off.
 //!
-//! Such nodes cannot tell a restore from a power cut. Two rules, with one
-//! [lifetime](crate::Timing::list_lifetime), keep them from forking the log:
+//! There are two rules, with one [lifetime](crate::Timing::list_lifetime):
 //!
-//! 1. Shard 0's leader keeps logging the agreed time in the list of nodes. A cold start on a list
-//!    whose last committed time is a lifetime ago waits for an operator.
+//! 1. Shard 0's leader keeps logging the agreed time in the list of nodes.
 //! 2. No change is completed while nodes listed for less than a lifetime would be a majority.
 //!
-//! An image that does not know a majority of today's voters is therefore a lifetime old. That rests on
-//! clocks, so unless they may [resume unaided](crate::Timing::resumes_unaided), nodes that have all
-//! restarted wait for an operator however new their list is. Nodes that share a machine have no
-//! lifetime. An image of that holds them all, so they wait only if their files are copies.
+//! An image that does not know a majority of today's voters is therefore a lifetime old.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,25 +20,16 @@ const RENEWALS: u32 = 100;
 pub(crate) struct ListExpiry {
     /// Zero if lists never expire.
     lifetime: Duration,
-    resumes_unaided: bool,
     /// The last agreed time and this machine's own, since the Unix epoch. Zero until known.
     agreed: Duration,
     own: Duration,
     /// By the logs that this node started with. It stands in until a committed list has a date.
     pub(crate) founded_at: Duration,
-    /// Whether an operator has let the present list resume. An image must not hold this.
-    pub(crate) is_waived: bool,
-    /// Whether this node started on a copy of the files that it had written.
-    pub(crate) has_copied_files: bool,
 }
 
 impl ListExpiry {
     pub(crate) fn new(timing: &Timing) -> Self {
-        Self {
-            lifetime: timing.list_lifetime,
-            resumes_unaided: timing.resumes_unaided,
-            ..Self::default()
-        }
+        Self { lifetime: timing.list_lifetime, ..Self::default() }
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -76,18 +62,6 @@ impl ListExpiry {
         let date =
             if node_list.renewed_at.is_zero() { self.founded_at } else { node_list.renewed_at };
         (self.is_on() && !date.is_zero()).then(|| date..date + self.lifetime)
-    }
-
-    /// Whether a cold start on this committed list must wait for an operator.
-    pub(crate) fn needs_operator(
-        &self,
-        node_list: &NodeList,
-        may_be_images: bool,
-        are_copies: bool,
-    ) -> bool {
-        let has_expired = self.term(node_list).is_some_and(|term| self.now() >= term.end);
-        let is_suspect = may_be_images && (self.is_on() || are_copies);
-        !self.is_waived && (has_expired || is_suspect && !self.resumes_unaided)
     }
 
     /// How much longer this list's changes must wait, until new nodes would be no majority.

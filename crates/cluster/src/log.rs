@@ -134,6 +134,10 @@ impl Log {
         self.base
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.last == 0
+    }
+
     pub(crate) fn is_used(&self) -> bool {
         self.used
     }

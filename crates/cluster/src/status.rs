@@ -84,8 +84,8 @@ pub enum ColdStart {
     Diverged(Vec<NodeId>),
     /// No node has a log, and this one may not found a cluster.
     Unfounded,
-    /// Every node is here, but their list is older than its [lifetime](crate::Timing::list_lifetime),
-    /// or they have all restarted and may not [resume unaided](crate::Timing::resumes_unaided).
+    /// Every node is here, but some have restarted, perhaps on old disks, and lack
+    /// [an operator's word](crate::Cluster::resume).
     Expired,
     /// Nothing: every node is here, and the one with the best log is taking over.
     Resuming,
@@ -113,7 +113,7 @@ impl ColdStart {
                 list(nodes)
             ),
             Self::Unfounded => "no node has a log, and this one has no `may-found` file with which to found a new cluster".into(),
-            Self::Expired => "the relays have stopped, and their disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
+            Self::Expired => "relays have restarted, and their disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
             Self::Resuming => {
                 "every node is here, and the shard is resuming from the best log".into()
             }

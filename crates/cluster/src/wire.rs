@@ -25,7 +25,7 @@ use crate::request::Request;
 use crate::restart_marker::Tenure;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 15;
+pub(crate) const VERSION: u8 = 16;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
@@ -150,10 +150,8 @@ pub(crate) struct Report {
     pub(crate) lacking: bool,
     /// Whether its log has held anything of the application's.
     pub(crate) used: bool,
-    /// Whether its node has known a leader since it started, and so is no restored image.
-    pub(crate) had_leader: bool,
-    /// Whether its files are known to be a copy.
-    pub(crate) copied: bool,
+    /// Whether it started on a log for which nobody has vouched since.
+    pub(crate) may_be_restored: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
@@ -418,8 +416,7 @@ impl Report {
         out.byte(self.whole.into());
         out.byte(self.lacking.into());
         out.byte(self.used.into());
-        out.byte(self.had_leader.into());
-        out.byte(self.copied.into());
+        out.byte(self.may_be_restored.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -441,8 +438,7 @@ impl Report {
             whole: input.flag()?,
             lacking: input.flag()?,
             used: input.flag()?,
-            had_leader: input.flag()?,
-            copied: input.flag()?,
+            may_be_restored: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -26,6 +26,9 @@ class Relays:
         host = ".".join(["127", *(str(random.randrange(1, 127)) for _ in range(3))])
         nodes = (f"--node=n{it},r{it},{host}:{7400 + 10 * it}" for it in range(NODES))
         self.run("init", "--name=test", str(self.folder), *nodes)
+        # These tests restart every relay with no operator at hand.
+        settings += "" if "[cluster]" in settings else "\n[cluster]"
+        settings = settings.replace("[cluster]", "[cluster]\nlist_lifetime_s = 0")
         for node in range(NODES):
             with self._config(node).open("a") as config:
                 config.write(f"[threads]\ngateways = 2\nworkers = 1\n[disk]\nreserve_mib = 6\n{settings}\n")

@@ -122,9 +122,9 @@ table!(Cluster, "The `[cluster]` table.":
     // journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
-    // Setting this lets an outage that is shorter end unattended. It is unset because restored images
-    // could then fork groups, if their clocks are wrong or a change of nodes has skipped its wait. Set
-    // it if relays are never imaged. See journal/decisions/a-full-restart-waits-for-the-operator.md.
+    // Zero lets a power cut end unattended. That is not the default because restored disks could then
+    // fork groups, and let revoked devices back in. Set it only where the data does not matter, as in
+    // a test. See journal/decisions/a-full-restart-waits-for-the-operator.md.
     list_lifetime_s: Option<u32> = None,
     balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
@@ -278,7 +278,7 @@ impl Config {
                 list_lifetime: Duration::from_secs(
                     table.list_lifetime_s.unwrap_or(usual_lifetime_s).into(),
                 ),
-                resumes_unaided: table.list_lifetime_s.is_some(),
+                resumes_unaided: table.list_lifetime_s == Some(0),
                 ..Timing::default()
             },
         }

@@ -58,13 +58,14 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         let names = console.directory.federation.nodes.iter().map(|node| node.name.clone());
         let survey = console.reconcile(&Vec::from_iter(names))?;
         let (_, view) = survey.best()?;
-        let is_expired = |name: &String| survey.of(name).is_some_and(|it| it.list_expired);
         for status in survey.statuses().filter(|it| it.list_expired) {
             check_is_latest(status, &survey, &console.directory.federation, &args.not_members)?;
         }
-        if view.ready {
+        // A node that has run throughout stays ready for a moment after the others have restarted.
+        if view.ready && view.spare_nodes >= 0 {
             break;
         }
+        let mut why = view.waiting_for.clone().filter(|_| !view.list_expired);
         let waiting = survey.statuses().filter(|it| it.list_expired);
         if let Some(status) = waiting.max_by_key(|it| it.list_term_ms.as_ref().map(|it| it.start)) {
             check_is_recent(status, args.last_ran)?;
@@ -72,15 +73,11 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
                 args.cancel_invitations || args.keep_invitations,
                 crate::exit::usage(WERE_THEY_RESTORED)
             );
-            if args.cancel_invitations && !has_ordered {
-                void_invitations(&console, &survey, status)?;
-            }
+            has_ordered |= give_word(&console, &survey, status, args.cancel_invitations)?;
+            why = unanswered(&survey, status).or(why);
         }
-        for (node, _) in survey.0.iter().filter(|(node, _)| is_expired(&node.name)) {
-            has_ordered |= console.order::<()>(node, &Order::Resume).is_ok();
-        }
-        if !view.list_expired && said != view.waiting_for {
-            said.clone_from(&view.waiting_for);
+        if why.is_some() && said != why {
+            said = why;
             said.iter().for_each(|why| eprintln!("Waiting: {why}."));
         }
         console.pause()?;
@@ -94,13 +91,23 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     Ok(())
 }
 
-/// Keeps a revoked device from enrolling again in the moment before its invitation is cancelled.
-fn void_invitations(console: &Console, survey: &Survey, waiting: &Status) -> Result<()> {
-    let members = survey.0.iter().map(|(node, _)| node).filter(|it| survey.of(&it.name).is_some());
-    for node in members.filter(|it| waiting.node(&it.name).is_some()) {
+/// Lets every node on the waiting one's list resume, as each needs the word itself. Says if any took it.
+fn give_word(console: &Console, survey: &Survey, waiting: &Status, voids: bool) -> Result<bool> {
+    let answered = survey.0.iter().filter(|(_, status)| status.is_ok()).map(|(node, _)| node);
+    let members = answered.filter(|it| waiting.node(&it.name).is_some());
+    // This keeps a revoked device from enrolling again in the moment before its invitation is cancelled.
+    for node in members.clone().filter(|_| voids) {
         console.order::<()>(node, &Order::VoidInvitations)?;
     }
-    Ok(())
+    Ok(members.filter(|node| console.order::<()>(node, &Order::Resume).is_ok()).count() > 0)
+}
+
+/// Names a node that the cluster hears from, but that cannot be given the word.
+fn unanswered(survey: &Survey, waiting: &Status) -> Option<String> {
+    survey.0.iter().find_map(|(Member { name, .. }, status)| {
+        let error = status.as_ref().err()?;
+        waiting.node(name)?.live.then(|| format!("{name} may need your word too: {error}"))
+    })
 }
 
 /// Fails unless the disks are as recent as the operator knows the cluster to be. Once their list has

@@ -227,7 +227,7 @@ fn nodes_whose_settings_disagree_say_so() {
     fleet.end(2, "KILL");
     fs::remove_dir_all(fleet.path(2, "data")).unwrap();
     edit(&fleet, "federation.toml", r#"["r1", "r0", "r2"]"#, r#"["r0", "r1", "r2"]"#);
-    edit(&fleet, "relay.toml", "# [cluster]", "[cluster]\nnodes_per_leader = 1");
+    edit(&fleet, "relay.toml", "\n[cluster]", "\n[cluster]\nnodes_per_leader = 1");
     fleet.launch(2);
     fleet.admin(&["wait"]);
     warns(&fleet, "`nodes_per_leader` differs", "is 1 on n2; 3 on n0, n1");

@@ -27,6 +27,10 @@ pub(crate) const FORGETFUL: &str = "[limits]\npage_cache_mib = 0\nrequest_kib_pe
 [cluster]\nsnapshot_kib = 1\ntrim_delay_s = 0
 [archive]\nrecent_mib = 0\ncache_mib = 1\nkeeper_mib = 0\nseal_age_s = 1\n";
 
+/// Leaves cold starts to wait for the operator, as they do by default. Other fleets have no operator
+/// at hand, and turn that off.
+pub(crate) const ATTENDED: &str = "# list_lifetime_s is unset\n";
+
 /// Fleets take loopback addresses in turn, from a random place below those of the load harness.
 static NEXT_HOST: LazyLock<AtomicU32> =
     LazyLock::new(|| AtomicU32::new(127 << 24 | rand::random_range(1 << 16..127 << 16)));
@@ -81,7 +85,13 @@ impl Fleet {
 
     fn configure(&mut self, node: usize) {
         let mut config = File::options().append(true).open(self.path(node, "relay.toml")).unwrap();
-        writeln!(config, "[threads]\ngateways = 2\nworkers = 1\n{}", self.tables).unwrap();
+        let unattended = "[cluster]\nlist_lifetime_s = 0";
+        let tables = match &self.tables {
+            it if it.contains("list_lifetime_s") => it.clone(),
+            it if it.contains("[cluster]") => it.replace("[cluster]", unattended),
+            it => format!("{it}\n{unattended}"),
+        };
+        writeln!(config, "[threads]\ngateways = 2\nworkers = 1\n{tables}").unwrap();
         // The usual reserve, a share of the whole disk, may be more than a workstation has free.
         if !self.tables.contains("[disk]") {
             writeln!(config, "[disk]\nreserve_mib = 6").unwrap();
@@ -91,7 +101,7 @@ impl Fleet {
 
     pub(crate) fn launched(mut self) -> Self {
         (0..self.processes.len()).for_each(|node| self.launch(node));
-        (0..self.processes.len()).for_each(|node| self.await_ready(node));
+        (0..self.processes.len()).for_each(|node| self.await_resumed(node));
         self
     }
 
@@ -100,7 +110,9 @@ impl Fleet {
         eventually("the relay to be ready", || {
             let (status, why) = self.get(node, "/readyz")?;
             if why.contains("admin resume") {
-                self.admin(&["resume", "--keep-invitations"]);
+                let mut command = self.admin_command(&["resume", "--keep-invitations"]);
+                let output = command.envs(self.environment.clone()).output().unwrap();
+                assert!(output.status.success(), "{output:?}");
             }
             (status == 200).then_some(())
         });
@@ -173,11 +185,16 @@ impl Fleet {
             .unwrap()
     }
 
-    /// Runs `hawser admin`, which would otherwise wait for ever for a change that cannot finish.
-    fn run_admin(&self, args: &[&str]) -> Output {
+    /// `hawser admin`, which would otherwise wait for ever for a change that cannot finish.
+    fn admin_command(&self, args: &[&str]) -> Command {
         let mut command = Command::new("timeout");
         command.args([&(3 * TIMEOUT).as_secs().to_string(), HAWSER, "admin"]).args(args);
-        command.env_remove("HAWSER_FEDERATION").current_dir(&self.dir).output().unwrap()
+        command.env_remove("HAWSER_FEDERATION").current_dir(&self.dir);
+        command
+    }
+
+    fn run_admin(&self, args: &[&str]) -> Output {
+        self.admin_command(args).output().unwrap()
     }
 
     /// What a `hawser admin` that must succeed prints.

@@ -6,17 +6,17 @@ use std::process::Command;
 use hawser_relay::admin::{Operator, Order};
 use hawser_relay::federation::Directory;
 
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{ATTENDED, Fleet, eventually};
 use crate::member::{Member, text};
 use crate::rollback::{copy_and_launch, copy_folders};
 
-/// Lists expire as they do off loopback, but a shorter outage ends unattended.
+/// Lists expire as they do off loopback.
 const A_DAY: &str = "[cluster]\nlist_lifetime_s = 86400";
 
 /// One relay is backed up with its configuration, the cluster grows to three, and it is stopped and
 /// put back. The other two are a majority, and go on.
 fn grow_and_restore_the_founder() -> Fleet {
-    grow_and_restore(Fleet::start(1, ""), |fleet| _ = fleet.admin(&["add", "n1", "n2"]))
+    grow_and_restore(Fleet::start(1, ATTENDED), |fleet| _ = fleet.admin(&["add", "n1", "n2"]))
 }
 
 fn grow_and_restore(mut fleet: Fleet, grow: impl Fn(&Fleet)) -> Fleet {
@@ -24,7 +24,7 @@ fn grow_and_restore(mut fleet: Fleet, grow: impl Fn(&Fleet)) -> Fleet {
     fleet.end(0, "KILL");
     assert!(Command::new("cp").arg("-a").args([&folder, &image]).status().unwrap().success());
     fleet.launch(0);
-    fleet.await_ready(0);
+    fleet.await_resumed(0);
     (0..2).for_each(|_| fleet.spare());
     grow(&fleet);
     fleet.end(0, "KILL");
@@ -66,25 +66,47 @@ fn a_founder_that_is_put_back_from_a_copy_does_not_resume_while_the_others_are_d
         fleet.end(0, "KILL");
     }
     (0..3).for_each(|node| fleet.launch(node));
-    (0..3).for_each(|node| fleet.await_ready(node));
+    let version = |node| fleet.status(node)["list_version"].as_u64();
+    eventually("the later list", || (version(0) >= version(1).max(version(2))).then_some(()));
+    (0..3).for_each(|node| fleet.await_resumed(node));
 }
 
-/// Bug N161, likewise.
-#[test]
-fn a_relay_on_loopback_asks_about_invitations_after_a_restore_but_not_after_a_restart() {
-    let mut fleet = Fleet::start(1, "");
+/// An invitation is open in a backup. It is used, its device is revoked, and the backup is put back.
+fn restore_an_open_invitation(tables: &str, restore_and_launch: impl Fn(&mut Fleet)) {
+    let mut fleet = Fleet::start(1, tables);
     let (stolen, code) = (Member::at(&fleet, "stolen"), fleet.invite(&["ana"]).to_code());
-    copy_and_launch(&mut fleet, &[0], "data", "backup");
-    fleet.await_ready(0);
+    fleet.signal(0, "STOP");
+    let folders = ["data", "backup"].map(|name| fleet.path(0, name));
+    assert!(Command::new("cp").arg("-a").args(folders).status().unwrap().success());
+    fleet.signal(0, "CONT");
     fleet.admin(&["revoke", text(&stolen.ok(&["enrol", &code])[0]["device"])]);
-    copy_and_launch(&mut fleet, &[0], "backup", "data");
+    restore_and_launch(&mut fleet);
     await_expiry(&fleet);
     fleet.admin_refuses(&["resume"], "--cancel-invitations");
     fleet.admin(&["resume", "--cancel-invitations"]);
     Member::at(&fleet, "again").fails(&["enrol", &code], 3, "");
-    fleet.end(0, "KILL");
-    fleet.launch(0);
-    fleet.await_ready(0);
+}
+
+/// Bug N161.
+#[test]
+fn a_restore_does_not_revive_an_invitation_whose_device_was_revoked() {
+    for tables in [ATTENDED, A_DAY] {
+        restore_an_open_invitation(tables, |fleet| copy_and_launch(fleet, &[0], "backup", "data"));
+    }
+}
+
+/// Bug GC6. Files that have not changed since the backup are left alone.
+#[test]
+fn a_relay_that_is_restored_in_place_waits_for_the_operator() {
+    restore_an_open_invitation(ATTENDED, |fleet| {
+        fleet.end(0, "KILL");
+        let mirror = "for it in $(find . -type f); do cmp -s $it ../backup/$it || rm $it; done
+            tar -C ../backup -c . | tar -x --skip-old-files";
+        let mut shell = Command::new("sh");
+        shell.args(["-c", mirror]).current_dir(fleet.path(0, "data"));
+        assert!(shell.status().unwrap().success());
+        fleet.launch(0);
+    });
 }
 
 #[test]
@@ -222,19 +244,6 @@ fn a_voided_invitation_enrols_nobody_even_before_it_is_cancelled() {
     operator.order::<()>(&directory.federation.nodes[0], &Order::VoidInvitations).unwrap();
     Member::at(&fleet, "stolen").fails(&["enrol", &earlier], 3, "from a backup");
     Member::enrol(&fleet, "bram", 0);
-}
-
-/// What is left of bug N161: an invitation that the backup has as open, if no operator is asked.
-#[test]
-#[should_panic(expected = "it has enrolled")]
-fn a_restore_does_not_revive_an_invitation_whose_device_was_revoked() {
-    let mut fleet = Fleet::start(1, A_DAY);
-    let (stolen, code) = (Member::at(&fleet, "stolen"), fleet.invite(&["ana"]).to_code());
-    copy_folders(&mut fleet, &[0], "data", "backup");
-    fleet.admin(&["revoke", text(&stolen.ok(&["enrol", &code])[0]["device"])]);
-    copy_folders(&mut fleet, &[0], "backup", "data");
-    let again = Member::at(&fleet, "again").command(&["enrol", &code]).output().unwrap();
-    assert!(!again.status.success(), "it has enrolled");
 }
 
 /// Bug N68.

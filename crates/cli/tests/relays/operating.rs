@@ -18,12 +18,12 @@ fn a_config_is_checked_beside_the_running_relay() {
     };
     let host = fleet.address(0).replace(":7400", "");
     for (file, old, new, code, complaint) in [
-        ("relay.toml", "# [cluster]", "[cluster]\nmay_found = false", 0, ""),
-        ("relay.toml", "# [cluster]", "[cluster]", 0, ""),
+        ("relay.toml", "\n[cluster]", "\n[cluster]\nmay_found = false", 0, ""),
+        ("relay.toml", "\n[cluster]", "\n[cluster]", 0, ""),
         (
             "relay.toml",
-            "# [cluster]",
-            "[cluster]\nmay_found = true",
+            "\n[cluster]",
+            "\n[cluster]\nmay_found = true",
             0,
             "`cluster.may_found` is on",
         ),

@@ -57,7 +57,7 @@ pub(crate) fn skip_to(fleet: &Fleet, days: f64) {
 pub(crate) fn restart(fleet: &mut Fleet) {
     (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
     (0..3).for_each(|node| fleet.launch(node));
-    (0..3).for_each(|node| fleet.await_ready(node));
+    (0..3).for_each(|node| fleet.await_resumed(node));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use hawser_protocol::wire::{Follow, Reason, Stamp, notice::Kind};
 
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{ATTENDED, Fleet, eventually};
 use crate::line::Line;
 use crate::member::{Member, said, text};
 use crate::phone::{GROUP, Phone};
@@ -58,7 +58,7 @@ fn assert_operator_is_not_told(fleet: &Fleet) {
 
 #[test]
 fn restoring_every_relay_alarms_the_devices_that_are_ahead_and_the_operator() {
-    let mut fleet = Fleet::start(3, "");
+    let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram", "chidi"]);
     ada.ok(&["create", "Yard", "bram"]);
@@ -90,7 +90,7 @@ fn restoring_every_relay_alarms_the_devices_that_are_ahead_and_the_operator() {
 
 #[test]
 fn a_rolled_back_group_resumes_when_the_newer_disks_are_put_back() {
-    let mut fleet = Fleet::start(3, "");
+    let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     copy_folders(&mut fleet, &NODES, "data", "older");
     ada.ok(&["create", "Quay", "bram"]);
@@ -111,7 +111,7 @@ fn a_rolled_back_group_resumes_when_the_newer_disks_are_put_back() {
 
 #[test]
 fn restoring_a_majority_of_relays_alarms_nobody() {
-    let mut fleet = Fleet::start(3, "");
+    let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
     copy_folders(&mut fleet, &NODES, "data", "backup");
@@ -128,7 +128,7 @@ fn restoring_a_majority_of_relays_alarms_nobody() {
 
 #[test]
 fn members_that_lie_about_their_cursors_page_nobody() {
-    let mut fleet = Fleet::start(3, "");
+    let mut fleet = Fleet::start(3, ATTENDED);
     let mut crew = Phone::crew(&fleet, NODES);
     crew[0].post(&["real"]);
     let real = crew[1].ask(Follow { group: GROUP, next: 2, ..Follow::default() }, |it| match it {
@@ -140,7 +140,7 @@ fn members_that_lie_about_their_cursors_page_nobody() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     let stopped_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 500;
     NODES.iter().for_each(|node| fleet.launch(*node));
-    NODES.iter().for_each(|node| fleet.await_ready(*node));
+    NODES.iter().for_each(|node| fleet.await_resumed(*node));
 
     for (liar, node) in crew.iter().zip(NODES) {
         let answer = |last| {
@@ -171,7 +171,7 @@ fn members_that_lie_about_their_cursors_page_nobody() {
 
 #[test]
 fn the_owner_can_revoke_a_phone_that_the_thief_linked_after_a_restore() {
-    let mut fleet = Fleet::start(1, "");
+    let mut fleet = Fleet::start(1, ATTENDED);
     let (ana, [stolen, impostor]) =
         (Member::enrol(&fleet, "ana", 0), ["stolen", "impostor"].map(|it| Member::at(&fleet, it)));
     let link = |sponsor: &Member, new: &Member| {
@@ -194,7 +194,7 @@ fn the_owner_can_revoke_a_phone_that_the_thief_linked_after_a_restore() {
 
 #[test]
 fn the_owner_can_revoke_a_phone_when_a_restore_has_lost_the_revocation_of_another() {
-    let mut fleet = Fleet::start(1, "");
+    let mut fleet = Fleet::start(1, ATTENDED);
     let ana = Member::enrol(&fleet, "ana", 0);
     let phones = ["first", "second"].map(|it| Member::at(&fleet, it));
     let ids = phones.each_ref().map(|new| {
@@ -213,7 +213,7 @@ fn the_owner_can_revoke_a_phone_when_a_restore_has_lost_the_revocation_of_anothe
 /// Bug N161. The relays have lost both the enrolments and their ends, so there is nothing to revoke.
 #[test]
 fn a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again() {
-    let mut fleet = Fleet::start(1, "");
+    let mut fleet = Fleet::start(1, ATTENDED);
     let ana = Member::enrol(&fleet, "ana", 0);
     let [linked, invited, late, tablet] =
         ["linked", "invited", "late", "tablet"].map(|it| Member::at(&fleet, it));
@@ -246,7 +246,7 @@ fn a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again() 
 
 /// The relays lose Bram's removal from one group, and all of another.
 fn a_lost_removal() -> (Fleet, Member, Member) {
-    let mut fleet = Fleet::start(3, "");
+    let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
     bram.ok(&["send", "Quay", "hello"]);
@@ -282,7 +282,7 @@ fn a_group_that_a_restore_has_stopped_or_lost_says_so_and_can_be_left() {
 /// Bug SA1.
 #[test]
 fn a_relay_that_is_put_back_from_a_lost_period_rejoins_with_the_clusters_history() {
-    let mut fleet = Fleet::start(3, "");
+    let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram] = [("ada", 0), ("bram", 2)].map(|(name, at)| Member::enrol(&fleet, name, at));
     let chidi = Member::enrol(&fleet, "chidi", 0);
     ada.ok(&["create", "Quay", "bram"]);

@@ -250,7 +250,7 @@ fn after_a_cold_start_an_interrupted_roster_finishes_even_by_a_slow_clock() {
     fleet.end(0, "KILL");
     fleet.skip_to(0.1);
     fleet.launch(0);
-    fleet.await_ready(0);
+    fleet.await_resumed(0);
     for command in [&["roster", "apply", &file, &key][..], &["clerk", &key, "invite", "eva"]] {
         let slow = hr.command(command).env_remove("LD_PRELOAD").output().unwrap();
         assert!(slow.status.success(), "{slow:?}");

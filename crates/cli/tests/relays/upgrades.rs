@@ -251,7 +251,7 @@ fn released_relays_open_whole_after_a_kill_at_each_early_write(name: &str) {
             });
             armed.is_empty().then_some(())
         });
-        (0..NODES).for_each(|node| fleet.await_ready(node));
+        (0..NODES).for_each(|node| fleet.await_resumed(node));
         assert_relays_are_as_before(&fleet);
         (0..NODES).for_each(|node| _ = fleet.end(node, "KILL"));
     }

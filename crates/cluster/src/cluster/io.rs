@@ -277,15 +277,6 @@ impl Cluster {
         self.context.outbox(to, lane)?.frame(now)
     }
 
-    /// Says that the log's files are a copy of those that this node last wrote.
-    pub(crate) fn note_copied_files(&mut self) {
-        self.context.expiry.has_copied_files = true;
-    }
-
-    pub(crate) fn has_had_leader(&self) -> bool {
-        self.context.had_leader
-    }
-
     pub(crate) fn halt(&mut self, error: DiskError) {
         self.shards.iter_mut().for_each(|shard| shard.halt(error.clone(), &mut self.context));
     }

@@ -28,7 +28,7 @@ use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::recovered::{Recovered, StoredShard};
 use crate::replica::{ProposeError, Replica, Round};
 use crate::restart_marker::Tenure;
-use crate::status::{NodeStatus, Status};
+use crate::status::{ColdStart, NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
 
@@ -458,14 +458,15 @@ impl Cluster {
     }
 
     /// Lets a cold start go ahead that [waits for that](crate::ColdStart::Expired). Call it on
-    /// every node. It holds until the node restarts or learns a later list.
+    /// every node, as it vouches only for this one's disk, until this one restarts. It does nothing
+    /// unless a cold start is waiting here.
     pub fn resume(&mut self) {
-        let Context { expiry, node_list, had_leader, .. } = &mut self.context;
-        expiry.is_waived |= expiry.needs_operator(node_list, !*had_leader, true);
+        let waits = |it: &Replica| it.cold_start_status(&self.context) == Some(ColdStart::Expired);
+        self.context.is_vouched_for |= self.shards.iter().any(waits);
     }
 
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
-    /// if it never has, or if lists have no [lifetime](crate::Timing::list_lifetime).
+    /// if it never has, or if none [waits for an operator](crate::Timing::waits_for_operator).
     pub fn last_cold_start(&self, shard: ShardId) -> Duration {
         self.shards[usize::from(shard.0)].last_cold_start()
     }

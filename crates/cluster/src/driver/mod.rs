@@ -13,7 +13,6 @@ pub(crate) mod hello;
 mod identity;
 mod mark;
 mod network;
-mod origin;
 mod parallel;
 mod restart_marker;
 mod snapshots;
@@ -31,7 +30,6 @@ pub use self::direct::{DirectLinks, DirectSender};
 use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
-use self::origin::Origin;
 pub use self::tls::{OPERATOR_NAME, Tls};
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
@@ -65,8 +63,6 @@ pub struct Driver {
     network: Network,
     disk: Disk,
     generation: Generation,
-    /// Until the node has had a leader. None if nothing depends on whether its files are a copy.
-    origin: Option<Origin>,
     waker: Waker,
 }
 
@@ -119,16 +115,11 @@ impl Driver {
         listener.set_nonblocking(true)?;
         let listener = mio::net::TcpListener::from_std(listener);
         let network = Network::new(poll, listener, tls, &config, site.dial, site.formats)?;
-        let minds_copies = config.timing.list_lifetime.is_zero() && !config.timing.resumes_unaided;
-        let origin = minds_copies.then(|| Origin::of(&site.data_dir));
-        let (store, mut cluster) =
+        let (store, cluster) =
             disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;
-        if origin.as_ref().is_some_and(Origin::is_copy) {
-            cluster.note_copied_files();
-        }
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;
-        Ok((Self { network, disk, generation, origin, waker }, cluster))
+        Ok((Self { network, disk, generation, waker }, cluster))
     }
 
     /// Has it also try these nodes' addresses, which an earlier run had learned from the list.
@@ -216,7 +207,6 @@ impl Driver {
         if beats {
             self.send(cluster, now);
         }
-        self.origin.take_if(|_| cluster.has_had_leader()).inspect(Origin::seal);
         self.halt_if_resumed(cluster);
         let Some(failure) = cluster.failure() else { return Ok(()) };
         self.disk.abandon();

@@ -14,8 +14,10 @@
 //!
 //! A committed entry was on a majority of disks, so it is in the best log unless a majority has
 //! been emptied, rolled back or declared dead. That is a majority of the newest list, so no node
-//! summons or pledges until others have had time to introduce a newer one than its own. In case none
-//! can reach it, an old list also [expires](crate::expiry).
+//! summons or pledges until others have had time to introduce a newer one than its own. None may be able
+//! to, and nothing on a disk tells a restore from a restart. So no ballot begins until every node that
+//! has restarted has either caught up with a leader since, or been given
+//! [an operator's word](crate::Cluster::resume). No node vouches for another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -237,10 +239,7 @@ impl Replica {
                 return Err(ColdStart::Emptied(emptied));
             }
         }
-        let may_be_images =
-            reports.values().any(|it| it.used) && !reports.values().any(|it| it.had_leader);
-        let are_copies = reports.values().all(|it| it.copied || !it.used);
-        if context.expiry.needs_operator(node_list, may_be_images, are_copies) {
+        if reports.values().any(|it| it.may_be_restored) {
             return Err(ColdStart::Expired);
         }
         Ok(reports)
@@ -380,8 +379,8 @@ impl Replica {
         });
         let voters = voters.unwrap_or_else(|| voters_on(&with_self, &pledged));
         // Neither a founding nor the first start after an upgrade from format 6 is suspected.
-        let is_suspect = (context.expiry.is_on() || context.expiry.has_copied_files)
-            && last.last_cold_start.is_some();
+        let is_suspect =
+            context.config.timing.waits_for_operator() && last.last_cold_start.is_some();
         let last_cold_start = is_suspect.then(|| context.expiry.now()).or(last.last_cold_start);
         let is_dated = context.expiry.is_on() && last.lineage == 0;
         let founded_at = if is_dated { context.expiry.now() } else { last.founded_at };

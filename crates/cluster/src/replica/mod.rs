@@ -72,6 +72,8 @@ pub(crate) struct Replica {
     node: RaftNode,
     /// The id that it took over from an earlier process, if any.
     kept: Option<ReplicaId>,
+    /// Whether it started with no log, which can be no old image.
+    started_empty: bool,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
     state: ShardState,
     /// How far Raft has applied, which is never beyond what is durable here.
@@ -130,6 +132,7 @@ impl Replica {
         let mut recovered = Self {
             shard,
             kept,
+            started_empty: log.is_empty(),
             node: RaftNode::start(id, log, state, applied, &membership),
             state,
             applied,

@@ -66,7 +66,7 @@ pub enum Order {
     /// Calls off every joining and leaving, and voids the changes that are not recorded yet, if the
     /// list is still at this version. Answered with a [`Withdrawn`] for each that waited on the node.
     CallOff(u64),
-    /// Lets the node take part in a cold start though its list of nodes has expired.
+    /// Lets the node take part in a cold start though it has restarted.
     Resume,
     /// Has the node refuse, until it restarts, every first enrolment by an invitation from before now.
     VoidInvitations,

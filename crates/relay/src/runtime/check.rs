@@ -117,7 +117,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         None => config.federation.nodes.iter().filter(|it| it.listed).count(),
     };
     let timing = config.cluster().timing;
-    if nodes == 1 && !timing.list_lifetime.is_zero() && !timing.resumes_unaided {
+    if nodes == 1 && timing.waits_for_operator() {
         warnings.push(ONLY_NODE.into());
     }
     if running.is_some_and(|it| it.restart_would_stop_cluster) {

@@ -1,4 +1,4 @@
-//! Lists of nodes that expire.
+//! Lists of nodes that expire, and cold starts that wait for an operator.
 
 use super::*;
 
@@ -32,6 +32,15 @@ fn power_cut(world: &mut World, length: Duration) {
     ids(0..3).into_iter().for_each(|id| world.start(id));
 }
 
+/// Sees that these nodes wait for an operator, and gives them the word.
+fn resume(world: &mut World, nodes: std::ops::Range<u16>) {
+    world.run(secs(3));
+    for id in ids(nodes) {
+        assert_eq!(world.cluster(id).status().cold_start, Some(ColdStart::Expired));
+        world.cluster(id).resume();
+    }
+}
+
 /// Bug R3. They have the same disks and hear the same as after a power cut at the time of the backup.
 #[test]
 fn restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster() {
@@ -55,7 +64,7 @@ fn restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster() {
 }
 
 #[test]
-fn a_short_power_cut_needs_no_operator_however_old_the_list_or_wrong_one_clock() {
+fn a_cold_start_is_dated_truly_however_old_the_list_or_wrong_one_clock() {
     let mut world = three_nodes();
     world.load = None;
     world.run(2 * LIFETIME);
@@ -64,7 +73,8 @@ fn a_short_power_cut_needs_no_operator_however_old_the_list_or_wrong_one_clock()
         world.clock_offsets = [(fast, secs(86_400))].into();
         let before = world.cluster(fast).wall_time();
         power_cut(&mut world, LIFETIME / 2);
-        world.drain(&ids(0..3), secs(10));
+        resume(&mut world, 0..3);
+        world.drain(&ids(0..3), secs(7));
         let cluster = world.cluster(fast);
         let resumed = cluster.last_cold_start(ShardId(1));
         assert!((before + LIFETIME / 2..cluster.wall_time()).contains(&resumed));
@@ -147,18 +157,65 @@ fn restored_founders_wait_for_an_operator_even_if_their_list_has_not_expired() {
     world.drain(&ids(0..7), secs(10));
 }
 
+/// Bug GC2. Node 0 has run throughout, has had an operator's word, and has the best of the three logs.
 #[test]
-fn a_cold_start_needs_no_operator_if_one_node_has_run_throughout() {
+fn a_node_that_was_cut_off_while_the_list_grew_does_not_start_cold_with_restored_ones() {
+    let mut world = found(false);
+    power_cut(&mut world, secs(1));
+    resume(&mut world, 0..3);
+    world.drain(&ids(0..3), secs(10));
+    let founders = world.config.nodes.clone();
+    let backups: Vec<_> = ids(1..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
+    world.run(secs(1));
+    add(&mut world, 3..5);
+    world.partition(&ids(0..1), true, true);
+    for id in 3..5 {
+        world.cluster(NodeId(1)).change_nodes(Change::Add(node(id))).unwrap();
+    }
+    world.drain(&ids(1..5), secs(10));
+
+    world.config.nodes = founders;
+    for (id, backup) in ids(1..3).into_iter().zip(backups) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(backup);
+        world.start(id);
+    }
+    world.hardware.heal();
+    world.partition(&ids(0..3), true, true);
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
+    world.hardware.heal();
+    world.drain(&ids(0..5), secs(10));
+}
+
+#[test]
+fn each_node_that_has_restarted_needs_the_word_itself_and_only_once_it_waits() {
     let mut world = found(false);
     for _ in 0..2 {
         ids(0..2).into_iter().for_each(|id| world.cut_power(id));
-        ids(0..2).into_iter().for_each(|id| world.start(id));
+        world.start(NodeId(1));
+        world.run(secs(3));
+        world.cluster(NodeId(1)).resume();
+        world.start(NodeId(0));
+        [2..3, 0..1, 1..2].into_iter().for_each(|nodes| resume(&mut world, nodes));
         world.drain(&ids(0..3), secs(10));
 
         power_cut(&mut world, secs(1));
-        world.run(secs(5));
-        assert_eq!(world.cluster(NodeId(1)).status().cold_start, Some(ColdStart::Expired));
-        ids(0..3).into_iter().for_each(|id| world.cluster(id).resume());
+        resume(&mut world, 0..3);
         world.drain(&ids(0..3), secs(10));
     }
+}
+
+#[test]
+fn a_node_that_has_caught_up_since_it_restarted_needs_no_word() {
+    let mut world = found(false);
+    world.cut_power(NodeId(0));
+    world.start(NodeId(0));
+    world.drain(&ids(0..3), secs(10));
+    for id in ids(1..3) {
+        world.cut_power(id);
+    }
+    ids(1..3).into_iter().for_each(|id| world.start(id));
+    resume(&mut world, 1..3);
+    world.drain(&ids(0..3), secs(10));
 }

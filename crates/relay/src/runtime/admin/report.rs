@@ -156,7 +156,7 @@ impl Report {
             called_off_in: inside.cluster.called_off_in,
             list_term_ms: inside.list_term_ms(config),
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired)
-                && inside.knows_when_it_ran(),
+                && (inside.list_term_ms(config).is_none() || inside.knows_when_it_ran()),
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes.clone(),
             shards: inside.shards(config),
