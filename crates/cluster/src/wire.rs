@@ -150,8 +150,10 @@ pub(crate) struct Report {
     pub(crate) lacking: bool,
     /// Whether its log has held anything of the application's.
     pub(crate) used: bool,
-    /// Whether it started on a log for which nobody has vouched since.
-    pub(crate) may_be_restored: bool,
+    /// Whether it started with no log, which can be no old image.
+    pub(crate) started_empty: bool,
+    /// Whether its node has caught up with the leaders since it started, or has an operator's word.
+    pub(crate) vouched_for: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
@@ -416,7 +418,8 @@ impl Report {
         out.byte(self.whole.into());
         out.byte(self.lacking.into());
         out.byte(self.used.into());
-        out.byte(self.may_be_restored.into());
+        out.byte(self.started_empty.into());
+        out.byte(self.vouched_for.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -438,7 +441,8 @@ impl Report {
             whole: input.flag()?,
             lacking: input.flag()?,
             used: input.flag()?,
-            may_be_restored: input.flag()?,
+            started_empty: input.flag()?,
+            vouched_for: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -239,7 +239,7 @@ impl Replica {
                 return Err(ColdStart::Emptied(emptied));
             }
         }
-        if reports.values().any(|it| it.may_be_restored) {
+        if !reports.values().all(|it| it.started_empty || it.vouched_for) {
             return Err(ColdStart::Expired);
         }
         Ok(reports)
