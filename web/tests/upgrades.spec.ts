@@ -1,5 +1,5 @@
 import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { APP, type Fixture, FIXTURES, test } from "./fixture";
 
@@ -19,6 +19,10 @@ test("so does one that 414cbc76 wrote, with its block and its limit", async ({ f
 /** upgrades.write.ts shows what Ada and Chidi did. */
 async function openWhole(fixture: Fixture, release: string) {
   execFileSync("tar", ["xf", `${FIXTURES}/${release}/browser.tar.xz`], { cwd: fixture.dir });
+  // The fixture has no operator's folder, from which to let the relay resume.
+  const config = `${fixture.dir}/nodes/relay-1/relay.toml`;
+  const unattended = "\n[cluster]\nlist_lifetime_s = 0";
+  writeFileSync(config, readFileSync(config, "utf8").replace("\n[cluster]", unattended));
   fixture.prepare("dist", 60);
   await fixture.startRelay();
   let ada = await fixture.openBrowser();

@@ -23,6 +23,7 @@ def story(make, emptied, is_paused=False):
     again = bob.run("rotate", group, timeout=30)
     note("without the fourth:", again.code, world.status())
     d.mend()
+    note("resume:", world.admin("resume", "--keep-invitations", limit=60))
     for _ in range(15):
         time.sleep(1), supervise(world)
     got = eve.texts(group)
