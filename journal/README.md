@@ -284,19 +284,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
+- [CD1: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md) (not reached)
+- [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md) (not reached)
 - [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md) (not reached)
 - [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md) (not reached)
-- [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md) (tried)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
-- [FC3: An old decline kept her in a group unseen](bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md) (not reached)
-- [GC2: One stale relay lets a restored minority start cold](bugs/gc2-a-stale-relay-lets-a-restored-minority-start.md) (tried)
-- [GC6: On loopback, a restore in place resumes unasked](bugs/gc6-a-restore-in-place-is-not-noticed.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HC1: During a shrink no device can revoke a stolen phone](bugs/hc1-a-shrink-stops-revocations.md) (tried)
-- [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md) (not reached)
-- [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md) (not reached)
-- [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md) (not reached)
 - [HC5: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (not reached)
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md) (not reached)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md) (not reached)
@@ -313,7 +307,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N84: An idle device can take minutes to find the one relay that is back](bugs/n84-an-idle-device-is-slow-to-find-the-last-relay.md) (not reached)
 - [N85: Additions with messages between them are made one after another](bugs/n85-additions-wait-behind-their-own-queue.md) (not reached)
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
-- [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md) (not reached)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
@@ -327,11 +320,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
 - [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
-- [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md) (not reached)
-- [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
-- [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (not reached)
+- [VD1: A namesake got a message that was meant for a renamed group](bugs/vd1-a-namesake-still-gets-the-message.md) (tried)
+- [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 - [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
 ### Fixed
@@ -384,8 +376,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
+- [CD3: `blocked` listed the decline of a group that had since been accepted](bugs/cd3-blocked-lists-a-group-that-was-accepted.md)
+- [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
 - [DC4: `read` does not connect where only UDP works and the round trip is long](bugs/dc4-read-never-connects-on-a-long-udp-path.md)
+- [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
@@ -407,6 +402,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [FB10: `attach --once` called another file saved](bugs/fb10-a-key-passed-for-another-file.md)
 - [FC1: A paused request expired during an absence](bugs/fc1-a-paused-request-expired-during-an-absence.md)
 - [FC2: A Welcome outlasted its tree](bugs/fc2-a-welcome-outlasted-its-tree.md)
+- [FC3: An old decline kept her in a group unseen](bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md)
 - [FC4: The audit's scene of expiry crashed](bugs/fc4-the-audits-scene-of-expiry-crashed.md)
 - [FC5: An absence lifted the quota](bugs/fc5-an-absence-lifted-the-quota.md)
 - [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
@@ -433,9 +429,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GA2: A queued `devices revoke-this` was held in silence](bugs/ga2-a-queued-devices-revoke-this-that-would.md)
 - [GA3: One message over the daily quota held `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md)
 - [GC1: A stopped relay's votes were given to two processes](bugs/gc1-votes-were-given-out-twice.md)
+- [GC2: One stale relay lets a restored minority start cold](bugs/gc2-a-stale-relay-lets-a-restored-minority-start.md)
 - [GC3: An even list resumed on disks that it knew to be empty](bugs/gc3-an-even-list-resumed-on-empty-disks.md)
 - [GC4: A plain restart was taken for a snapshot](bugs/gc4-a-restart-was-taken-for-a-snapshot.md)
 - [GC5: One old disk of four blocked a cold start](bugs/gc5-one-old-disk-of-four-blocked-a-cold-start.md)
+- [GC6: On loopback, a restore in place resumes unasked](bugs/gc6-a-restore-in-place-is-not-noticed.md)
 - [GC7: A clean restart needed the peer that held its votes](bugs/gc7-a-clean-restart-needed-its-trustee.md)
 - [GC8: One empty disk dated all to 1970](bugs/gc8-one-empty-disk-dated-all-to-1970.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
@@ -455,6 +453,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H15: Long messages froze the page](bugs/h15-long-messages-froze-the-page.md)
 - [H16: A long history stopped the web app](bugs/h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](bugs/h17-the-web-app-stopped-or-went-blank.md)
+- [HC1: During a shrink no device can revoke a stolen phone](bugs/hc1-a-shrink-stops-revocations.md)
+- [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md)
+- [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md)
+- [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)
@@ -512,6 +514,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
 - [LC2: The audit had fallen behind the fixes](bugs/lc2-the-audit-had-fallen-behind-the-fixes.md)
 - [LC5: A QUIC dial that fell silent held a device for two minutes](bugs/lc5-a-dial-that-fell-silent-held-a-device.md)
+- [LD1: The checker blamed the relays for the wait of a device that never had a seat](bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -683,6 +686,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N158: `relay --check` missed a widened address, and a log that it could not write](bugs/n158-the-check-missed-a-wider-address-and-the-logs-owner.md)
 - [N159: A waiting addition undid a move that was made while the node was leaving](bugs/n159-an-addition-undid-a-move-of-a-leaving-node.md)
 - [N160: A replacement left no node to take devices](bugs/n160-a-replacement-left-no-node-to-take-devices.md)
+- [N161: A device whose enrolment and revocation were both lost enrolled again](bugs/n161-a-forgotten-device-enrolled-again.md)
 - [N162: One crash left no node that took devices](bugs/n162-one-crash-left-no-node-for-devices.md)
 - [N163: Commands refused a member by what its device last knew](bugs/n163-a-member-was-refused-by-stale-state.md)
 - [N164: A suspended holder of the device made exit codes 4 and 6 false](bugs/n164-a-suspended-holder-made-exit-codes-false.md)
@@ -769,6 +773,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N670: A group that a restore of the relays had lost could not be left](bugs/n670-a-group-that-a-restore-of-the.md)
 - [N671: The `send` of a member who had just been removed gave no advice](bugs/n671-the-send-of-a-member-who-has.md)
 - [N672: `hawser-load follower` sometimes failed its set-up](bugs/n672-hawser-load-follower-sometimes-fails-its-set.md)
+- [N673: The check of D112 misses its premise in about one run of seventy](bugs/n673-the-check-of-d112-misses-its-premise.md)
 - [O1: A list of people lost rows](bugs/o1-remove-from-skips-rows-and-exits-with.md)
 - [O3: A Python program can abort as it exits](bugs/o3-a-python-program-can-abort-as-it.md)
 - [O4: The Docker image does not build](bugs/o4-the-docker-image-does-not-build.md)
@@ -780,6 +785,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md)
 - [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](bugs/r1-cut-off-nodes-were-written-off.md)
 - [R2: During a replacement, a shard could shrink to one voter](bugs/r2-voters-were-a-mixture-of-two-lists.md)
+- [R3: Restored founders formed a second cluster](bugs/r3-restored-founders-formed-a-second-cluster.md)
 - [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](bugs/r4-declare-dead-destroyed-history-unasked.md)
 - [R5: After `declare-dead`, new messages were stored so that a minority of the rest could lose them](bugs/r5-new-history-outlasted-less-than-a-minority.md)
 - [R6: Removing running nodes while another was cut off left history that a minority could lose](bugs/r6-running-nodes-left-while-another-was-cut-off.md)
@@ -898,6 +904,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VC5: The earlier of one person's two edits won](bugs/vc5-the-earlier-of-two-edits-won.md)
 - [VC6: The web app erased disappearing messages that could not be read](bugs/vc6-the-web-app-erased-what-could-not-be-read.md)
 - [VC7: A second device left a contact's group](bugs/vc7-a-second-device-left-a-contacts-group.md)
+- [VD2: One relay that fell silent in a QUIC handshake kept a device from the others](bugs/vd2-one-silent-dial-held-all-others.md)
+- [VD3: A silent IPv6 address hid IPv4 from QUIC](bugs/vd3-a-silent-ipv6-address-hid-ipv4-from-quic.md)
+- [VD4: The web app skipped rows of a list in silence](bugs/vd4-the-web-app-skipped-rows-in-silence.md)
+- [VD5: A group that was never renamed was refused as renamed](bugs/vd5-a-group-was-called-renamed.md)
+- [VD6: A browser that resists fingerprinting sent noise in place of a photo](bugs/vd6-firefox-sent-noise-for-a-photo.md)
+- [VD7: A mention beyond the 64th device woke nobody in a muted group](bugs/vd7-a-mention-beyond-64-devices-woke-nobody.md)
 - [WA1: Rebuilding a damaged index changed the lifetimes of disappearing messages](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md)
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)

@@ -8,6 +8,6 @@ Found by: the independent test of the fixes at `c8a84c5a`.
 
 **Cause,** by reading. JC1's fix left her group with no name to match, and former names were looked at only if nothing matched.
 
-**Fix.** A former name refuses the command unless an accepted group fits.
+**Fix.** A former name refuses the command. See also [VD1](vd1-a-namesake-still-gets-the-message.md).
 
-**Test.** [`dc3_a_namesake_gets_the_message.py`](../../audit/bugs/carrying/dc3_a_namesake_gets_the_message.py).
+**Test.** `a_name_that_is_known_to_be_replaced_picks_no_group`.

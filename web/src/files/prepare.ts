@@ -38,7 +38,9 @@ function isCanvasTrue() {
   brush.fillStyle = "#808080";
   brush.fillRect(0, 0, 4, 4);
   // Others change only the lowest bits, which harms no photo.
-  return brush.getImageData(0, 0, 4, 4).data.every((it, at) => at % 4 === 3 || Math.abs(it - 0x80) < 8);
+  return brush
+    .getImageData(0, 0, 4, 4)
+    .data.every((it, at) => at % 4 === 3 || Math.abs(it - 0x80) < 8);
 }
 
 /** It is read now, as the original may have changed or gone by the time that it is sent. */
