@@ -267,7 +267,7 @@ def melee(make):
             code, answers = inner(*words, **options)
             if words[0] == "send":
                 first = int(options["lines"].split()[0])
-                for n in range(options["lines"].count("\n") + 1):
+                for n in range(len(options["lines"].splitlines())):
                     if reason := answers[n].get("refused") if n < len(answers) else code in (NO_SUCH, REFUSED) and person.error:
                         reasons[person.name, words[1], first + n] = reason
             return code, answers

@@ -195,7 +195,7 @@ fn is_just(
                 (
                     Reason::Forbidden,
                     Intent::Add(_) | Intent::Remove(_) | Intent::RemovePeople(_),
-                ) => is_restricted(epochs) || removes_founder(epochs, diaries, phone, intent, life),
+                ) => is_restricted(epochs) || removes_admin(epochs, diaries, phone, intent, life),
                 (_, Intent::Add(devices)) => devices.iter().copied().any(revoked),
                 _ => false,
             }
@@ -236,24 +236,33 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
     })
 }
 
-/// Whether somebody else asks to remove a device of the group's founder, who is its first admin,
-/// and had kept her place until then.
-fn removes_founder(
+/// Whether the intent removes a device of somebody else who was an admin while it was pending.
+/// The founder is the first.
+fn removes_admin(
     epochs: &Epochs,
     diaries: &[&Diary],
     phone: usize,
     intent: &Intent,
     life: Life,
 ) -> bool {
-    let founder = epochs.ledger.steps(epochs.group).find_map(|(record, ..)| match &record.body {
-        Some(Body::Creation(it)) => owner(diaries, it.creator).filter(|it| *it != phone / 2),
-        _ => None,
-    });
-    let hers = || diaries.iter().map(|it| it.device).filter(|it| owner(diaries, *it) == founder);
+    let account =
+        |device| owner(diaries, device).map(|it| AccountId::from_seed(&format!("person{it}"), &[]));
     let seen = epochs.all.get(&life.made_in).map_or(0, |epoch| epoch.entered.record);
-    let mut earlier = epochs.ledger.steps(epochs.group).filter(|it| it.0.number <= seen);
-    hers().any(|it| removes(diaries, intent, it))
-        && earlier.all(|(_, _, after)| hers().any(|it| after.has(it)))
+    let mut admins = Vec::new();
+    for (record, ..) in epochs.ledger.steps(epochs.group) {
+        if let Some(Body::Creation(it)) = &record.body {
+            admins.extend(account(it.creator));
+        }
+        for policy in policies_in(record).filter(|_| record.time_ms <= life.ended_ms) {
+            if record.number <= seen {
+                admins.clear();
+            }
+            admins.extend(policy.admins);
+        }
+    }
+    let named = diaries.iter().filter(|it| removes(diaries, intent, it.device));
+    let mut owners = named.filter_map(|it| account(it.device));
+    owners.any(|it| Some(it) != account(diaries[phone].device) && admins.contains(&it))
 }
 
 /// Phones are owned in pairs.
