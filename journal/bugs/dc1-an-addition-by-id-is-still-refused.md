@@ -4,12 +4,10 @@ Bug: DC1
 
 Found by: the independent test of the fixes at `c8a84c5a`.
 
-Open: If you were removed and added again unawares, `add` by a group's id can be refused once.
-
 **How it showed.** At 80 and 200 ms, `add ID` exited with 3, and said that the device was out of the group. By name, and on loopback, it held.
 
-**Cause,** by reading. JB2's fix replaced the command line's retry, and `Intents::carry` does not keep this addition. Why not was not traced.
+**Cause.** An addition that was asked for after the relay's Head had its position fixed at once, and that also forgot on which link it was asked. If the removal came in the next packet, the addition passed for one from before the connection.
 
-**Not reached.** No fix has been tried.
+**Fix.** A fixed position keeps its link.
 
-**Test.** [`dc1_an_addition_by_id_is_still_refused.py`](../../audit/bugs/carrying/dc1_an_addition_by_id_is_still_refused.py), expected to fail.
+**Tests.** `an_addition_goes_on_in_the_next_seat_if_it_was_asked_for_between_the_head_and_the_removal`.

@@ -58,7 +58,9 @@ pub enum BadList {
     #[error("row {0} has headings again; keep one table in a file")]
     SecondHeadings(usize),
     /// The people in one of them would be passed over.
-    #[error("row {0} has the heading \"handle\" twice; put all the handles in one column")]
+    #[error(
+        "row {0} has \"handle\" in two headings; put all the people in one column, and remove or rename the other"
+    )]
     TwoColumns(usize),
     /// The marks would be taken for a part of a name.
     #[error("row {0} has a space before an opening quotation mark; take the space out")]
@@ -174,9 +176,9 @@ fn heading(records: &[Record]) -> Result<Option<(usize, usize)>, BadList> {
     if !above.is_empty() && headings.filled().count() == 1 {
         return Ok(None);
     }
-    // Spreadsheets number a repeated heading, as in `Handle2`, `Handle.1` or `Handle (2)`.
-    let words = headings.cells.iter().map(|it| it.trim_matches(|it: char| !it.is_alphabetic()));
-    if words.filter(|it| is_heading(it)).count() > 1 {
+    // A repeated heading is numbered or qualified, as in `Handle2`, `Handle B` or `Night handle`.
+    let has_word = |cell: &&String| cell.split(|it: char| !it.is_alphabetic()).any(is_heading);
+    if headings.cells.iter().filter(|it| is_heading(it) || has_word(it)).count() > 1 {
         return Err(BadList::TwoColumns(headings.number));
     }
     let is_handle = |it: &String| handle::check(&fold_handle(it)) != Err(BadCredential::BadHandle);
@@ -269,6 +271,9 @@ mod tests {
             ("Handle,Shift,Handle,Shift\nbram,day,cho,night\n", BadList::TwoColumns(1)),
             ("Handle,Shift,Handle2\nbram,day,cho\n", BadList::TwoColumns(1)),
             ("Handle,Shift,Handle.1\nbram,day,cho\n", BadList::TwoColumns(1)),
+            ("Handle,Handle B\nbram,cho\n", BadList::TwoColumns(1)),
+            ("Handle,Handle (night)\nbram,cho\n", BadList::TwoColumns(1)),
+            ("Night handles,Handle\nbram,cho\n", BadList::TwoColumns(1)),
             ("ana\nbram,cho\n", BadList::Columns(2)),
             ("name,handle\nSilva, Ana,ana2\n", BadList::Ragged(2)),
             ("handle,note\nana,\"tall\nbram,short\n", BadList::Quote(2)),

@@ -1,10 +1,11 @@
-//! Taking a group that has been left off the list.
+//! Keeping no more of a group that has been left and deleted.
 //!
 //! A leaver stays in the tree until another member commits its removal, which may be days later. It
 //! reads the log until then, and nothing that it reads may put a deleted group back on the list.
 
 use std::collections::BTreeSet;
 
+use hawser_client::history::History;
 use hawser_client::timeline::{Cause, Entry, Kind};
 use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
@@ -19,6 +20,41 @@ pub(crate) fn has_left(device: &Device, group: GroupView) -> bool {
 
 fn awaits_removal(device: &Device, group: GroupId) -> bool {
     device.group(group).is_some_and(|it| it.status() != Status::Removed && has_left(device, it))
+}
+
+fn is_leaving(device: &Device, group: GroupId) -> bool {
+    device
+        .group(group)
+        .is_some_and(|it| it.status() != Status::Removed && it.is_leaving(device.id()))
+}
+
+/// The groups whose messages the user has deleted, and which she is leaving. A device reads up to its
+/// leave, and the rest of a flood would fill it again.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AbandonedGroups(BTreeSet<String>);
+
+impl AbandonedGroups {
+    /// Takes each group that is left, and each whose history is cleared.
+    pub(crate) fn review(&mut self, device: &Device, history: &History, group: GroupId) {
+        if history.is_empty(group) && is_leaving(device, group) {
+            self.0.insert(group.to_string());
+        }
+    }
+
+    /// Takes each new entry, and returns whether it belongs in the history.
+    pub(crate) fn admits(&mut self, entry: &Entry) -> bool {
+        if let Kind::Removed { .. } = entry.kind {
+            self.0.remove(&entry.group.to_string());
+        }
+        self.0.is_empty()
+            || entry.incoming().is_none()
+            || !self.0.contains(&entry.group.to_string())
+    }
+
+    /// Call this after each batch of entries, as a leave may have been refused.
+    pub(crate) fn prune(&mut self, device: &Device) {
+        self.0.retain(|id| id.parse().is_ok_and(|id| is_leaving(device, id)));
+    }
 }
 
 /// The groups that the user has deleted, and from which the device has yet to be removed.
@@ -56,8 +92,6 @@ impl DeletedGroups {
     /// Call this after each batch of entries.
     pub(crate) fn prune(&mut self, device: &Device) {
         // The relay's word for a leave is not saved, so after a start the device is only leaving.
-        let is_leaving =
-            |it: GroupView| it.status() != Status::Removed && it.is_leaving(device.id());
-        self.0.retain(|id| id.parse().is_ok_and(|id| device.group(id).is_some_and(is_leaving)));
+        self.0.retain(|id| id.parse().is_ok_and(|id| is_leaving(device, id)));
     }
 }

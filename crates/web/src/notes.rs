@@ -8,7 +8,7 @@ use hawser_client::{DisplayNames, MessageId};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::deleted::DeletedGroups;
+use crate::deleted::{AbandonedGroups, DeletedGroups};
 
 /// An invitation that an earlier version was waiting on. The device keeps those itself now.
 #[derive(Clone, PartialEq, Deserialize)]
@@ -42,6 +42,7 @@ pub(crate) struct Notes {
     /// The queued messages that wait because the user is correcting them, each after its group.
     pub(crate) correcting: BTreeSet<(String, MessageId)>,
     pub(crate) deleted: DeletedGroups,
+    pub(crate) abandoned: AbandonedGroups,
     /// Whether the last relay that served the device had no key for pushes.
     pub(crate) lacks_push_key: bool,
     /// And the hosts to which it limited them, if any.

@@ -164,12 +164,13 @@ impl Phone {
                     let name = self.device.group(entry.group).map_or("", |it| it.latest_name());
                     self.notes.undone.push(format!("{name}: {reason}"));
                 }
-                if self.notes.deleted.admits(&entry) {
+                if self.notes.abandoned.admits(&entry) && self.notes.deleted.admits(&entry) {
                     let position = self.history.push(entry.clone());
                     self.note_entry(position, &entry);
                     self.note_file(position, &entry);
                 }
             }
+            self.notes.abandoned.prune(&self.device);
             self.notes.deleted.prune(&self.device);
         }
         self.history.advance(self.clock(wall_ms))?;

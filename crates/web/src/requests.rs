@@ -408,6 +408,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Leave { group } => {
             let id = request_change(phone, &group, Intent::Leave)?;
+            phone.notes.abandoned.review(&phone.device, &phone.history, group.parse()?);
             phone.abandon_corrections(Some(group.parse()?), now_ms);
             id
         }
@@ -415,6 +416,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.history.clear(group.parse()?);
             phone.device.discard_flood(group.parse()?, now_ms);
             phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
+            phone.notes.abandoned.review(&phone.device, &phone.history, group.parse()?);
             phone.forget_failures(group.parse()?);
             Value::Null
         }

@@ -72,12 +72,12 @@ pub(super) async fn notify(session: &Session) -> Result<()> {
             "text": alert.text,
             "mention": alert.mention,
         });
-        let told_early = format!("hawser notify {group}");
-        if alert.position > client.bookmark(&told_early).await? {
+        let told_early = Mark::NotifiedEarly(group);
+        if alert.position > client.mark(told_early).await? {
             session.say(object, line(&name, &alert))?;
             ring();
             if is_early {
-                client.set_bookmark(&told_early, alert.position).await?;
+                client.set_mark(told_early, alert.position).await?;
             }
         }
         if !is_early {

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use hawser_client::native::{Client, Mark, Secret};
+use hawser_client::native::{Client, Mark, Preference, Secret};
 
 use crate::fleet::Fleet;
 use crate::member::{Member, said};
@@ -27,6 +27,37 @@ fn an_edit_that_read_leaves_out_stays_unread() {
     ada.ok(&["send", "Quay", "thanks"]);
     assert_eq!(said(&bram.ok(&["read", "Quay", "-n1"])), ["ada: thanks"]);
     assert!(bram.ok(&["read", "Quay", "--new"]).iter().any(|it| it["text"] == "berth 7"));
+}
+
+/// Bug CD5.
+#[tokio::test]
+async fn marking_the_largest_position_as_read_marks_only_what_has_come() {
+    let (fleet, ada, bram) = scene();
+    let secret = Secret::KeyFile(fleet.dir.path().join("key"));
+    let client = Client::open(&bram.home, secret).await.unwrap();
+    let group = client.inspect(|device| device.groups().next().unwrap().id()).await.unwrap();
+    for position in [1 << 40, u64::MAX] {
+        client.set_preference(group, Preference::Read(position)).await.unwrap();
+    }
+    client.close().await;
+    ada.ok(&["send", "Quay", "later"]);
+    assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), ["ada: later"]);
+}
+
+/// Bug DC2. The mark is as `notify` leaves it, if it is stopped during another group's backlog.
+#[tokio::test]
+async fn notify_tells_of_a_mention_that_is_edited_into_a_message_which_it_had_passed_early() {
+    let (fleet, ada, bram) = scene();
+    let record = ada.ok(&["send", "Quay", "the crane is down"])[0]["record"].to_string();
+    bram.ok(&["groups"]);
+    let secret = Secret::KeyFile(fleet.dir.path().join("key"));
+    let client = Client::open(&bram.home, secret).await.unwrap();
+    let group = client.inspect(|device| device.groups().next().unwrap().id()).await.unwrap();
+    client.set_mark(Mark::NotifiedEarly(group), client.newest().await.unwrap()).await.unwrap();
+    client.close().await;
+    ada.ok(&["edit", "Quay", &record, "@bram the crane is down"]);
+    ada.ok(&["send", "Quay", "later"]);
+    assert_eq!(bram.spawn(&["notify"]).next()["text"], "@bram the crane is down");
 }
 
 /// Bug K18.

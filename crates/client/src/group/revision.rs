@@ -36,14 +36,15 @@ impl Group {
     pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
         let unposted =
             self.outbox.pending_messages.iter_mut().filter(|it| it.fingerprints.is_empty());
-        for pending in unposted {
-            let Some((_, payload)) = Change::of(&pending.content) else { continue };
-            let dated =
-                Payload { made_ms: made_ms(pending, cx.device.skew_ms), ..payload }.to_bytes();
-            if dated.len() <= PAYLOAD_BYTES {
-                pending.content = Content::Payload(dated);
-                cx.touch(Part::PendingMessage(pending.id));
-            }
+        unposted.for_each(|pending| date(pending, cx));
+    }
+
+    /// Dates what has just been queued, as even a live link may be dead, and deliver it much later.
+    pub(super) fn date_newest(&mut self, cx: &mut Scope) {
+        if let Some(pending) =
+            self.outbox.pending_messages.back_mut().filter(|_| cx.device.connected)
+        {
+            date(pending, cx);
         }
     }
 
@@ -65,6 +66,16 @@ impl Group {
             Change::Reaction(_) => "you reacted to that message later, on another device",
         });
         self.outbox.withdraw_if(is_stale, &denial, cx);
+    }
+}
+
+/// Has an edit or a reaction say when it was made.
+fn date(pending: &mut PendingMessage, cx: &mut Scope) {
+    let Some((_, payload)) = Change::of(&pending.content) else { return };
+    let dated = Payload { made_ms: made_ms(pending, cx.device.skew_ms), ..payload }.to_bytes();
+    if dated.len() <= PAYLOAD_BYTES {
+        pending.content = Content::Payload(dated);
+        cx.touch(Part::PendingMessage(pending.id));
     }
 }
 

@@ -6,7 +6,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 
 use super::handle::Handle;
-use super::store::preferences;
+use super::store::preferences::{self, Mark};
 use super::store::{Amendments, End, Messages, Store};
 use super::{Error, catch_up, reader};
 use crate::conversation::{Conversation, amended_record, mentions};
@@ -22,6 +22,8 @@ pub struct Alerts {
     in_order: Pass,
     /// Goes on from there while any backlog is under way, without those groups.
     early: Pass,
+    /// The groups of which that pass has told since it was last extended.
+    told_early: BTreeSet<GroupId>,
 }
 
 #[derive(Default)]
@@ -31,12 +33,20 @@ struct Pass {
     began: Position,
     end: Position,
     skipped: BTreeSet<GroupId>,
+    /// Whether what is up to a group's [`Mark::NotifiedEarly`] has been told of.
+    heeds_marks: bool,
     due: VecDeque<(GroupId, Alert)>,
 }
 
 impl Alerts {
     pub(super) fn new(handle: Handle, me: String, after: Position) -> Self {
-        Self { handle, me, in_order: Pass::at(after), early: Pass::at(after) }
+        Self {
+            handle,
+            me,
+            in_order: Pass::at(after),
+            early: Pass::at(after),
+            told_early: BTreeSet::new(),
+        }
     }
 
     /// The next alert. Dropping the future loses none, so it can be used in `select!`.
@@ -51,14 +61,18 @@ impl Alerts {
     }
 
     /// The same, but no group waits for another's backlog. An alert that overtakes one comes with
-    /// `true`, and comes again in its turn. Each group's alerts are in order both times.
+    /// `true`, and comes again in its turn. Each group's alerts are in order both times. Set the group's
+    /// [`Mark::NotifiedEarly`] after telling of such an alert, and skip any that is not beyond that.
     pub async fn next_or_early(&mut self) -> Result<(GroupId, Alert, bool), Error> {
         loop {
             for (pass, is_early) in [(&mut self.in_order, false), (&mut self.early, true)] {
+                pass.heeds_marks = true;
                 if let Some((group, alert)) = pass.next(&self.handle, &self.me).await? {
+                    self.told_early.extend(is_early.then_some(group));
                     return Ok((group, alert, is_early));
                 }
             }
+            self.mark_early_pass().await?;
             let (in_order, early) = (self.in_order.end, self.early.end);
             let news = self.handle.read_until(move |store| {
                 let (end, behind) = catch_up::newest(store)?;
@@ -73,6 +87,16 @@ impl Alerts {
                 self.early.skipped.extend(behind);
             }
         }
+    }
+
+    /// Moves the marks past the edits that were told of along with their messages.
+    async fn mark_early_pass(&mut self) -> Result<(), Error> {
+        while let Some(&group) = self.told_early.first() {
+            let (note, end) = (Mark::NotifiedEarly(group).note(), self.early.end);
+            self.handle.read(move |store| store.set_note(&note, end)).await?;
+            self.told_early.remove(&group);
+        }
+        Ok(())
     }
 
     fn catch_up(&mut self, end: Position) {
@@ -99,6 +123,7 @@ impl Pass {
 
     async fn alert_page(&mut self, handle: &Handle, me: String) -> Result<(), Error> {
         let (skipped, began, after, end) = (self.skipped.clone(), self.began, self.after, self.end);
+        let heeds_marks = self.heeds_marks;
         let read = move |store: &Store| {
             store.messages(|messages| {
                 let page = store.entries(None, after + 1..end + 1, End::Oldest, reader::PAGE)?;
@@ -113,7 +138,9 @@ impl Pass {
                         _ if position <= preferences.read || skipped.contains(&group) => None,
                         Some(record) => {
                             // A later message that is unread is told of by itself, with its edits.
-                            let told = began.max(preferences.read);
+                            let early = store.note(&Mark::NotifiedEarly(group).note())?;
+                            let early = early.filter(|_| heeds_marks).unwrap_or(0);
+                            let told = began.max(preferences.read).max(early);
                             added_mention(messages, group, record, &me, told)?
                                 .filter(|it| it.position == position)
                         }

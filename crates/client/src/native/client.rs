@@ -484,8 +484,10 @@ impl Client {
         preference: Preference,
     ) -> Result<(), Error> {
         let save = move |store: &Store| {
-            if let Preference::Read(position) = preference {
-                let newly_read = preferences::load(store, group)?.read + 1..=position;
+            let mut preference = preference;
+            if let Preference::Read(position) = &mut preference {
+                *position = store.newest()?.min(*position);
+                let newly_read = preferences::load(store, group)?.read + 1..=*position;
                 store.mark_shown(group, [newly_read], wall_ms())?;
             }
             preferences::save(store, group, preference)

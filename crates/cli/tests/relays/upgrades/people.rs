@@ -78,6 +78,11 @@ fn a_block_still_holds_and_a_queued_unblock_is_made() {
             ["Quay"]
         );
     }
+    eventually("both devices to leave", || {
+        [&bram, &tablet].into_iter().for_each(|it| drop(it.ok(&["groups"])));
+        let members = mallory.ok(&["show", "More prizes"])[0]["members"].to_string();
+        (!members.contains("bram")).then_some(())
+    });
 }
 
 /// Dara's subscription is in a snapshot, and Erin's in a log.

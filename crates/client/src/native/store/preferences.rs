@@ -15,7 +15,7 @@ const LIFETIME: &str = "lifetime";
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Preference {
     /// All up to here has been read, and so [shown](super::Client::mark_shown). The mark never
-    /// moves back.
+    /// moves back, nor beyond the newest entry.
     Read(Position),
     /// See [`GroupPreferences::muted`].
     Muted(bool),
@@ -28,6 +28,8 @@ pub enum Preference {
 pub enum Mark {
     /// The last message that a notification told of.
     Notified,
+    /// How far notifications have told of this group, [ahead](crate::native::Alerts::next_or_early) of another's backlog.
+    NotifiedEarly(GroupId),
     /// The last entry that was searched for [failures](super::Client::failures_after).
     Failures,
     /// 1 from before a clerk opens this account until she has been shown its invitation.
@@ -40,6 +42,7 @@ impl Mark {
     pub(in crate::native) fn note(self) -> String {
         match self {
             Self::Notified => "bookmark/notify".into(),
+            Self::NotifiedEarly(group) => format!("notified early/{group}"),
             Self::Failures => "bookmark/failures".into(),
             Self::UntoldInvitation(account) => format!("untold invitation/{account}"),
             Self::ApprovedName(group) => format!("approved name/{group}"),

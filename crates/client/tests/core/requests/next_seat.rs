@@ -83,3 +83,20 @@ fn an_addition_goes_on_in_the_next_seat_only_if_it_was_asked_for_with_a_relay_in
         assert_eq!(is_in(&world, group, 4), is_live);
     }
 }
+
+/// Bug DC1.
+#[test]
+fn an_addition_goes_on_in_the_next_seat_if_it_was_asked_for_between_the_head_and_the_removal() {
+    let (mut world, group) = removed(true);
+    world.tamper = Box::new(|phone, notice| match notice.kind {
+        Some(notice::Kind::Record(_) | notice::Kind::Range(_)) if phone == 1 => Vec::new(),
+        _ => vec![notice],
+    });
+    world.go_online(1);
+    world.run(500);
+    let addition = world.request_change(1, group, add("p4"));
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.settle();
+    assert!(is_done(world.phones[1].outcome(group, addition).unwrap()));
+    assert!(is_in(&world, group, 4));
+}
