@@ -83,7 +83,7 @@ impl Blocks {
     /// Blocks a person, or declines their request. It has a new id, so no earlier unblock lifts it.
     pub(crate) fn add(&mut self, person: Person, group: Option<GroupId>, cx: &mut Context) {
         let Person { account, person: handle } = person;
-        let mut id = cx.log_ms().max(Block::FIRST_ID);
+        let mut id = cx.log_ms().max(Block::FIRST_ID + 1);
         while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
             id += 1;
         }
@@ -233,9 +233,20 @@ impl Blocks {
     /// Signs an earlier release's entries that still stand, and declines what another device shows
     /// although this one has left it.
     fn offer_unsent(&mut self, cx: &mut Context) {
-        for Block { account, handle, group, .. } in std::mem::take(&mut self.saved.unsent.entries) {
-            if self.list.entries.iter().any(|it| (it.account, it.group) == (account, group)) {
-                self.add(Person { account, person: handle }, group, cx);
+        for stored in std::mem::take(&mut self.saved.unsent.entries) {
+            let is_same = |it: &&Block| (it.account, it.group) == (stored.account, stored.group);
+            match self.list.entries.iter().filter(is_same).map(|it| it.id).max() {
+                None | Some(Block::FIRST_ID..) => {}
+                // Another device may have queued an unblock, which must lift this too.
+                Some(0) => {
+                    let entries =
+                        vec![cx.identity.sign_block(Block { id: Block::FIRST_ID, ..stored })];
+                    self.edit(&BlockList { entries, ..BlockList::default() }, cx);
+                }
+                Some(_) => {
+                    let person = Person { account: stored.account, person: stored.handle };
+                    self.add(person, stored.group, cx);
+                }
             }
         }
         let is_shown =

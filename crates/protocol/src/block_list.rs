@@ -27,7 +27,8 @@ impl Standing {
 }
 
 impl Block {
-    /// The least id of an entry whose maker also recorded the groups that the person keeps.
+    /// The least id of an entry whose maker also recorded the groups that the person keeps. An entry
+    /// with exactly this id restates one that had none, and is lifted with that.
     pub const FIRST_ID: u64 = 1 << 32;
 
     /// Whether this device made it, for its own account's list.
@@ -211,7 +212,8 @@ fn detached(signature: &[u8]) -> Bytes {
 }
 
 fn is_lifted(entry: &Block, lifts: &BTreeSet<(AccountId, u64, Option<GroupId>)>) -> bool {
-    lifts.contains(&entry.key()) || lifts.contains(&(entry.account, entry.id, None))
+    let has = |id| [entry.group, None].iter().any(|it| lifts.contains(&(entry.account, id, *it)));
+    has(entry.id) || (entry.id == Block::FIRST_ID && has(0))
 }
 
 fn drop_oldest<T>(items: &mut Vec<T>, most: usize, may_go: impl Fn(&T) -> bool) {

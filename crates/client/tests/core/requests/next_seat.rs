@@ -1,5 +1,8 @@
 //! What a device queues after a removal that it has yet to read goes on in its next seat, if it has one.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use hawser_client::{Failure, GroupEvent, Intent, Outcome};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::notice;
@@ -88,14 +91,22 @@ fn an_addition_goes_on_in_the_next_seat_only_if_it_was_asked_for_with_a_relay_in
 #[test]
 fn an_addition_goes_on_in_the_next_seat_if_it_was_asked_for_between_the_head_and_the_removal() {
     let (mut world, group) = removed(true);
-    world.tamper = Box::new(|phone, notice| match notice.kind {
-        Some(notice::Kind::Record(_) | notice::Kind::Range(_)) if phone == 1 => Vec::new(),
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holder = Rc::clone(&held);
+    world.tamper = Box::new(move |phone, notice| match notice.kind {
+        Some(notice::Kind::Record(_)) if phone == 1 => {
+            holder.borrow_mut().push(notice);
+            Vec::new()
+        }
         _ => vec![notice],
     });
     world.go_online(1);
     world.run(500);
     let addition = world.request_change(1, group, add("p4"));
-    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.tamper = Box::new(move |phone, notice| match phone {
+        1 => [held.take(), vec![notice]].concat(),
+        _ => vec![notice],
+    });
     world.settle();
     assert!(is_done(world.phones[1].outcome(group, addition).unwrap()));
     assert!(is_in(&world, group, 4));
