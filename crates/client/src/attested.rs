@@ -52,7 +52,7 @@ impl OpenLookups {
     pub(crate) fn ask(&mut self, lookup: Lookup, rng: &mut DeviceRng, now_ms: u64) -> Lookup {
         self.open.retain(|_, it| it.is_fresh(now_ms));
         let open = self.open.entry(lookup.id).or_insert_with(|| {
-            let nonce = if lookup.is_exact() { rng.number().max(1) } else { 0 };
+            let nonce = if lookup.needs_majority() { rng.number().max(1) } else { 0 };
             let lookup = Lookup { nonce, ..lookup };
             Open { lookup, asked_ms: now_ms, found: None, attestations: BTreeMap::new() }
         });
@@ -82,11 +82,11 @@ impl OpenLookups {
     /// Takes a Lookup's answer, once it needs no further signature.
     pub(crate) fn take(&mut self, id: LookupId, quorum: usize, now_ms: u64) -> Option<Found> {
         let open = self.open.get_mut(&id).filter(|it| it.is_fresh(now_ms))?;
-        let needed = if open.lookup.is_exact() { quorum } else { 0 };
-        let lists = &open.found.as_ref()?.lists;
+        let needed = if open.lookup.needs_majority() { quorum } else { 0 };
+        let found = open.found.as_ref()?;
         let checks = open.attestations.values_mut();
         let checks = checks
-            .map(|(it, covers)| *covers.get_or_insert_with(|| it.covers(&open.lookup, lists)));
+            .map(|(it, covers)| *covers.get_or_insert_with(|| it.covers(&open.lookup, found)));
         if checks.filter(|covers| *covers).take(needed).count() < needed {
             return None;
         }

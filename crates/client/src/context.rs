@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub(crate) node_count: NodeCount,
     pub(crate) lookups: OpenLookups,
     pub(crate) verdicts: Verdicts,
+    /// Groups' Lookups, until the directory takes them.
+    pub(crate) inquiries: Vec<(GroupId, Lookup)>,
     /// The devices whose revocation has been asked for, and not answered.
     pub(crate) revoking: BTreeSet<DeviceId>,
     pub(crate) retention: KnownRetention,
@@ -157,6 +159,13 @@ pub(crate) struct Scope<'a> {
 impl Scope<'_> {
     pub(crate) fn touch(&mut self, part: Part) {
         self.device.output.touch(Key::Group(self.group, part));
+    }
+
+    /// Puts a question to a majority of the nodes, and repeats it until they have answered. Returns its id.
+    pub(crate) fn inquire(&mut self, lookup: Lookup) -> u64 {
+        let id = self.device.rng.number();
+        self.device.inquiries.push((self.group, Lookup { id, ..lookup }));
+        id
     }
 
     pub(crate) fn event(&mut self, event: GroupEvent) {

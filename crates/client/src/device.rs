@@ -178,6 +178,7 @@ impl Device {
                 revoked: Revocations::default(),
                 lookups: Default::default(),
                 verdicts: Default::default(),
+                inquiries: Vec::new(),
                 revoking: BTreeSet::new(),
                 retention: KnownRetention::default(),
                 now_ms: 0,
@@ -446,7 +447,7 @@ impl Device {
             self.advance_account();
             self.blocks.advance(&mut self.cx);
             self.repeat_by(self.blocks.repeat.deadline());
-            self.directory.advance(&mut self.cx);
+            self.advance_lookups();
             self.advance_files();
             self.advance_chunks();
             self.advance_push();

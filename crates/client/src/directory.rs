@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_protocol::limits::FOUND_ACCOUNTS;
 use hawser_protocol::text::{name_keys, search_key};
 use hawser_protocol::wire::{Found, Lookup, Refusal, Reservation};
-use hawser_protocol::{Account, Denial, DeviceId, handle};
+use hawser_protocol::{Account, Denial, DeviceId, GroupId, handle};
 
 use crate::absence::Absence;
 use crate::context::Context;
@@ -27,6 +27,8 @@ pub(crate) struct Directory {
     /// Those that are for [verdicts](crate::attested::Verdicts), by handle. Each has the devices that
     /// were waiting when it was first sent, as its list may be too early for any other.
     validations: BTreeMap<String, (LookupId, BTreeSet<DeviceId>)>,
+    /// Those that groups have [made](crate::context::Scope::inquire).
+    inquiries: BTreeMap<LookupId, GroupId>,
     pub(crate) repeat: RetryTimer,
     pub(crate) submissions: Submissions,
 }
@@ -50,7 +52,26 @@ impl Directory {
         self.lookups.values_mut().for_each(|(_, sent)| *sent = false);
     }
 
+    /// Ends a Lookup that has been answered, if a group made it, and returns that group.
+    pub(crate) fn end_inquiry(&mut self, id: LookupId) -> Option<GroupId> {
+        let group = self.inquiries.remove(&id)?;
+        self.lookups.remove(&id);
+        self.repeat.progress();
+        Some(group)
+    }
+
+    /// Ends the groups' Lookups whose answers are no longer wanted.
+    pub(crate) fn retain_inquiries(&mut self, is_wanted: impl Fn(GroupId, LookupId) -> bool) {
+        for (id, _) in self.inquiries.extract_if(.., |id, group| !is_wanted(*group, *id)) {
+            self.lookups.remove(&id);
+        }
+    }
+
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        for (group, lookup) in std::mem::take(&mut cx.inquiries) {
+            self.inquiries.insert(lookup.id, group);
+            self.lookups.insert(lookup.id, (lookup, false));
+        }
         for (handle, devices) in std::mem::take(&mut cx.revoked.lists.wanted) {
             let is_same = |(id, (asked, _)): (&LookupId, &(BTreeSet<DeviceId>, u64))| {
                 *asked == devices && self.lookups[id].0.handle == handle
@@ -102,7 +123,7 @@ impl Directory {
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
         let (id, denial) = (refusal.number, refusal.reason().because(&refusal.detail));
-        if !denial.reason.is_final() {
+        if !denial.reason.is_final() || self.inquiries.contains_key(&id) {
             cx.put_off(refusal, &mut self.repeat);
         } else if let Some((lookup, _)) = self.lookups.remove(&id)
             && !self.end_validation(&lookup, cx)

@@ -5,7 +5,7 @@
 
 use crate::limits::TYPED_HANDLE_BYTES;
 use crate::statement::Statement;
-use crate::wire::{Attestation, DeviceList, Lookup};
+use crate::wire::{Attestation, Found, Lookup};
 
 impl Lookup {
     /// Whether it asks for one account's list, by what could be its whole handle.
@@ -15,16 +15,26 @@ impl Lookup {
             && (1..=TYPED_HANDLE_BYTES).contains(&self.handle.len())
     }
 
+    /// Whether a node answers it only once it has applied all that was committed before.
+    pub fn is_linearizable(&self) -> bool {
+        !self.prefix && self.handle.len() <= TYPED_HANDLE_BYTES
+    }
+
+    /// Whether one node's answer is not to be believed.
+    pub fn needs_majority(&self) -> bool {
+        self.is_exact() || !self.devices.is_empty() || self.passed_ms != 0
+    }
+
     /// Whether every node is to attest its answer.
     pub fn wants_attestations(&self) -> bool {
-        self.is_exact() && self.nonce != 0
+        self.needs_majority() && self.is_linearizable() && self.nonce != 0
     }
 }
 
 impl Attestation {
     /// Whether its key has signed this answer to this Lookup. Whether that key is a node's is for
     /// [`Trust`](crate::Trust) to say.
-    pub fn covers(&self, lookup: &Lookup, lists: &[DeviceList]) -> bool {
-        Statement::attestation(lookup, lists).is_signed_by(&self.key, &self.signature)
+    pub fn covers(&self, lookup: &Lookup, found: &Found) -> bool {
+        Statement::attestation(lookup, found).is_signed_by(&self.key, &self.signature)
     }
 }

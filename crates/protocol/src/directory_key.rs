@@ -6,7 +6,7 @@ use hawser_mls::SigningKey;
 use crate::certificate::BadCredential;
 use crate::statement::{Statement, public_key};
 use crate::wire::{
-    Amendment, Attestation, Countersignature, DeviceList, Lookup, NodeCount, SignedCount,
+    Amendment, Attestation, Countersignature, Found, Lookup, NodeCount, SignedCount,
 };
 
 /// A relay's signing key, endorsed by the authority. It can vouch that a device list took an
@@ -37,14 +37,14 @@ impl DirectoryKey {
         Ok(Self { key, endorsement: Bytes::copy_from_slice(endorsement) })
     }
 
-    /// Vouches that these lists answer a Lookup. The node must have applied all that was committed
+    /// Vouches that this answers a Lookup. The node must have applied all that was committed
     /// before it was asked.
-    pub fn attest(&self, lookup: &Lookup, lists: &[DeviceList]) -> Attestation {
+    pub fn attest(&self, lookup: &Lookup, found: &Found) -> Attestation {
         Attestation {
             id: lookup.id,
             key: public_key(&self.key),
             endorsement: self.endorsement.clone(),
-            signature: Statement::attestation(lookup, lists).sign(&self.key),
+            signature: Statement::attestation(lookup, found).sign(&self.key),
         }
     }
 

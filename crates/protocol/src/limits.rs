@@ -188,6 +188,8 @@ pub const ASK_ADDITIONS: usize = 16;
 
 /// The most accounts in a Found.
 pub const FOUND_ACCOUNTS: usize = 200;
+/// The most devices that one Lookup asks about.
+pub const LOOKUP_DEVICES: usize = 512;
 
 /// The most relays that a device remembers, the retired ones included.
 pub const RELAYS: usize = 256;

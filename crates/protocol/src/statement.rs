@@ -6,7 +6,7 @@ use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 use crate::wire::amendment::Action;
 use crate::wire::{
     AccountId, Addition, Amendment, Answer, Block, Certificate, Challenge, Delegation, DeviceId,
-    DeviceList, Grant, GroupId, GroupName, Link, ListHead, Lookup, NodeCount, Removal, Retention,
+    Found, Grant, GroupId, GroupName, Link, ListHead, Lookup, NodeCount, Removal, Retention,
 };
 
 /// The bytes under a signature.
@@ -78,10 +78,14 @@ impl Statement {
     }
 
     /// A list's last entry holds the hash of all before it.
-    pub(crate) fn attestation(lookup: &Lookup, lists: &[DeviceList]) -> Self {
+    pub(crate) fn attestation(lookup: &Lookup, found: &Found) -> Self {
         let head =
             Self::new("hawser attestation").number(lookup.nonce).sized(lookup.handle.as_bytes());
-        lists.iter().fold(head, |statement, list| {
+        let ids =
+            |devices: &[DeviceId]| Vec::from_iter(devices.iter().flat_map(|it| it.to_bytes()));
+        let head =
+            head.number(lookup.passed_ms).sized(&ids(&lookup.devices)).sized(&ids(&found.revoked));
+        found.lists.iter().fold(head, |statement, list| {
             let last = list.entries.last().map_or(&[][..], |it| it);
             let statement = statement.fixed(&list.account.to_bytes());
             statement.number(list.entries.len() as u64).fixed(&hash(&[last]))

@@ -134,7 +134,8 @@ pub(crate) fn footprint(request: &Request) -> usize {
         | Kind::Create(_)
         | Kind::Enter(_) => 0,
         Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,
-        Kind::Claim(_) | Kind::Lookup(_) | Kind::Amend(_) | Kind::Register(_) => 0,
+        Kind::Lookup(it) => size_of_val(&it.devices[..]),
+        Kind::Claim(_) | Kind::Amend(_) | Kind::Register(_) => 0,
         Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_) => 0,
     });
     request.encoded_len() + lists

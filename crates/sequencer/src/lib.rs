@@ -44,6 +44,7 @@ mod steps;
 mod table;
 mod trees;
 mod turn_terms;
+mod undone;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};
 pub use decree::{Decree, Decrees};
@@ -65,3 +66,4 @@ pub use sequencer::{
     OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};
+pub use undone::Undone;

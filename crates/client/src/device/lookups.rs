@@ -8,6 +8,12 @@ use super::Device;
 use crate::store::Key;
 
 impl Device {
+    pub(super) fn advance_lookups(&mut self) {
+        let is_wanted = |group, id| self.groups.get(&group).is_some_and(|it| it.is_inquiring(id));
+        self.directory.retain_inquiries(is_wanted);
+        self.directory.advance(&mut self.cx);
+    }
+
     pub(super) fn handle_found(&mut self, found: Found) {
         let id = found.id;
         self.learn_node_count(&found.node_counts);
@@ -25,6 +31,9 @@ impl Device {
         let Some(found) = self.cx.lookups.take(id, quorum, self.cx.now_ms) else {
             return;
         };
+        if let Some(group) = self.directory.end_inquiry(id) {
+            return self.tell(group, |group, cx| group.handle_attested(&found, cx));
+        }
         match self.asker(id) {
             _ if self.account.is_asking(id) => self.account.handle_found(&found, &mut self.cx),
             Some(group) => self.tell(group, |group, cx| group.handle_found(&found, cx)),

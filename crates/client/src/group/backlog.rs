@@ -84,7 +84,16 @@ impl Group {
             return self.lead.discard(&mut self.outbox);
         };
         let Self {
-            pending_commits, departing, intents, name, feed, prefetch, outbox, turns, ..
+            pending_commits,
+            departing,
+            intents,
+            name,
+            feed,
+            prefetch,
+            outbox,
+            turns,
+            recheck,
+            ..
         } = self;
         let reader = Reader {
             member,
@@ -96,6 +105,7 @@ impl Group {
             prefetch,
             outbox,
             turns,
+            recheck,
         };
         self.lead.advance(reader, cx);
         self.take_over_from_lead(cx);

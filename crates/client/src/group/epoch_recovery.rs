@@ -440,7 +440,7 @@ impl Group {
     /// way.
     pub(super) fn speak_for_epoch_recovery(&mut self, cx: &mut Scope) -> bool {
         let Membership::Member(_) = self.membership else { return false };
-        let is_held = self.first_hold().is_some() || self.provenance.is_some();
+        let is_held = self.first_hold().is_some() || self.awaits_attestation();
         if is_held
             && self.outbox.pending(AHEAD).is_some_and(|it| matches!(it.content, Content::Answer(_)))
         {

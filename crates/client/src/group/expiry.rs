@@ -182,7 +182,18 @@ impl Group {
             if is_recent(cx.device.log_ms(), self.read_ms, &cx.device.retention.presented) {
                 return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
             }
-            cx.alarm(from, RelayMisbehaviour::EarlyGap);
+            let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention.presented);
+            if is_recent(log_ms, self.current_ms, retention) {
+                cx.alarm(from, RelayMisbehaviour::EarlyGap);
+            } else {
+                // The relay's time must not choose a shorter retention.
+                let kept_ms = retention.kept_ms(log_ms).max(retention.kept_ms(cx.device.now_ms));
+                self.doubt_gap(
+                    from,
+                    self.current_ms.max(self.read_ms).saturating_add(kept_ms / 2),
+                    cx,
+                );
+            }
         }
         if first_kept > from && self.keys_mut().is_none_or(|it| !it.metadata.creating) {
             self.prefetch.replay_until(first_kept);

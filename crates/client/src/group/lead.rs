@@ -44,6 +44,7 @@ pub(super) struct Reader<'a> {
     pub(super) prefetch: &'a mut Prefetch,
     pub(super) outbox: &'a mut Outbox,
     pub(super) turns: &'a mut Turns,
+    pub(super) recheck: &'a mut super::recheck::Recheck,
 }
 
 /// The lead cannot go on until the reader has passed this record.

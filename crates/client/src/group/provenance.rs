@@ -8,13 +8,14 @@ use std::collections::BTreeSet;
 
 use hawser_mls::{Extensions, GroupInfo};
 use hawser_protocol::DeviceId;
+use hawser_protocol::wire::Found;
 use serde::{Deserialize, Serialize};
 
 use super::{Group, Membership};
 use crate::context::Scope;
 use crate::directory::VALIDATIONS;
 use crate::roster::{Roster, peer};
-use crate::store::Part;
+use crate::store::{LoadError, Part, decode, encode};
 
 /// In a Welcome, it says that the committer has no such doubt. It is empty.
 const CHECKED_EXTENSION: u16 = 0xF0B1;
@@ -25,6 +26,7 @@ pub(super) struct Provenance {
     /// The device whose being valid would end it, with its handle.
     adder: Option<(DeviceId, String)>,
     /// The members that have been attested, those that have been refused, and the rest as of an epoch.
+    /// The first are saved apart, in pages, as a large group's check can outlast many short runs.
     #[serde(skip)]
     valid: BTreeSet<DeviceId>,
     #[serde(skip)]
@@ -39,6 +41,21 @@ impl Provenance {
         let info = info.filter(|it| it.extensions.get(CHECKED_EXTENSION).is_some());
         let adder = info.and_then(|it| roster.public().member(it.signer)).map(peer);
         Box::new(Self { adder: adder.map(|it| (it.device, it.person)), ..Self::default() })
+    }
+
+    pub(super) fn save_page(&self, page: u8) -> Option<Vec<u8>> {
+        let valid = Vec::from_iter(self.valid.iter().filter(|it| page_of(**it) == page));
+        (!valid.is_empty()).then(|| encode(&valid))
+    }
+
+    pub(super) fn load_page(&mut self, bytes: &[u8]) -> Result<(), LoadError> {
+        decode(bytes).map(|valid: Vec<DeviceId>| self.valid.extend(valid))
+    }
+
+    /// Deletes what it has saved.
+    pub(super) fn end(&self, cx: &mut Scope) {
+        cx.touch(Part::Provenance);
+        self.valid.iter().for_each(|it| cx.touch(Part::Attested(page_of(*it))));
     }
 
     pub(super) fn awaits_adder(&self) -> bool {
@@ -74,7 +91,11 @@ impl Provenance {
         unchecked.retain(|&device| {
             let member = (awaited < VALIDATIONS).then(|| roster.peer(device)).flatten();
             match member.and_then(|it| cx.device.verdict(device, &it.person)) {
-                Some(true) => _ = (self.valid.insert(device), self.invalid.remove(&device)),
+                Some(true) => {
+                    self.valid.insert(device);
+                    self.invalid.remove(&device);
+                    cx.touch(Part::Attested(page_of(device)));
+                }
                 Some(false) => _ = self.invalid.insert(device),
                 None => awaited += 1,
             }
@@ -84,7 +105,29 @@ impl Provenance {
     }
 }
 
+fn page_of(device: DeviceId) -> u8 {
+    device.to_bytes()[0]
+}
+
 impl Group {
+    /// Whether nothing may be encrypted until the nodes have spoken.
+    pub(super) fn awaits_attestation(&self) -> bool {
+        self.provenance.is_some() || self.recheck.is_under_way()
+    }
+
+    /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
+    pub(crate) fn is_inquiring(&self, id: u64) -> bool {
+        [self.recheck.lookup(), self.early_gap.as_ref().and_then(|it| it.lookup)]
+            .contains(&Some(id))
+    }
+
+    pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
+        self.recheck.handle_attested(found, cx);
+        if self.early_gap.take_if(|it| it.lookup == Some(found.id)).is_some() {
+            cx.touch(Part::EarlyGap);
+        }
+    }
+
     /// Brings up to date what is known against the members, before anything is encrypted for them.
     pub(super) fn check_members(&mut self, cx: &mut Scope) {
         let Membership::Member(member) = &mut self.membership else { return };
@@ -94,8 +137,11 @@ impl Group {
             || self.name.deadline().is_some()
             || self.intents.renames().next().is_some();
         member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor, cx);
-        if self.provenance.take_if(|it| it.advance(&member.roster, is_writing, cx)).is_some() {
-            cx.touch(Part::Provenance);
+        self.recheck.advance(&member.roster, is_writing, cx);
+        if let Some(passed) =
+            self.provenance.take_if(|it| it.advance(&member.roster, is_writing, cx))
+        {
+            passed.end(cx);
         }
     }
 

@@ -1,11 +1,12 @@
 //! Fewer than half of the nodes, with a dead credential, get nobody added to a group.
 
 use bytes::Bytes;
-use hawser_client::{Device, Hold, Intent, Outcome};
+use hawser_client::{Device, GroupEvent, Hold, Intent, Outcome, RelayMisbehaviour};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
-    DeviceList, Invitation, NodeCount, Notice, Policy, SignedCount, notice, request,
+    DeviceList, Gap, Invitation, Lookup, NodeCount, Notice, Policy, Reason, SignedCount, notice,
+    request,
 };
 use hawser_protocol::{Authority, Clerk, GroupId, Terms};
 use hawser_sequencer::Decree;
@@ -333,9 +334,8 @@ fn a_newcomer_whose_adder_has_been_revoked_since_writes_once_the_members_are_att
     assert_eq!(world.phones[1].heard(group), ["hello"]);
 }
 
-/// Bug A25. The phone was attested when it was added, and nobody asks about it again.
+/// Bug A25. The phone was attested when it was added.
 #[test]
-#[should_panic(expected = "the thief reads")]
 fn a_captured_relay_cannot_hide_a_members_revocation_for_days() {
     let (mut world, group, stolen) = with_revived_phone();
     let truth = std::mem::take(&mut world.attesters.true_lists);
@@ -345,4 +345,129 @@ fn a_captured_relay_cannot_hide_a_members_revocation_for_days() {
     world.send(0, group, "for Ana only");
     world.run(10_000);
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}
+
+fn lookups(world: &World, phone: usize) -> impl Iterator<Item = &Lookup> {
+    world.requests.iter().filter_map(move |(from, request)| match &request.kind {
+        Some(request::Kind::Lookup(lookup)) if *from == phone => Some(lookup),
+        _ => None,
+    })
+}
+
+/// Bug A25. The relay passes on that the phone is revoked, but not the list that would prove it.
+#[test]
+fn nor_by_refusing_the_owners_list() {
+    let (mut world, group, stolen) = with_revived_phone();
+    let truth = std::mem::take(&mut world.attesters.true_lists);
+    world.grant(0, group, add("ana"));
+    world.attesters.true_lists = truth;
+    world.skip_days(2);
+    let thief = world.id(stolen);
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Found(found)) = &mut notice.kind {
+            found.revoked = vec![thief];
+        }
+        vec![notice]
+    });
+    world.intercept = Box::new(|request| match &request.kind {
+        Some(request::Kind::Lookup(it)) if it.handle == "ana" => {
+            Some(vec![request.about().refuse(Reason::TooLarge.because("it is too long"))])
+        }
+        _ => None,
+    });
+    world.requests.clear();
+    world.send(0, group, "for Ana only");
+    world.run(10_000);
+    assert!(lookups(&world, 0).any(|it| it.handle == "ana"));
+    world.crash(0);
+    world.run(60_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}
+
+#[test]
+fn only_a_sender_asks_about_the_members_and_only_once_a_day() {
+    let (mut world, group) = World::with_group(3);
+    world.skip_days(2);
+    world.requests.clear();
+    for text in ["one", "two"] {
+        world.send(0, group, text);
+        world.run(1000);
+        world.crash(0);
+    }
+    assert_eq!(world.phones[1].heard(group), ["one", "two"]);
+    let asked = |phone| Vec::from_iter(lookups(&world, phone).map(|it| it.devices.len()));
+    assert_eq!([0, 1].map(asked), [vec![2], vec![]]);
+}
+
+/// Bug HC7. In each run the newcomer gets two answers.
+#[test]
+fn a_newcomers_check_of_all_members_goes_on_where_the_last_run_left_it() {
+    let (mut world, group) = World::with_group(9);
+    let new = world.enrol("zoe");
+    world.settle();
+    world.go_offline(new);
+    world.grant(0, group, add("zoe"));
+    lose(&mut world, 0);
+    world.go_online(new);
+    world.settle();
+    world.send(new, group, "hello");
+    for run in 1..=4 {
+        let mut answered = 0;
+        world.tamper = Box::new(move |phone, notice| {
+            let is_answer = phone == new && matches!(notice.kind, Some(notice::Kind::Found(_)));
+            answered += usize::from(is_answer);
+            Vec::from_iter((!is_answer || answered <= 2).then_some(notice))
+        });
+        world.run(2000);
+        assert_eq!(world.phones[1].heard(group).len(), run / 4, "run {run}");
+        world.crash(new);
+    }
+}
+
+fn early_gaps(world: &World, phone: usize, group: GroupId) -> usize {
+    let is_early = |it: &&GroupEvent| {
+        matches!(it, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::EarlyGap, .. })
+    };
+    world.phones[phone].events(group).filter(is_early).count()
+}
+
+/// Bug JA5.
+#[test]
+fn a_device_whose_clock_stood_still_accuses_no_honest_relay() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(1);
+    world.send(0, group, "this expires");
+    world.skip_days(33);
+    world.phones[1].behind_ms = 33 * DAY_MS;
+    world.go_online(1);
+    world.run(120_000);
+    assert!(world.phones[1].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
+    assert_eq!(early_gaps(&world, 1, group), 0);
+}
+
+#[test]
+fn a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart() {
+    for restarts in [false, true] {
+        let (mut world, group) = World::with_group(2);
+        world.attesters.captured = 4;
+        world.go_offline(1);
+        let mut gap = Some(Gap { group, first_kept: world.view(1, group).cursor() + 1 });
+        world.send(0, group, "this is dropped");
+        world.settle();
+        world.tamper = Box::new(move |_, mut notice| match &mut notice.kind {
+            Some(notice::Kind::Ready(ready)) if gap.is_some() => {
+                ready.time_ms += 33 * DAY_MS;
+                vec![notice, gap.take().unwrap().into()]
+            }
+            _ => vec![notice],
+        });
+        world.go_online(1);
+        world.run(1000);
+        if restarts {
+            world.crash(1);
+        }
+        world.run(60_000);
+        assert_eq!(early_gaps(&world, 1, group), 1, "restarts: {restarts}");
+        assert!(world.phones[1].device.is_account_settled());
+    }
 }

@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::AccountId;
-use hawser_protocol::limits::TYPED_HANDLE_BYTES;
 use hawser_protocol::wire::{Lookup, Request};
 use hawser_sequencer::Origin;
 
@@ -54,7 +53,7 @@ impl Lookups {
 impl Node {
     /// A search by prefix promises nothing of what is recent, so it does not wait.
     pub(super) fn look_up(&mut self, origin: Origin, lookup: Lookup) {
-        if lookup.prefix || lookup.handle.len() > TYPED_HANDLE_BYTES {
+        if !lookup.is_linearizable() {
             return self.answer_lookup(origin, lookup);
         }
         let own = self.lookups.askers.entry(self.sequencer.person(origin.device)).or_default();

@@ -84,6 +84,8 @@ struct Shard {
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
     restore: Option<restores::Restore>,
+    /// Snapshots that a later one has replaced before they were installed.
+    overtaken: Vec<shard_snapshot::ShardSnapshot>,
     stored_at: shard_snapshot::StoredAt,
 }
 

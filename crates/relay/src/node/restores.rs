@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use hawser_sequencer::Undone;
 
 use super::job::{Job, Work};
 use super::service::Service;
@@ -41,6 +42,16 @@ impl Restore {
 }
 
 impl Node {
+    /// What peers' snapshots have undone here, which must outlast a restart.
+    pub fn undone(&self) -> &Undone {
+        self.sequencer.undone()
+    }
+
+    /// Takes what an earlier process had found.
+    pub fn recall_undone(&mut self, undone: Undone) {
+        self.sequencer.recall_undone(undone);
+    }
+
     /// Whether a worker is still decoding a snapshot.
     pub fn is_decoding_snapshots(&self) -> bool {
         self.restores().any(|restore| matches!(restore.stage, Stage::Decoding))
@@ -69,7 +80,12 @@ impl Node {
         self.forget_captures(shard, bytes.len());
         let restore =
             Restore { index, stage: Stage::Decoding, backlog: VecDeque::new(), backlog_bytes: 0 };
-        if let Some(superseded) = self.shards[usize::from(shard)].restore.replace(restore) {
+        if let Some(mut superseded) = self.shards[usize::from(shard)].restore.replace(restore) {
+            if let Stage::Decoded(capture) =
+                std::mem::replace(&mut superseded.stage, Stage::Installed)
+            {
+                self.shards[usize::from(shard)].overtaken.extend(capture.map(|it| *it));
+            }
             self.discard(superseded);
         }
         self.jobs.push_back(Job(Work::Decode { shard, index, bytes }));
@@ -87,13 +103,26 @@ impl Node {
             {
                 *stage = Stage::Decoded(capture);
             }
-            _ => self.discard(capture),
+            _ => self.shards[usize::from(shard)].overtaken.extend(capture.map(|it| *it)),
+        }
+    }
+
+    /// A peer's snapshot can overtake the one on this node's disk, and must undo nothing in that either.
+    fn compare_overtaken(&mut self, shard: u16) {
+        while self.shards[usize::from(shard)].restore.is_none()
+            && let Some(ShardSnapshot { sequencer, archive, .. }) =
+                self.shards[usize::from(shard)].overtaken.pop()
+        {
+            self.discard(archive);
+            self.sequencer.compare_with(shard, sequencer);
+            self.drain_sequencer();
         }
     }
 
     /// Installs the snapshots that have been decoded, and applies some of each backlog.
     pub(super) fn advance_restores(&mut self) -> Result<(), NodeError> {
         for shard in 0..self.settings.layout.shards() {
+            self.compare_overtaken(shard);
             let is_ready = |restore: &mut Restore| !matches!(restore.stage, Stage::Decoding);
             let Some(mut restore) = self.shards[usize::from(shard)].restore.take_if(is_ready)
             else {

@@ -29,6 +29,7 @@ mod shared;
 mod space;
 mod threads;
 mod tls;
+mod undone;
 mod web_certificate;
 mod workers;
 
@@ -167,7 +168,9 @@ impl Relay {
         let vapid = vapid_key.map(|key| Vapid::new(key, config.push_contact()));
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
-        let node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        let mut node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        let data_dir = config.file.data_dir.clone();
+        node.recall_undone(undone::load(&data_dir)?);
         let (history, links) = (node.history(rand::random()), driver.open_direct_lane()?);
         let orders = history::start(history, links, &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
@@ -184,6 +187,10 @@ impl Relay {
         let learned = config.learned_nodes();
         threads.spawn("members", move |shared| {
             members::watch(&learned, shared);
+            Ok(())
+        })?;
+        threads.spawn("undone", move |shared| {
+            undone::watch(&data_dir, shared);
             Ok(())
         })?;
         threads.spawn("acceptor", move |shared| {

@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
-use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, TYPED_HANDLE_BYTES};
+use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, LOOKUP_DEVICES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
-use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
+use hawser_protocol::{AccountId, Denial, DeviceId, Ending, GroupId};
 
 use super::Sequencer;
 use crate::origin::Origin;
@@ -31,7 +31,11 @@ impl Sequencer {
             let shard = self.state.shard(self.state.layout.account_shard(list.account));
             self.rewinds.cast_doubt_on(list, &shard.revoked_clerks)
         };
-        (!found.lists.iter().any(is_doubted)).then(|| self.keys.key.attest(lookup, &found.lists))
+        let is_sound =
+            !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
+        // The entries that this node has waited for are later than the Lookup.
+        (is_sound && lookup.passed_ms <= self.logged_ms())
+            .then(|| self.keys.key.attest(lookup, &found))
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
@@ -45,8 +49,18 @@ impl Sequencer {
 
 fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Denial> {
     let mut found = Found { id: lookup.id, ..Found::default() };
+    if lookup.devices.len() > LOOKUP_DEVICES {
+        return Err(Reason::TooLarge.because("a Lookup asks about too many devices"));
+    }
+    let is_revoked =
+        |id: &DeviceId| state.device(*id).is_some_and(|it| it.ended == Some(Ending::Revoked));
+    found.revoked = lookup.devices.iter().copied().filter(is_revoked).collect();
     if let Some(from) = &lookup.administered {
-        return Ok(Found { id: lookup.id, ..administered(state, asker, from)? });
+        return Ok(Found {
+            id: lookup.id,
+            revoked: found.revoked,
+            ..administered(state, asker, from)?
+        });
     }
     if lookup.handle.len() > TYPED_HANDLE_BYTES {
         return Ok(found);

@@ -3,47 +3,68 @@
 //! Each node checks a log's entries against a list's rules, but takes a snapshot on its sender's word.
 //! So a captured node could otherwise have the rest attest a list in which a dead credential is alive.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use hawser_protocol::AccountId;
+use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{DeviceList, ListEntry, Message};
 
 use super::{LeaderState, Sequencer};
-use crate::job::{Undone, Work};
+use crate::job::Work;
 use crate::layout::ShardId;
 use crate::origin::Now;
 use crate::state::{RevokedClerks, Shard, Snapshot};
+use crate::undone::Undone;
 
-/// What snapshots have undone since this process started.
+/// What snapshots have undone on this node.
 #[derive(Default)]
 pub(super) struct Rewinds {
     /// How many have yet to be compared with the states that they replaced.
     comparisons: usize,
-    accounts: BTreeSet<AccountId>,
-    clerks: BTreeSet<Bytes>,
+    undone: Undone,
 }
 
 impl Rewinds {
-    pub(super) fn note(&mut self, Undone { accounts, clerks }: Undone) {
+    pub(super) fn note(&mut self, undone: Undone) {
         self.comparisons -= 1;
-        self.accounts.extend(accounts);
-        self.clerks.extend(clerks);
+        self.undone.extend(undone);
+    }
+
+    /// Whether any of these may have ended, though the node's state does not say so.
+    pub(super) fn revive_any(&self, devices: &[DeviceId]) -> bool {
+        devices.iter().any(|it| self.comparisons > 0 || self.undone.devices.contains(it))
     }
 
     /// Whether this list may lack something that the node has once applied.
     pub(super) fn cast_doubt_on(&self, list: &DeviceList, revoked: &RevokedClerks) -> bool {
         let is_revived = |entry: &Bytes| {
             let clerk = ListEntry::decode(entry.clone()).ok().and_then(|it| it.event?.clerk());
-            clerk.is_some_and(|it| self.clerks.contains(&it.key) && !revoked.contains(&it.key))
+            clerk.is_some_and(|it| {
+                self.undone.clerks.contains(&it.key) && !revoked.contains(&it.key)
+            })
         };
         self.comparisons > 0
-            || self.accounts.contains(&list.account)
-            || (!self.clerks.is_empty() && list.entries.iter().any(is_revived))
+            || self.undone.accounts.contains(&list.account)
+            || (!self.undone.clerks.is_empty() && list.entries.iter().any(is_revived))
     }
 }
 
 impl Sequencer {
+    /// What snapshots have undone here. Save it, and [give it back](Self::recall_undone) after a restart.
+    pub fn undone(&self) -> &Undone {
+        &self.rewinds.undone
+    }
+
+    /// Takes what an earlier process had found.
+    pub fn recall_undone(&mut self, undone: Undone) {
+        self.rewinds.undone.extend(undone);
+    }
+
+    /// Compares a shard with an earlier snapshot that was never installed, as a later one overtook it.
+    pub fn compare_with(&mut self, shard: ShardId, earlier: Snapshot) {
+        let present = self.state.shard(shard).clone();
+        self.rewinds.comparisons += 1;
+        self.start(Work::Compare(Box::new(move || compare(&{ earlier }.shard, &present))));
+    }
+
     /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
     pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
         self.now = now;
@@ -67,5 +88,10 @@ fn compare(old: &Shard, new: &Shard) -> Undone {
     let lists = old.directory.lists();
     let rewound = lists.filter(|(id, list)| !new.directory.entries(*id).starts_with(list));
     let clerks = old.revoked_clerks.keys().filter(|it| !new.revoked_clerks.contains(it));
-    Undone { accounts: rewound.map(|(id, _)| id).collect(), clerks: clerks.cloned().collect() }
+    let ending = |shard: &Shard, id| shard.directory.device(id).and_then(|it| it.ended);
+    Undone {
+        accounts: rewound.map(|(id, _)| id).collect(),
+        devices: old.directory.ended().filter(|it| ending(old, *it) != ending(new, *it)).collect(),
+        clerks: clerks.cloned().collect(),
+    }
 }

@@ -91,6 +91,10 @@ impl Directory {
         self.ended.get(&id).is_some()
     }
 
+    pub(crate) fn ended(&self) -> impl Iterator<Item = DeviceId> {
+        self.ended.iter().map(|(id, _)| *id)
+    }
+
     pub(super) fn ending_mark(&self, id: DeviceId) -> Option<EndingMark> {
         self.ended.get(&id).copied()
     }

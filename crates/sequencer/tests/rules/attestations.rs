@@ -1,6 +1,6 @@
 //! A node does not vouch for what a snapshot has brought back to life.
 
-use hawser_protocol::wire::{Federation, Lookup};
+use hawser_protocol::wire::{Federation, Found, Lookup};
 use hawser_protocol::{AccountId, Clerk, Terms};
 use hawser_sequencer::Snapshot;
 
@@ -47,4 +47,38 @@ fn nor_one_that_rests_on_a_clerk_whose_revocation_a_snapshot_has_undone() {
     let thief = dock.unbox(&invitation);
     assert_eq!(dock.refusal(thief, dock.hello(thief)), None);
     assert_eq!([0, thief].map(|it| attests(&dock, it)), [true, false]);
+}
+
+#[test]
+fn a_node_attests_which_devices_are_revoked_and_no_time_that_is_still_to_come() {
+    let mut dock = Dock::open(2);
+    let before = dock.node.host.sequencer.snapshot(0);
+    dock.send(0, dock.revocation(1));
+    let devices = Vec::from_iter(dock.phones.iter().map(|it| it.identity.device()));
+    let found = Found { revoked: vec![devices[1]], ..Found::default() };
+    let sequencer = &dock.node.host.sequencer;
+    let lookup =
+        Lookup { devices, nonce: 1, passed_ms: sequencer.logged_ms(), ..Lookup::default() };
+    let attestation = sequencer.attest(&lookup).unwrap();
+    assert!(attestation.covers(&lookup, &found) && !attestation.covers(&lookup, &Found::default()));
+    assert_eq!(
+        sequencer.attest(&Lookup { passed_ms: lookup.passed_ms + 1, ..lookup.clone() }),
+        None
+    );
+    // A search is answered without waiting for the logs.
+    assert_eq!(sequencer.attest(&Lookup { prefix: true, ..lookup.clone() }), None);
+    install(&mut dock, before);
+    assert_eq!(dock.node.host.sequencer.attest(&lookup), None);
+}
+
+/// Bug A25. The other nodes logged the revocation while this one was down, and a captured leader
+/// then catches it up. No node can tell that from a run with no revocation.
+#[test]
+#[should_panic(expected = "the revoked phone is attested")]
+fn a_node_that_never_saw_a_revocation_does_not_attest_a_snapshot_that_lacks_it() {
+    let [mut others, mut down] = [(); 2].map(|()| Dock::open(2));
+    let before = others.node.host.sequencer.snapshot(0);
+    others.send(0, others.revocation(1));
+    install(&mut down, before);
+    assert!(!attests(&down, 1), "the revoked phone is attested");
 }

@@ -156,13 +156,15 @@ fn count_logged(outbox: &Outbox, ledger: &Ledger, end: LogEnd) -> Option<usize> 
 }
 
 /// Whether the device may post in the lead's epoch, and knows of no member there that is going.
-fn may_encrypt(follower: &mut Follower, reader: &Reader, cx: &mut Scope) -> bool {
+fn may_encrypt(follower: &mut Follower, reader: &mut Reader, cx: &mut Scope) -> bool {
     let may_be_halted = follower.may_be_halted();
     let member = &mut follower.member;
     member.revoked.refresh(&member.roster, cx);
     member.unlisted.refresh(&member.roster, true, reader.feed.cursor, cx);
+    reader.recheck.advance(&member.roster, true, cx);
     let mut going = reader.departing.iter().chain(&cx.device.revoking);
     !may_be_halted
+        && !reader.recheck.is_under_way()
         && member.revoked.is_empty()
         && member.unlisted.is_empty()
         && !going.any(|it| member.roster.contains(*it))

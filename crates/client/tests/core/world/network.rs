@@ -193,6 +193,7 @@ impl World {
                     self.phones[index].pings +=
                         usize::from(matches!(request.kind, Some(Kind::Ping(_))));
                     if let Some(Kind::Lookup(lookup)) = &request.kind {
+                        self.attesters.now_ms = self.now_ms;
                         self.attesters.lookups.insert(lookup.id, lookup.clone());
                     }
                     self.requests.push((index, request.unpacked().unwrap()));
