@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Undone {
     /// Those whose lists have lost an entry.
     pub(crate) accounts: BTreeSet<AccountId>,
-    /// Those that had ended.
+    /// Those that were revoked.
     pub(crate) devices: BTreeSet<DeviceId>,
     /// The keys of the clerks that are no longer revoked.
     pub(crate) clerks: BTreeSet<Bytes>,

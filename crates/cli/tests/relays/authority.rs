@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use hawser_protocol::AccountId;
 use hawser_protocol::wire::Invitation;
 
 use crate::fleet::{Fleet, eventually};
@@ -100,6 +101,21 @@ fn devices_learn_of_growth_without_the_authority_and_of_a_restore_from_before_it
     rename(&fleet, "offline", "authority");
     fleet.admin(&["resume"]);
     ada.ok(&["create", "Quay", "bram"]);
+}
+
+/// Bug A25. The file is what a node writes when a snapshot has rewound Bram's list.
+#[test]
+fn a_restarted_node_still_does_not_attest_a_list_that_was_rewound() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, bram, _] = ["ada", "bram", "cato"].map(|name| Member::enrol(&fleet, name, 0));
+    let account: AccountId = text(&bram.ok(&["status"])[0]["account"]).parse().unwrap();
+    fleet.end(0, "KILL");
+    let undone = serde_json::json!({ "accounts": [account], "devices": [], "clerks": [] });
+    fs::write(fleet.path(0, "data/undone.json"), undone.to_string()).unwrap();
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    ada.ok(&["create", "Quay", "cato"]);
+    ada.fails(&["--timeout=3s", "add", "Quay", "bram"], 4, "not confirmed");
 }
 
 /// Bug K26.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Scope;
 use crate::event::LookupId;
 use crate::roster::Roster;
-use crate::store::Part;
+use crate::store::{Part, encode};
 
 /// Its times are by the device's own clock, which no relay can hold back.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -34,6 +34,15 @@ struct Pass {
 }
 
 impl Recheck {
+    pub(super) fn save(&self) -> Option<Vec<u8>> {
+        self.checked_ms.map(|_| encode(self))
+    }
+
+    pub(super) fn end(&mut self, cx: &mut Scope) {
+        *self = Self::default();
+        cx.touch(Part::Recheck);
+    }
+
     /// Whether messages must wait.
     pub(super) fn is_under_way(&self) -> bool {
         self.pass.is_some()

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, LOOKUP_DEVICES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
-use hawser_protocol::{AccountId, Denial, DeviceId, Ending, GroupId};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use crate::origin::Origin;
@@ -53,7 +53,7 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
         return Err(Reason::TooLarge.because("a Lookup asks about too many devices"));
     }
     let is_revoked =
-        |id: &DeviceId| state.device(*id).is_some_and(|it| it.ended == Some(Ending::Revoked));
+        |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
     found.revoked = lookup.devices.iter().copied().filter(is_revoked).collect();
     if let Some(from) = &lookup.administered {
         return Ok(Found {

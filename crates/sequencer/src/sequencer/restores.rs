@@ -28,7 +28,7 @@ impl Rewinds {
         self.undone.extend(undone);
     }
 
-    /// Whether any of these may have ended, though the node's state does not say so.
+    /// Whether any of these may be revoked, though the node's state does not say so.
     pub(super) fn revive_any(&self, devices: &[DeviceId]) -> bool {
         devices.iter().any(|it| self.comparisons > 0 || self.undone.devices.contains(it))
     }
@@ -88,10 +88,11 @@ fn compare(old: &Shard, new: &Shard) -> Undone {
     let lists = old.directory.lists();
     let rewound = lists.filter(|(id, list)| !new.directory.entries(*id).starts_with(list));
     let clerks = old.revoked_clerks.keys().filter(|it| !new.revoked_clerks.contains(it));
-    let ending = |shard: &Shard, id| shard.directory.device(id).and_then(|it| it.ended);
+    let is_revived =
+        |id: &DeviceId| old.directory.is_revoked(*id) && !new.directory.is_revoked(*id);
     Undone {
         accounts: rewound.map(|(id, _)| id).collect(),
-        devices: old.directory.ended().filter(|it| ending(old, *it) != ending(new, *it)).collect(),
+        devices: old.directory.ended().filter(is_revived).collect(),
         clerks: clerks.cloned().collect(),
     }
 }

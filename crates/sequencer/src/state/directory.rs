@@ -91,6 +91,10 @@ impl Directory {
         self.ended.get(&id).is_some()
     }
 
+    pub(crate) fn is_revoked(&self, id: DeviceId) -> bool {
+        self.device(id).is_some_and(|it| it.ended == Some(hawser_protocol::Ending::Revoked))
+    }
+
     pub(crate) fn ended(&self) -> impl Iterator<Item = DeviceId> {
         self.ended.iter().map(|(id, _)| *id)
     }

@@ -218,3 +218,30 @@ fn a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good() 
         "the owner's phone is still refused"
     );
 }
+
+/// The mirror image of that, with no restore: the revoker is Ana's new phone, and the captured relay
+/// keeps both its enrolment and its revocation from the other nodes.
+#[test]
+fn a_revocation_by_a_phone_that_a_captured_relay_has_hidden_is_believed() {
+    let (mut world, group) = after_revocation(Rewind::Never);
+    reconnect(&mut world, ANA);
+    let stolen = world.enrol_sibling(ANA);
+    world.run(10_000);
+    world.go_offline(stolen);
+    let show_truth = back_up(&mut world);
+    let other = world.phones[1].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.grant(1, other, Intent::Add(vec![world.id(AWARE), world.id(stolen)]));
+    fix_truth(&mut world, ANA);
+    let invitation = world.phones[ANA].device.sponsor(60_000, world.now_ms);
+    world.go_offline(ANA);
+    let new = world.unbox(invitation);
+    reconnect(&mut world, new);
+    revoke(&mut world, new, stolen);
+    world.go_offline(new);
+
+    show_truth(&mut world);
+    world.attesters.true_lists.clear();
+    world.request_change(AWARE, group, Intent::Add(vec![world.id(stolen)]));
+    world.run(10_000);
+    assert!(world.view(1, group).member(world.id(stolen)).is_none(), "the stolen phone is added");
+}
