@@ -45,6 +45,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
+- [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)

@@ -4,7 +4,7 @@ Bug: A25
 
 Found by: the independent review of `48cb672`, by reading, for its ledger of known faults. SECURITY.md already stated it, and who first saw it is not recorded.
 
-Open: A captured relay can hide a member's revocation from devices that hear no other relay, and a false snapshot from it revives dead credentials once most nodes have restarted.
+Open: A captured relay can hide a member's revocation from a sender for a day, and as a leader it can keep a revocation from nodes that have not seen it, which then attest the dead credential.
 
 **How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
 before that. A member who has not seen her list adds "ana" to a group, and the stolen phone reads the next message.
@@ -35,11 +35,18 @@ A shorter or forked list in which no dead credential is valid or has acted gains
 The cases below that were expected to fail now pass while most nodes are honest. `one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_it_is_the_last` shows it on real processes,
 and `a_captured_relay_with_a_revoked_phone_reads_nothing_in_a_group_of_its_own` covers a thief who does the adding.
 
-**Tried.** That fix leaves two cases.
+**Third fix.** That left two cases.
 
-- Nobody asks again about a device that was valid when it was added. If it is then revoked, a captured relay can leave the departure out of the log that it shows (`a_captured_relay_cannot_hide_a_members_revocation_for_days`, expected to fail).
-  To close that, each sender would have to have every member attested every so often, or the nodes would have to sign each group's head. Neither was built.
-- Replication trusts a leader's snapshot. A node attests no list that one has rewound (`a_node_does_not_attest_a_list_that_a_snapshot_has_rewound`), but only until it restarts, and a node with an empty disk has nothing to compare.
+- Nobody asked again about a device that was valid when it was added, so a captured relay could leave its departure out of the log for good. Now [a sender asks the nodes about all members once a day](../decisions/senders-recheck-members-daily.md)
+  (`a_captured_relay_cannot_hide_a_members_revocation_for_days`, `nor_by_refusing_the_owners_list`).
+- A node attested no list that a snapshot had rewound, but only until it restarted. It now keeps those in `undone.json` (`a_restarted_node_still_does_not_attest_a_list_that_was_rewound`).
+  It also compares a peer's snapshot with the one on its own disk, if the peer's comes before that is installed.
+
+A node still has nothing to compare if it never applied the revocation, if its disk is empty, or if it has restarted and the revocation is later than its own snapshot. Nor if it dies before it has saved the comparison.
+
+**Proof.** No check of snapshots can end this. Of three nodes, A is captured and leads. In one run A and B log and confirm a revocation while C is cut off. Then B goes down, and A gives C a log or a snapshot without it.
+In another run nobody revokes anything, and A is honest. C and an adder get the same bytes in both, so the adder takes the phone in both or in neither. To tell them apart, either revocations or additions must stop while one node of three is down.
+In general, any two quorums would have to share two nodes, and remember through the loss of a disk. `a_node_that_never_saw_a_revocation_does_not_attest_a_snapshot_that_lacks_it` is expected to fail.
 
 **What was tried and undone.** A device that has the evidence of the revocation, and was never shown the true list, refuses the revoked phone but not an impostor. To demand a list that reaches the head which the revoker signed gains nothing.
 The thief keeps that prefix, links a phone, and appends the owner's very revocation, which need not be signed over the latest head. `a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_thief_has_enrolled` does that.

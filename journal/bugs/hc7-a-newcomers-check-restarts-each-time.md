@@ -4,12 +4,10 @@ Bug: HC7
 
 Found by: the independent test of the fixes at `8495624a`.
 
-Open: Somebody whom an earlier release added to a very large group sends nothing until one command has stayed connected for half a minute or so.
-
 **How it showed.** In a group of 4,000, with an adder on `414cbc76`, the check took 27 s. After `send` had exited with 4, ten runs of `status` left the message queued.
 
-**Cause,** by reading. What has been attested is not saved, and `status` stays for about 6 s. It came with A25's fix.
+**Cause.** What had been attested was not saved, and `status` stays for about 6 s. It came with A25's fix.
 
-**Not reached.** No fix has been tried.
+**Fix.** Each member is saved as it is attested, in one of 256 pages, which are deleted when the check ends. That costs 16 bytes for each member meanwhile.
 
-**Test.** [`hc7_a_newcomers_check_restarts_each_time.py`](../../audit/bugs/attesting/hc7_a_newcomers_check_restarts_each_time.py), expected to fail.
+**Test.** `a_newcomers_check_of_all_members_goes_on_where_the_last_run_left_it`.

@@ -40,4 +40,10 @@ Checked independently: with this bug's fix reverted, the first two tests fail in
 
 The undoing was checked independently too. The deleted test asserted only the narrowing, and what it showed is again part of this open bug. Every test in `forks.rs` from before the narrowing is as it was, line for line.
 
-[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof holds for a device that has no help.
+**Tried.** [A review](../runs/changed-checks-and-new-proofs-were-reviewed.md) noted that this proof's second run needs a restore, and that nodes could attest that there has been none. We built the device's half, taking every attestation to say so:
+forget a revocation if the attested list has the phone as valid, lacks the revoker, and has a revoked phone. This bug's test then passed. But `a_revocation_by_a_phone_that_a_captured_relay_has_hidden_is_believed` failed, as a stolen phone was added,
+and in that test no honest node is ever restored. So the rule was undone, and the nodes' half was not built.
+
+**Proof, for a device that may ask the nodes anything.** An account has phones S and X. Through the captured relay, which tells no other node, S links Y and Y revokes X. Through an honest relay, X revokes S.
+Either S is stolen, which is this bug, or X is, and its thief has struck back. Every node and every member gets the same bytes in both runs. So a member that takes X back in the first writes to the thief in the second, after it has seen him revoked.
+Only someone who knows who holds which phone can decide, as the operator does with a new invitation.

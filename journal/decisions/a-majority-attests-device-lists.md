@@ -30,6 +30,6 @@ could have a reader added ([A25](../bugs/a25-a-captured-relay-can-revive-a-revok
 - A newcomer looks up every member if its adder has ended since, runs an earlier release, or made a Welcome that did not open. In a group of 8,000 people on 40 nodes, that is 56 MB, once.
 
 **What it leaves.** A relay can hold answers back: a nonce and a verdict each last five minutes, and a claimed key package an hour. A device that has heard no honest relay since the cluster grew wants
-a majority of the old number. A removed node's directory key still counts. A node forgets what a snapshot undid when it restarts.
+a majority of the old number. A removed node's directory key still counts.
 
 **Tests.** `attestations::` in `hawser-client` and `hawser-sequencer`, and `authority::` on real relays.

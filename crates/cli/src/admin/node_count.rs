@@ -30,7 +30,7 @@ pub(super) fn warning(survey: &Survey) -> Option<String> {
     let view =
         survey.statuses().find(|it| it.ready && it.attestations_wanted > it.counted_nodes)?;
     Some(format!(
-        "some devices add nobody to a group without the word of {} nodes, and the cluster now has \
+        "some devices add nobody, and soon send nothing, without the word of {} nodes, and the cluster now has \
          {}. Run `hawser admin resume` in a folder that has the authority's key, which tells them so.",
         view.attestations_wanted, view.counted_nodes
     ))
