@@ -91,6 +91,14 @@ impl Directory {
         self.ended.get(&id).is_some()
     }
 
+    pub(crate) fn is_revoked(&self, id: DeviceId) -> bool {
+        self.device(id).is_some_and(|it| it.ended == Some(hawser_protocol::Ending::Revoked))
+    }
+
+    pub(crate) fn ended(&self) -> impl Iterator<Item = DeviceId> {
+        self.ended.iter().map(|(id, _)| *id)
+    }
+
     pub(super) fn ending_mark(&self, id: DeviceId) -> Option<EndingMark> {
         self.ended.get(&id).copied()
     }
