@@ -287,21 +287,15 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
 - [CD1: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md) (not reached)
 - [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
-- [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md) (not reached)
-- [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md) (not reached)
-- [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [HC5: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (not reached)
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md) (not reached)
-- [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md) (not reached)
 - [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
-- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [LC3: A few of the simulator's seeds fail, untraced](bugs/lc3-a-few-simulator-seeds-fail-untraced.md) (not reached)
-- [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -379,8 +373,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
 - [CD3: `blocked` listed the decline of a group that had since been accepted](bugs/cd3-blocked-lists-a-group-that-was-accepted.md)
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
+- [CD5: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
+- [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
+- [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)
+- [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
 - [DC4: `read` does not connect where only UDP works and the round trip is long](bugs/dc4-read-never-connects-on-a-long-udp-path.md)
+- [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md)
 - [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
@@ -458,6 +457,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md)
 - [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md)
 - [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md)
+- [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)
@@ -480,6 +480,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JA2: A device that had to rejoin lost messages while its owner was suspended or over quota](bugs/ja2-a-device-that-must-rejoin-while-its.md)
 - [JA3: The last seated device's leave ended a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md)
 - [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
+- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md)
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
 - [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md)
 - [JB3: `read` gave up after 5 s in a moving backlog that spanned many seats](bugs/jb3-read-gives-up-after-5-s-in.md)
@@ -514,6 +515,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
 - [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
 - [LC2: The audit had fallen behind the fixes](bugs/lc2-the-audit-had-fallen-behind-the-fixes.md)
+- [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md)
 - [LC5: A QUIC dial that fell silent held a device for two minutes](bugs/lc5-a-dial-that-fell-silent-held-a-device.md)
 - [LD1: The checker blamed the relays for the wait of a device that never had a seat](bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
