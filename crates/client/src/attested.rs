@@ -105,6 +105,8 @@ impl Open {
 pub(crate) struct Verdicts {
     /// By device and handle, each with its time.
     given: BTreeMap<(DeviceId, String), (bool, u64)>,
+    /// When each of them enrolled that its list shows as [passed over](hawser_protocol::Account::is_passed_over).
+    pub(crate) passed_over: BTreeMap<DeviceId, u64>,
     /// The handles to look up, each with the devices that wait for a verdict.
     pub(crate) wanted: BTreeMap<String, BTreeSet<DeviceId>>,
     /// Whether any has come that a group may be waiting for.
@@ -139,6 +141,9 @@ impl Verdicts {
     pub(crate) fn give(&mut self, device: DeviceId, handle: &str, is_valid: bool, now_ms: u64) {
         if now_ms.abs_diff(self.pruned_ms) >= FRESH_MS {
             self.given.retain(|_, it| is_fresh(*it, now_ms));
+            let first =
+                |device| self.given.range((device, String::new())..).next().map(|it| it.0.0);
+            self.passed_over.retain(|device, _| first(*device) == Some(*device));
             self.pruned_ms = now_ms;
         }
         self.given.insert((device, handle.into()), (is_valid, now_ms));

@@ -176,6 +176,9 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
                 true => cx.verdicts.give(device.id, list.handle(), true, cx.now_ms),
                 false => cx.verdicts.withdraw(device.id, list.handle()),
             }
+            if device.ended.is_none() && list.is_passed_over(device) {
+                cx.verdicts.passed_over.insert(device.id, device.enrolled_ms);
+            }
         }
         is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));
         impostors.extend(fork.impostors);

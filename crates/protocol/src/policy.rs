@@ -127,7 +127,11 @@ impl Policy {
         struck: &[AccountId],
         successors: &[AccountId],
     ) -> Option<Self> {
-        self.sparing_admins().without(group, removed, struck, successors, Roll::of(group))
+        // Earlier releases refuse a commit that replaces the rule, so only a succession does that.
+        let roll = Roll::of(group);
+        let stays = |it: &AccountId| struck.binary_search(it).is_err() && roll.contains(*it);
+        let policy = if self.admins.iter().any(stays) { self } else { &self.sparing_admins() };
+        policy.without(group, removed, struck, successors, roll)
     }
 
     /// The same, if the admins who remain are those on this roll, and the rule is taken as it is written:

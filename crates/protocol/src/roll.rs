@@ -75,6 +75,23 @@ impl<'a> Roll<'a> {
             })
     }
 
+    /// Whether this grant's account has a reserved place that has never had a device. Then no device of
+    /// hers can have been removed from it.
+    pub fn is_reserved_for(self, grant: &Grant) -> bool {
+        self.place(grant.account).is_some_and(|place| {
+            place.adder.is_some() && place.devices.is_empty() && place.handle == grant.handle
+        })
+    }
+
+    /// Whether a device has no seat, and would be [due](Self::is_due) one whatever its serial.
+    pub fn may_pass_over(self, certificate: &Certificate, time_ms: u64) -> bool {
+        let grant = &certificate.grant;
+        time_ms <= grant.seat_by_ms()
+            && self.place(grant.account).is_some_and(|place| {
+                !place.devices.contains(&certificate.device()) && place.handle == grant.handle
+            })
+    }
+
     /// How many more devices the group can take. `None` if it has too many, or too many entries.
     pub fn room(self) -> Option<usize> {
         let entries = self.0.app_data().len().saturating_sub(SPARE_ROLL_ENTRIES);

@@ -46,6 +46,7 @@ impl Device {
         let mut device =
             Self::assemble(identity, Arc::new(federation), config, DeviceRng::new(seed));
         let mut groups: BTreeMap<GroupId, Vec<(Part, &[u8])>> = BTreeMap::new();
+        let is_upgraded = !migrated.is_empty();
         device.cx.output.stage_migration(migrated);
         for (key, value) in &values {
             match key.clone() {
@@ -76,7 +77,11 @@ impl Device {
             }
         }
         for (id, parts) in groups {
-            device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))));
+            let mut group = Box::new(Group::load(&parts, &mut device.cx.scope(id)));
+            if is_upgraded {
+                group.note_upgrade(&mut device.cx.scope(id));
+            }
+            device.groups.insert(id, group);
             device.stirred.push(id);
         }
         for (key, value) in &values {

@@ -98,7 +98,7 @@ impl Member {
             || agenda.remove.iter().any(|device| *device != me);
         let mut newcomers = self.memory.newcomers(turn, agenda, &self.roster, cx);
         if !agenda.alone {
-            let seatings = seatings(turn, &self.roster, cx).into_iter();
+            let seatings = seatings(turn, cx).into_iter();
             // Its own addition may be of another device with that grant, and only one is due.
             let added = BTreeSet::from_iter(
                 agenda.add.values().filter(|_| !turn.seat.is_empty()).map(|it| owner(it)),

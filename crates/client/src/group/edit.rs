@@ -25,7 +25,7 @@ pub(super) enum Edit {
     },
     /// A new name, a new topic, or both.
     Label(Box<LabelTexts>),
-    /// Spares admins where anyone may remove them. Only stores of release `414cbc76` hold this.
+    /// Spares admins where anyone may remove them, so that devices of earlier releases accept a successor.
     /// The user asked only to leave, and is told nothing of this.
     Succession,
 }

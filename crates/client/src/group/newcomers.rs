@@ -17,6 +17,7 @@ use hawser_protocol::wire::{Addition, Certificate, Newcomer, Turn};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::agenda::Agenda;
+use super::ousted::Ousted;
 use crate::context::Scope;
 use crate::event::Change;
 use crate::roster::Roster;
@@ -91,21 +92,17 @@ impl Memory {
     }
 }
 
-/// The key packages of those devices that a Turn says to seat, and that this device believes are due.
-///
-/// A relay can set the log's time back, so an invitation must also be fresh by the device's own clock.
-pub(super) fn seatings(turn: &Turn, roster: &Roster, cx: &Scope) -> BTreeMap<DeviceId, KeyPackage> {
-    let (revoked, time_ms) = (&cx.device.revoked, cx.device.now_ms.max(cx.device.log_ms()));
+/// The key packages of those devices that a Turn says to seat, one for each invitation. The Turn
+/// must have been through [`keep_owed`].
+pub(super) fn seatings(turn: &Turn, cx: &Scope) -> BTreeMap<DeviceId, KeyPackage> {
+    let revoked = &cx.device.revoked;
     let mut invitations = BTreeSet::new();
     let fit = |package: &Bytes| {
         let package = KeyPackage::from_bytes(package).ok()?;
         let owner = Certificate::in_leaf(&package.leaf_node);
         let (device, account) = (owner.device(), owner.account());
         let is_dead = revoked.contains(&device) || revoked.lists.is_dead(&owner);
-        (!is_dead
-            && roster.roll().is_due(&owner.grant, time_ms)
-            && invitations.insert((account, owner.grant.serial)))
-        .then_some((device, package))
+        (!is_dead && invitations.insert((account, owner.grant.serial))).then_some((device, package))
     };
     turn.seat.iter().filter_map(fit).collect()
 }
@@ -123,4 +120,23 @@ pub(super) fn keep_attested(turn: &Turn, cx: &mut Scope) -> (Box<Turn>, bool) {
     turn.seat.retain(&mut is_valid);
     turn.newcomers.retain(|it| is_valid(&it.key_package));
     (turn, is_whole)
+}
+
+/// Drops the devices that this one does not believe to be owed a seat.
+///
+/// A relay can set the log's time back, so an invitation must also be fresh by the device's own clock.
+pub(super) fn keep_owed(turn: &mut Turn, roster: &Roster, ousted: Option<&Ousted>, cx: &Scope) {
+    let (roll, time_ms) = (roster.roll(), cx.device.now_ms.max(cx.device.log_ms()));
+    let may_add = roster.policy().may_add_others(cx.device.identity.account());
+    let is_passed_over = |owner: &Certificate| {
+        let known = ousted.zip(cx.device.verdicts.passed_over.get(&owner.device()));
+        known.is_some_and(|(ousted, enrolled_ms)| ousted.rules_out(owner.device(), *enrolled_ms))
+            && roll.may_pass_over(owner, time_ms)
+    };
+    turn.seat.retain(|package| {
+        let Ok(package) = KeyPackage::from_bytes(package) else { return false };
+        let owner = Certificate::in_leaf(&package.leaf_node);
+        roll.is_due(&owner.grant, time_ms)
+            || (may_add && (roll.is_reserved_for(&owner.grant) || is_passed_over(&owner)))
+    });
 }

@@ -51,8 +51,29 @@ impl Group {
             }
             // The device may have slept on the answer, so it claims once more.
             Err(denial) if denial.reason == Reason::Expired && self.claims.excuse(device) => {}
+            Err(denial) if denial.reason == Reason::Expired && self.is_added_by_name(device) => {
+                self.leave_for_later(device, &claimed.key_package, cx);
+            }
             Err(denial) => self.give_up(device, denial, cx),
         }
+    }
+
+    fn is_added_by_name(&self, device: DeviceId) -> bool {
+        self.intents.additions().all(|it| !(it.named().is_empty() && it.devices.contains(&device)))
+    }
+
+    /// A valid device has been away for longer than its packages last. Its owner gets a place without it.
+    fn leave_for_later(&mut self, device: DeviceId, package: &[u8], cx: &mut Scope) {
+        let Some((roster, package)) = self.roster().zip(KeyPackage::from_bytes(package).ok())
+        else {
+            return;
+        };
+        let grant = Certificate::in_leaf(&package.leaf_node).grant;
+        if roster.roll().place(grant.account).is_none_or(|it| it.devices.is_empty()) {
+            let fallback = (grant.handle.clone(), Reservation { grant, is_spent: true });
+            self.intents.reserve_instead(device, fallback, cx);
+        }
+        self.claims.deny(device, None);
     }
 
     /// The messages that were held for a device's revocation must not go to that device.

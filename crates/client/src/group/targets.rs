@@ -55,7 +55,15 @@ impl Entrants {
         !self.reservations.is_empty()
     }
 
+    /// Of two that spend one person's invitations, the later counts.
     pub(super) fn reserve(&mut self, typed: &str, reservation: &Reservation) {
+        let earlier = self.reservations.get(&reservation.grant.account);
+        let earlier = earlier.and_then(|it| Reservation::decode(&it.1[..]).ok());
+        let spends_more =
+            |it: Reservation| it.is_spent && it.grant.serial > reservation.grant.serial;
+        if reservation.is_spent && earlier.is_some_and(spends_more) {
+            return;
+        }
         let person = self.respell(typed, &reservation.grant.handle).into();
         self.reservations.insert(reservation.grant.account, (person, reservation.encode_to_vec()));
     }

@@ -9,7 +9,7 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
-use super::newcomers::keep_attested;
+use super::newcomers::{keep_attested, keep_owed};
 use super::targets::sign_removal;
 use super::{Group, Membership};
 use crate::context::Scope;
@@ -196,7 +196,8 @@ impl Group {
             need => need,
         };
         if let Some(offered) = turn.take() {
-            let (attested, is_whole) = keep_attested(&offered, cx);
+            let (mut attested, is_whole) = keep_attested(&offered, cx);
+            keep_owed(&mut attested, &member.roster, self.ousted.as_ref(), cx);
             // No removal waits for a verdict.
             let is_urgent = !(offered.remove.is_empty()
                 && agenda.remove.is_empty()

@@ -76,3 +76,35 @@ fn a_member_that_connects_briefly_commits_a_leave_that_nobody_was_there_for() {
     world.run(1000);
     assert!(world.phones[1].outcome(group, intent).is_some(), "the leave is still waiting");
 }
+
+/// Bug HC6. Removals come faster than anybody can commit them, so each commit finds more in the log.
+#[test]
+fn a_stream_of_removals_does_not_starve_a_group_whose_phones_are_all_slow() {
+    for lag_ms in [1500, 2500, 4000] {
+        let mut world = World::new(1);
+        let group = world.form_group(80, Policy::open());
+        (20..80).for_each(|phone| world.go_offline(phone));
+        world.lag_ms = lag_ms;
+        let mut backlog = 0;
+        for second in 0..60 {
+            world.request_change(
+                6 + second % 14,
+                group,
+                Intent::Remove(vec![world.id(20 + second)]),
+            );
+            world.send(1 + second % 5, group, &second.to_string());
+            world.run(1000);
+            backlog = backlog.max(second + 1 - world.phones[0].heard(group).len());
+        }
+        eprintln!("LAG {lag_ms} {backlog}");
+        assert!(backlog < 35, "at {lag_ms} ms, the messages of {backlog} s were waiting");
+        (20..80).for_each(|phone| world.go_online(phone));
+        world.lag_ms = 0;
+        world.run(60_000);
+        assert_eq!(world.view(0, group).member_count(), 20);
+        for (second, phone) in world.phones[20..].iter().enumerate() {
+            let latest = phone.heard(group).iter().map(|it| it.parse::<usize>().unwrap()).max();
+            assert!(latest <= Some(second + 2), "the removal of second {second} let in {latest:?}");
+        }
+    }
+}

@@ -295,3 +295,21 @@ fn only_one_message_is_repeated_in_a_group_that_stays_halted() {
     world.verify(group);
     assert_eq!(world.phones[1].heard(group).len(), 90);
 }
+
+/// Bug HC5.
+#[test]
+fn a_group_that_an_earlier_release_set_aside_is_read_as_soon_as_the_device_is_upgraded() {
+    let mut scene = Scene::new();
+    scene.spoil_next_record(|record| {
+        if let Some(Body::Commit(commit)) = &mut record.body {
+            commit.commit = Bytes::new();
+        }
+    });
+    scene.world.send(0, scene.bad, "after");
+    scene.world.run(30 * MINUTE_MS);
+    assert!(scene.trouble().is_some());
+    scene.spoil(|_| false);
+    scene.world.upgrade(1);
+    scene.world.run(2000);
+    assert_eq!(scene.world.phones[1].heard(scene.bad), ["after"]);
+}

@@ -139,9 +139,7 @@ impl CommitCheck<'_> {
                 .and_then(|it| self.tip.places.get(it))
                 .is_some_and(Place::is_barred)
         };
-        let may_add = |it: &DeviceId| {
-            self.state.person(*it).is_some_and(|it| self.tip.policy.may_add_others(it))
-        };
+        let may_add = |it: &DeviceId| super::seatings::may_add(*it, self.tip, self.state);
         if roll.seated.iter().any(is_barred)
             && !(may_add(&change.committer) || change.served.iter().any(may_add))
         {

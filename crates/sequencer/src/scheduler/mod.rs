@@ -51,8 +51,9 @@ pub(crate) use self::removals::{check_removal, check_targets};
 pub(crate) use self::removals::{find_siblings, split};
 use self::repair::Repair;
 pub(crate) use self::reseat_packages::ReseatPackages;
-use self::seatings::Seatings;
-use self::starved_senders::StarvedSenders;
+pub(crate) use self::seatings::{Ground, Seating};
+use self::seatings::{Seatings, may_add};
+use self::starved_senders::{Left, StarvedSenders};
 use self::suspended_proposals::SuspendedProposals;
 pub(crate) use self::tree_search::TreeSearch;
 use self::turned_away::TurnedAway;
@@ -154,9 +155,10 @@ impl CommitScheduler {
         !self.removals.is_empty() || self.tip.has_departure()
     }
 
-    /// Whether any device is waiting for whichever member will add it.
-    pub(crate) fn has_chores(&self) -> bool {
-        !self.seatings.is_empty() || self.additions.ready().next().is_some()
+    /// Whether any device is waiting for this member, or whichever will add it.
+    pub(crate) fn has_chores(&self, member: DeviceId, state: &State) -> bool {
+        self.seatings.suit(may_add(member, &self.tip, state))
+            || self.additions.ready().next().is_some()
     }
 
     /// The wait for what is under way, if anything is.
@@ -171,8 +173,8 @@ impl CommitScheduler {
 
     /// Until when the removals' turn waits for senders that a stream of removals is starving.
     pub(crate) fn stretch_gap(&mut self, now: Instant) -> Option<Instant> {
-        let is_due = !self.removals.is_empty() && !self.tip.is_halted() && self.turns.is_due(now);
-        if !is_due {
+        let is_due = self.turns.is_due(now) || self.starved_senders.is_stretched();
+        if self.removals.left(&self.tip) != Left::Waiting || !is_due {
             return None;
         }
         // Otherwise a device could put off its own removal, and be the only one heard meanwhile.
@@ -239,7 +241,9 @@ impl CommitScheduler {
             Move::Wait(until) => until,
             next => return next,
         };
-        let until = match self.seatings.next(reliable, (tree, state), time).waking_by(until) {
+        let next =
+            self.seatings.next(reliable, |it| may_add(it, &self.tip, state), (tree, state), time);
+        let until = match next.waking_by(until) {
             Move::Wait(until) => until,
             next => return next,
         };
@@ -339,7 +343,7 @@ impl CommitScheduler {
                             turn.warrants.removals.iter().flat_map(|it| &it.accounts),
                         );
                         let (seat, adds) = self.seatings.hand(
-                            task,
+                            (task, may_add(holder, &self.tip, state)),
                             |it| going.contains(&it),
                             room,
                             (tree, state),
@@ -582,7 +586,8 @@ impl CommitScheduler {
         // A removal that a rejoin or a policy has overtaken has already waited once.
         if change.is_some_and(|change| change.closes_window) && !self.overtaken {
             self.turns.space(now);
-            self.starved_senders.note_closing(self.tip.epoch(), now);
+            self.starved_senders.retain(|sender| !self.removals.is_going(sender, &self.tip));
+            self.starved_senders.note_closing(self.tip.epoch(), self.removals.left(&self.tip), now);
         }
         match repair_bytes {
             Some(bytes) => self.repair.charge(bytes, tree.public.member_count(), now),

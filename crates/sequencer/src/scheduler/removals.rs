@@ -15,6 +15,7 @@ use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::moves::Move;
 use super::search::Search;
+use super::starved_senders::Left;
 use crate::state::{Group, State};
 
 /// A removal that no member has committed in this time is logged, which halts the group.
@@ -50,6 +51,14 @@ pub(super) struct Batch {
 impl Removals {
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub(super) fn left(&self, group: &Group) -> Left {
+        match (group.is_halted(), self.is_empty()) {
+            (true, _) => Left::Logged,
+            (false, false) => Left::Waiting,
+            (false, true) => Left::Nothing,
+        }
     }
 
     /// Whether a device's removal is waiting, or has been logged as a departure.

@@ -1,6 +1,7 @@
 //! New devices of people on a group's roll, which wait for any member to add them.
 //!
 //! They ride on the next turn, whoever holds it. If nobody wants one, the nodes are asked who is online.
+//! One whose invitation the roll calls spent waits for a member that may add anybody.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use super::search::Search;
 use crate::origin::{Now, Origin};
 use crate::places::{Place, PlaceUpdates};
 use crate::room::Room;
-use crate::state::State;
+use crate::state::{Group, State};
 use crate::trees::Tree;
 use crate::turn_terms::ForeignAdd;
 
@@ -25,8 +26,26 @@ const TURN_SEATINGS: usize = 128;
 const EAGER_SPAN: Duration = Duration::from_secs(60 * 60);
 const EAGER_GAP: Duration = Duration::from_secs(7);
 
-/// By account and serial, since seating a device spends every lower serial. Each has its key package.
-type Devices = BTreeMap<(AccountId, u64, DeviceId), (Bytes, ForeignAdd)>;
+/// By account and serial, since seating a device spends every lower serial.
+type Devices = BTreeMap<(AccountId, u64, DeviceId), Seating>;
+
+#[derive(Clone)]
+pub(crate) struct Seating {
+    pub(crate) package: Bytes,
+    pub(crate) add: ForeignAdd,
+    pub(crate) ground: Ground,
+}
+
+/// Why a device is owed a seat.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ground {
+    /// The roll [says so](Roll::is_due).
+    Due,
+    /// Its owner's place was reserved while it had no valid key package, and is still empty.
+    Reserved,
+    /// A later invitation of its owner's was used first.
+    PassedOver,
+}
 
 #[derive(Default)]
 pub(crate) struct Seatings {
@@ -46,11 +65,16 @@ impl Seatings {
         self.due.is_empty()
     }
 
-    pub(crate) fn add(&mut self, key_package: Bytes, add: ForeignAdd) {
-        let grant = &add.certificate.grant;
-        let key = (grant.account, grant.serial, add.device);
+    /// Whether there is any that a member can seat, by whether it may add anybody.
+    pub(super) fn suit(&self, may_add: bool) -> bool {
+        self.due.values().any(|it| may_add || it.ground == Ground::Due)
+    }
+
+    pub(crate) fn add(&mut self, seating: Seating) {
+        let grant = &seating.add.certificate.grant;
+        let key = (grant.account, grant.serial, seating.add.device);
         self.unfit.remove(&key);
-        if self.due.insert(key, (key_package, add)).is_none() {
+        if self.due.insert(key, seating).is_none() {
             self.search = Search::default();
         }
     }
@@ -66,11 +90,12 @@ impl Seatings {
     pub(super) fn next(
         &mut self,
         is_reliable: impl Fn(DeviceId) -> bool,
+        may_add: impl Fn(DeviceId) -> bool,
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> Move {
         while let Some(first) = self.due.first_entry() {
-            if !is_still_due(&first.get().1, (tree, state), now) {
+            if !is_still_due(first.get(), (tree, state), now) {
                 first.remove();
             } else if !fits(first.get(), tree) {
                 self.unfit.extend([first.remove_entry()]);
@@ -82,7 +107,9 @@ impl Seatings {
             self.present = Vec::new();
             return Move::Wait(None);
         }
-        match std::iter::from_fn(|| self.present.pop()).find(|it| is_reliable(it.device)) {
+        let suits_all = self.suit(false);
+        let is_able = |it: &Origin| is_reliable(it.device) && (suits_all || may_add(it.device));
+        match std::iter::from_fn(|| self.present.pop()).find(is_able) {
             Some(holder) => Move::Invite(holder, Task::Add),
             None => self.search.next_within(EAGER_GAP, EAGER_SPAN, now.instant),
         }
@@ -94,7 +121,7 @@ impl Seatings {
     /// their own, and hold up no removal.
     pub(super) fn hand(
         &mut self,
-        task: Task,
+        (task, may_add): (Task, bool),
         is_striking: impl Fn(AccountId) -> bool,
         room: &mut Room,
         (tree, state): (&Tree, &State),
@@ -105,16 +132,17 @@ impl Seatings {
         for (&key @ (account, serial, _), seating) in &self.due {
             if chosen.len() == most {
                 break;
-            } else if !is_still_due(&seating.1, (tree, state), now) {
+            } else if !is_still_due(seating, (tree, state), now) {
                 stale.push(key);
             } else if !fits(seating, tree) {
                 self.unfit.insert(key, seating.clone());
                 stale.push(key);
-            } else if last.replace((account, serial)) != Some((account, serial))
+            } else if (may_add || seating.ground == Ground::Due)
+                && last.replace((account, serial)) != Some((account, serial))
                 && !is_striking(account)
-                && room.reserve(std::slice::from_ref(&seating.1))
+                && room.reserve(std::slice::from_ref(&seating.add))
             {
-                chosen.push(seating.clone());
+                chosen.push((seating.package.clone(), seating.add.clone()));
             }
         }
         stale.iter().for_each(|key| _ = self.due.remove(key));
@@ -138,15 +166,29 @@ impl Seatings {
     }
 }
 
-fn fits((package, add): &(Bytes, ForeignAdd), tree: &Tree) -> bool {
+fn fits(Seating { package, add, .. }: &Seating, tree: &Tree) -> bool {
     KeyPackage::from_bytes(package)
         .is_ok_and(|it| tree.public.check_fit(add.device.into(), &it.leaf_node).is_ok())
 }
 
 /// Whether a commit that is made soon can seat this device.
-fn is_still_due(add: &ForeignAdd, (tree, state): (&Tree, &State), now: Now) -> bool {
+fn is_still_due(
+    Seating { add, ground, .. }: &Seating,
+    (tree, state): (&Tree, &State),
+    now: Now,
+) -> bool {
     let until_ms = now.wall_ms + ForeignAdd::MARGIN_MS;
+    let (roll, grant) = (Roll::of(&tree.public), &add.certificate.grant);
     until_ms <= add.valid_until_ms
         && !state.has_ended(add.device)
-        && Roll::of(&tree.public).is_due(&add.certificate.grant, until_ms)
+        && match ground {
+            Ground::Due => roll.is_due(grant, until_ms),
+            Ground::Reserved => roll.is_reserved_for(grant),
+            Ground::PassedOver => roll.may_pass_over(&add.certificate, until_ms),
+        }
+}
+
+/// Whether a member may add anybody.
+pub(super) fn may_add(member: DeviceId, group: &Group, state: &State) -> bool {
+    state.person(member).is_some_and(|person| group.policy.may_add_others(person))
 }

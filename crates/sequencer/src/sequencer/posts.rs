@@ -127,7 +127,12 @@ impl Sequencer {
         let (sequence, epoch) = (header.sequence, header.epoch);
         let bytes = post.ciphertext.len();
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
-        if !self.scheduler(group)?.starved_senders.admits(sender, sequence, now.instant) {
+        let scheduler = self.scheduler(group)?;
+        let is_admitted = scheduler.starved_senders.admits(sender, sequence, now.instant);
+        if !is_admitted || scheduler.tip.is_halted() {
+            scheduler.starved_senders.note_held(sender, sequence, now.instant);
+        }
+        if !is_admitted {
             return Err(Reason::Halted.because("a removal must be committed first"));
         }
         let alert =

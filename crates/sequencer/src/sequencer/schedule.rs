@@ -107,9 +107,11 @@ impl Sequencer {
             (true, _) if volunteers && scheduler.tip.has_departure() => {
                 // A device that has read the departure holds its message back, and says so thus.
                 scheduler.turned_away.note(now);
+                let next = scheduler.tip.seat(origin.device)?.sequence;
+                scheduler.starved_senders.note_held(origin.device, next, now);
                 scheduler.volunteer(member, state, time.wall_ms)
             }
-            (true, _) if can_spare && scheduler.has_chores() => {
+            (true, _) if can_spare && scheduler.has_chores(origin.device, state) => {
                 scheduler.seatings.note_present(&[origin]);
                 scheduler.additions.note_present(&[origin]);
             }
@@ -326,7 +328,8 @@ impl Sequencer {
     pub(super) fn log_overdue_removals(&mut self, group: GroupId) {
         let now = self.now.instant;
         let Ok(scheduler) = self.scheduler(group) else { return };
-        if scheduler.removals.are_overdue(now) {
+        let is_draining = scheduler.tip.is_halted() && scheduler.starved_senders.is_draining(now);
+        if scheduler.removals.are_overdue(now) && !is_draining {
             self.log_removals(group);
         }
     }

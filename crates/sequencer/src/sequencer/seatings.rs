@@ -13,6 +13,8 @@ use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
 
 use super::Sequencer;
 use crate::layout::ShardId;
+use crate::places::Place;
+use crate::scheduler::{Ground, Seating};
 use crate::state::Span;
 use crate::turn_terms::ForeignAdd;
 
@@ -150,23 +152,34 @@ impl Sequencer {
         }
         let seated = account.devices().iter().filter(|it| group.find_seat(it.id).is_some());
         let implied = || seated.map(|it| it.certificate.grant.serial.saturating_add(1)).max();
-        let stored = group.places.get(account.id()).map(|place| place.next_serial);
+        let place = group.places.get(account.id());
+        let stored = place.map(|place| place.next_serial);
         let Some(next_serial) = stored.or_else(implied) else { return };
         let due = Vec::from_iter(account.valid_devices().filter_map(|device| {
             let grant = &device.certificate.grant;
-            let is_due = next_serial <= grant.serial
-                && self.now.wall_ms <= grant.seat_by_ms()
-                && account.has_first_claim(device);
-            let package = self.state.device(device.id).filter(|_| is_due)?.last_resort.clone();
+            let is_fresh =
+                self.now.wall_ms <= grant.seat_by_ms() && account.has_first_claim(device);
+            let has_sat = || self.state.last_span_in(device.id, id, |_| true).is_some();
+            let ground = if next_serial <= grant.serial {
+                is_fresh.then_some(Ground::Due)?
+            } else if place.is_some_and(Place::is_barred) {
+                return None;
+            } else if place.is_some_and(|it| it.devices.is_empty() && it.adder.is_reserver()) {
+                Ground::Reserved
+            } else {
+                (is_fresh && account.is_passed_over(device) && !has_sat())
+                    .then_some(Ground::PassedOver)?
+            };
+            let package = self.state.device(device.id)?.last_resort.clone();
             // It is its own author, as no member is to blame if it cannot be added after all.
             let add =
                 ForeignAdd::new(device.id, device.id, &KeyPackage::from_bytes(&package).ok()?);
-            Some((package, add))
+            Some(Seating { package, add, ground })
         }));
         if !due.is_empty()
             && let Ok(scheduler) = self.scheduler(id)
         {
-            due.into_iter().for_each(|(package, add)| scheduler.seatings.add(package, add));
+            due.into_iter().for_each(|seating| scheduler.seatings.add(seating));
             self.schedule(id);
         }
     }

@@ -31,6 +31,8 @@ impl From<Intent> for Aim {
 }
 
 impl Aim {
+    pub(in crate::group) const SUCCESSION: Self = Self::Policy(Edit::Succession);
+
     /// Whether the user asked for it, and so knows its id.
     pub(in crate::group) fn is_users(&self) -> bool {
         !matches!(self, Self::Policy(Edit::Succession))

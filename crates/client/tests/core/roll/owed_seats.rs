@@ -1,7 +1,7 @@
 //! Each of a person's devices gets the seats that it is owed, and nobody's leaving costs it one.
 
 use hawser_client::{Intent, Outcome, Status};
-use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::{Policy, notice, request};
 
 use super::changing_phones::{is_revoked, link, revoke, share};
 use crate::doubts::absence;
@@ -149,9 +149,8 @@ fn two_invitations_devices_both_join_whichever_is_used_first() {
     assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
 }
 
-/// Bug J9. Only a device of her own may add that one, and she has none in the group.
+/// Bug J9. She has no device in the group, so an admin's adds that one.
 #[test]
-#[should_panic(expected = "the earlier invitation's device is left out")]
 fn an_earlier_invitations_device_joins_although_the_later_ones_is_lost() {
     let (mut world, group) = closed_group();
     let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
@@ -170,8 +169,63 @@ fn a_device_can_be_added_for_as_long_as_it_is_valid() {
 
 /// Bug Y4. No package may last longer than 730 days.
 #[test]
-#[should_panic(expected = "a valid device cannot be added")]
 fn so_can_one_whose_term_is_longer_than_the_default() {
     assert!(is_added_after(900, &[690]), "the control has failed");
     assert!(is_added_after(900, &[740]), "a valid device cannot be added");
+}
+
+/// Bug Y4.
+#[test]
+fn a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_or_shown_as_lacking() {
+    for has_another in [false, true] {
+        let (mut world, group) = closed_group();
+        let laptop = world.enrol("away");
+        let phone = has_another.then(|| world.enrol_sibling(laptop));
+        world.settle();
+        world.go_offline(laptop);
+        [370, 370].into_iter().for_each(|days| world.skip_days_losing_commits(days));
+        assert!(matches!(world.grant(0, group, add("away")), Outcome::Done { .. }));
+        assert!(!matches!(world.grant(0, group, add("away")), Outcome::Refused(_)));
+        // Members that may not add it are not kept waiting, and a new leader knows what is owed.
+        world.go_offline(0);
+        world.go_offline(1);
+        world.relay.wanting_committers.push(group);
+        world.go_online(laptop);
+        world.run(60_000);
+        world.go_online(1);
+        world.settle();
+        world.relay.fail_over();
+        world.go_online(0);
+        world.run(60_000);
+        assert_eq!(is_in(&world, laptop, group), !has_another);
+        if let Some(phone) = phone {
+            assert_eq!(world.phones[phone].device.groups_without(world.id(laptop)).count(), 1);
+        }
+    }
+}
+
+/// Bug J9. The roll cannot tell that device from one that was never seated.
+#[test]
+fn a_relay_cannot_bring_back_an_earlier_invitations_device_that_was_removed() {
+    for is_admin_new in [false, true] {
+        let (mut world, group) = closed_group();
+        let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
+        let [first, second] = [later, earlier].map(|it| switch_on(&mut world, it));
+        world.grant(0, group, Intent::Remove(vec![world.id(second)]));
+        world.crash(0);
+        [1, first].into_iter().for_each(|it| lose(&mut world, it));
+        let admin = if is_admin_new { replace(&mut world, "p0", 1) } else { 0 };
+        let package = world.requests.iter().find_map(|(by, it)| match &it.kind {
+            Some(request::Kind::Stock(it)) if *by == second => Some(it.last_resort.clone()),
+            _ => None,
+        });
+        world.tamper = Box::new(move |_, mut notice| {
+            if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+                turn.seat.push(package.clone().unwrap());
+            }
+            vec![notice]
+        });
+        assert!(matches!(world.grant(admin, group, Intent::Rotate), Outcome::Done { .. }));
+        assert!(!is_in(&world, second, group));
+    }
 }

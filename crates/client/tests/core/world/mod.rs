@@ -47,6 +47,8 @@ pub(crate) struct World {
     pub(crate) tamper: Tamper,
     /// May alter a request, or answer it in the relay's place.
     pub(crate) intercept: Intercept,
+    /// Is added to every phone's round trip.
+    pub(crate) lag_ms: u64,
     /// How long a notice takes to download.
     pub(crate) transfer_ms: fn(&Notice) -> u64,
     /// A larger frame ends the link unread, as it does on the native transport.
@@ -93,6 +95,7 @@ impl World {
             requests: Vec::new(),
             tamper: Box::new(|_, notice| vec![notice]),
             intercept: Box::new(|_| None),
+            lag_ms: 0,
             transfer_ms: |_| 0,
             largest_frame: usize::MAX,
             jobs: Some(0),

@@ -96,6 +96,12 @@ impl World {
         self.restart(index, false);
     }
 
+    /// Restarts a phone as if an earlier version had saved its store. That format's values need no step.
+    pub(crate) fn upgrade(&mut self, index: usize) {
+        self.phones[index].disk.insert(vec![0], postcard::to_stdvec(&25u32).unwrap());
+        self.crash(index);
+    }
+
     fn restart(&mut self, index: usize, latest: bool) {
         let load = if latest { Device::resume } else { Device::load };
         let (seed, now_ms) = (self.seed(), self.clock_ms(index));
@@ -305,7 +311,7 @@ impl World {
 
     fn one_way_ms(&self, phone: usize, node: usize) -> u64 {
         let (from, to) = (self.phones[phone].config.region, self.federation.relays[node].region);
-        (PHONE_MS + REGION_MS[from as usize][to as usize]) / 2
+        (PHONE_MS + self.lag_ms + REGION_MS[from as usize][to as usize]) / 2
     }
 
     fn after(&mut self, delay_ms: u64, step: Step) {
