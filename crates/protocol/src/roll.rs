@@ -14,6 +14,9 @@ pub use self::settlement::{Settlement, next_app_data};
 use crate::limits::{GROUP_MEMBERS, ROLL_ENTRIES_PER_LEAF, SPARE_ROLL_ENTRIES};
 use crate::wire::{AccountId, Certificate, DeviceId, Grant, Reservation, RollNote};
 
+/// No release's last resort has expired this soon after it was made.
+const LEAST_ABSENCE_MS: u64 = 300 * 24 * 60 * 60 * 1000;
+
 /// The roll of a group in one epoch.
 #[derive(Debug, Clone, Copy)]
 pub struct Roll<'a>(&'a PublicGroup);
@@ -75,12 +78,14 @@ impl<'a> Roll<'a> {
             })
     }
 
-    /// Whether this grant's account has a reserved place that has never had a device. Then no device of
-    /// hers can have been removed from it.
-    pub fn is_reserved_for(self, grant: &Grant) -> bool {
-        self.place(grant.account).is_some_and(|place| {
-            place.adder.is_some() && place.devices.is_empty() && place.handle == grant.handle
-        })
+    /// Whether this grant's account has a reserved place that has never had a device, so that none can
+    /// have been removed from it, and a device with this grant can have outlasted its key packages.
+    pub fn is_reserved_for(self, grant: &Grant, time_ms: u64) -> bool {
+        let issued_ms = grant.valid_until_ms.saturating_sub(grant.term_ms);
+        issued_ms.saturating_add(LEAST_ABSENCE_MS) <= time_ms
+            && self.place(grant.account).is_some_and(|place| {
+                place.adder.is_some() && place.devices.is_empty() && place.handle == grant.handle
+            })
     }
 
     /// Whether a device has no seat, and would be [due](Self::is_due) one whatever its serial.

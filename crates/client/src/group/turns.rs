@@ -24,6 +24,8 @@ const OFFERS: u8 = 3;
 pub(super) struct Turns {
     /// What the relay has been asked for in this epoch: a need, and the removals of these intents.
     asked: Option<(Need, Vec<IntentId>)>,
+    /// How many messages wait for a departure, which each Ask says.
+    held: u32,
     /// Invitations, held until their epoch begins.
     collect: Option<u64>,
     turn: Option<Box<Turn>>,
@@ -60,7 +62,7 @@ impl Turns {
 
     pub(super) fn next_epoch(&mut self) {
         self.rewind();
-        self.must_leave_without_keys = false;
+        (self.must_leave_without_keys, self.held) = (false, 0);
         self.repeat.reset();
     }
 
@@ -88,6 +90,7 @@ impl Turns {
                 unreadable,
                 additions,
                 query: None,
+                held: self.held,
             };
             cx.device.output.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));
@@ -262,6 +265,7 @@ impl Group {
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
             self.turns.rewind();
         }
+        self.turns.held = if has_departure { self.outbox.pending_messages.len() as u32 } else { 0 };
         self.turns.ask(need, &agenda, additions, epoch, cx);
     }
 

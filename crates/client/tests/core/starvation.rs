@@ -96,7 +96,6 @@ fn a_stream_of_removals_does_not_starve_a_group_whose_phones_are_all_slow() {
             world.run(1000);
             backlog = backlog.max(second + 1 - world.phones[0].heard(group).len());
         }
-        eprintln!("LAG {lag_ms} {backlog}");
         assert!(backlog < 35, "at {lag_ms} ms, the messages of {backlog} s were waiting");
         (20..80).for_each(|phone| world.go_online(phone));
         world.lag_ms = 0;

@@ -183,7 +183,7 @@ fn is_still_due(
         && !state.has_ended(add.device)
         && match ground {
             Ground::Due => roll.is_due(grant, until_ms),
-            Ground::Reserved => roll.is_reserved_for(grant),
+            Ground::Reserved => roll.is_reserved_for(grant, now.wall_ms),
             Ground::PassedOver => roll.may_pass_over(&add.certificate, until_ms),
         }
 }

@@ -103,12 +103,14 @@ impl Sequencer {
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         scheduler.turns.set_slow(origin.device, ask.slow);
         scheduler.turns.ask(member, need, now);
+        if let Some(more) = ask.held.checked_sub(1) {
+            let last = scheduler.tip.seat(origin.device)?.sequence.saturating_add(more.into());
+            scheduler.starved_senders.note_held(origin.device, last, now);
+        }
         match (ask.removals.is_empty(), need) {
             (true, _) if volunteers && scheduler.tip.has_departure() => {
                 // A device that has read the departure holds its message back, and says so thus.
                 scheduler.turned_away.note(now);
-                let next = scheduler.tip.seat(origin.device)?.sequence;
-                scheduler.starved_senders.note_held(origin.device, next, now);
                 scheduler.volunteer(member, state, time.wall_ms)
             }
             (true, _) if can_spare && scheduler.has_chores(origin.device, state) => {
