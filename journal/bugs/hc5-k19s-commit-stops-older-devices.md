@@ -4,12 +4,22 @@ Bug: HC5
 
 Found by: the independent test of the fixes at `c8a84c5a`.
 
-Open: When an admin leaves a group that 0.1.0 opened to removals, members on an earlier release raise a false alarm, and stop there until they upgrade.
+Open: If the last admin of a group that 0.1.0 opened to removals is off-boarded before any admin has upgraded, members on an earlier release raise a false alarm, and stop there until they upgrade.
 
 **How it showed.** One of two admins left a group that 0.1.0 had opened to removals. A member on `414cbc76` raised an alarm and stopped, and after upgrading went on only with `retry` or its back-off.
 
-**Cause,** by reading. The commit rewrites the rule even if no successor is needed.
+**Cause.** [K19](k19-a-group-that-0-1-0-opened.md)'s commit replaced the rule even if no successor was needed. `414cbc76` takes a new rule only from an admin. The back-off that followed was saved, and outlasted the upgrade.
 
-**Not reached.** No fix has been tried.
+**Fix.**
 
-**Test.** [`hc5_k19s_commit_stops_older_devices.py`](../../audit/bugs/attesting/hc5_k19s_commit_stops_older_devices.py), expected to fail.
+- The commit of a departure keeps the rule while another admin stays.
+- An admin's device [replaces the rule](../../crates/client/src/group/upgrade.rs) in its own name when it is upgraded, and before it leaves. Under the new rule both releases name the same successor.
+- An upgrade forgets every group's back-off.
+
+**Cost.** One more commit in each such group, which members see as that admin's change of policy.
+
+**Proof** for what is left. If the last admin is off-boarded or revokes her only device while the old rule stands, no admin can sign anything. `414cbc76` then accepts just one policy, which has no admin, and after that no other at all.
+So the group either stops those devices until they upgrade, or has no admin for good, which is K19. We keep the first, as it loses nothing.
+
+**Tests.** `the_commit_of_an_admins_departure_does_not_change_who_may_remove`, `nor_does_that_of_the_last_admins_off_boarding_once_she_has_been_upgraded` and
+`a_group_that_an_earlier_release_set_aside_is_read_as_soon_as_the_device_is_upgraded`. `nor_does_that_of_a_last_admin_who_was_never_upgraded` is expected to fail.

@@ -4,12 +4,18 @@ Bug: HC6
 
 Found by: the independent test of the fixes at `c8a84c5a`.
 
-Open: A stream of removals holds up all sends if every member has a round trip of 1.5 s or more.
-
 **How it showed.** With 90 removals in 90 s, nothing was acknowledged for 55 s at a round trip of 1.5 s, and for about 90 s at 2.5 and 4 s.
 
-**Cause,** by reading. Probably, no gap is stretched once a turn has been attempted, and senders are forgotten after about 3 s.
+**Cause.** A removal that is not committed in 1.5 s is logged, which halts the group. With slow committers each commit found more in the log, so the halt never ended, and there was no gap to stretch.
+Nor did the leader know of any starving sender, as a device that has read a departure posts nothing.
 
-**Not reached.** No fix has been tried.
+**Fix.** An Ask says how many messages its device holds back. Once one has waited for 2 s, the leader lets the logged removals [drain](../../crates/sequencer/src/scheduler/starved_senders.rs): it logs no new one until a commit has ended the halt,
+and then stretches the gap. Throughout, the gate takes only messages that were waiting before the drain began, so a device that is going reads nothing later. Revocations are logged at once, as before.
 
-**Test.** [`hc6_removals_starve_a_slow_group.py`](../../audit/bugs/attesting/hc6_removals_starve_a_slow_group.py), expected to fail.
+**A wrong guess.** We first took an Ask with `NEED_DEPARTURE` as the sign. But a device that has seen a commit leave out a departure asks for a turn instead, so no sender ever counted as starving.
+
+**Cost.** In such a stream a removal can be confirmed up to 15 s later. Until then it is only in the leader's memory, so after a failover it waits for its asker to repeat it.
+A device of an earlier release does not say what it holds, and may still wait for the stream to end.
+
+**Test.** `a_stream_of_removals_does_not_starve_a_group_whose_phones_are_all_slow` has one removal and one message a second for a minute. At a round trip of 1.5 s, 59 messages were waiting at once before the fix.
+Now at most 11 are, and 17 at 2.5 s and 27 at 4 s.

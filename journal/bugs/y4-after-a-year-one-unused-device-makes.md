@@ -4,8 +4,6 @@ Bug: Y4
 
 Found by: the independent test of push and the bindings at `414cbc76`.
 
-Open: A device that is still valid after 730 days away, as with a term longer than the default, or after 365 if an earlier release last ran on it, makes every addition of its owner end in an error.
-
 **How it showed.** On day 370, adding somebody whose old laptop was still valid exited with 10, and somebody whose only phone had been off could not be added.
 
 **Cause.** A last resort lasted 365 days, and a device up to 730.
@@ -15,11 +13,14 @@ A device makes a new one when it renews. The default term is now 730 days, and n
 
 **Cost.** The leaf key of an erased last resort is kept for up to 760 days, and not 395.
 
-**Proof.** Only the device can sign a package, so nothing helps one that an earlier release left with a short one.
+**A longer term, or an earlier release's package.** Only the device can sign a package, and members refuse one that lasts over 730 days. We took that for a proof that no fix exists.
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) saw that it rules out only seating that device at once.
 
-**Tried.** The fix does not reach a longer term. Every member refuses a leaf that lasts over 730 days, so to allow one would fork any group that has a device of an earlier release.
-A second, post-dated package would work, and would double what every node keeps in memory for each such device. It was not built.
+An addition by name now passes over a device whose packages have expired, and reserves its owner's place. If that place is still empty when the device next stocks, the relay has a member who may add people seat it.
+If she has another device in the group, `devices` there shows what the returned one lacks, and `devices share` adds it. Post-dated packages were rejected, as they would not help an earlier release's device.
 
-**Test.** `a_device_that_has_been_off_for_over_a_year_can_be_added` and `a_device_can_be_added_for_as_long_as_it_is_valid`. `so_can_one_whose_term_is_longer_than_the_default` is expected to fail.
+**Cost.** In a group where only admins add, the returned device waits for an admin on this release to connect. The roll calls its invitation spent, so that seat rests on the nodes' attestation alone.
+An addition that names the device by its id still fails.
 
-[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof does not hold. The owner could get a place, and the device a seat when it next stocks.
+**Tests.** `a_device_that_has_been_off_for_over_a_year_can_be_added`, `a_device_can_be_added_for_as_long_as_it_is_valid` and `a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_or_shown_as_lacking`.
+`so_can_one_whose_term_is_longer_than_the_default` was the expected failure.

@@ -94,7 +94,8 @@ impl Client {
     }
 
     /// Whether a later invitation of the user's was used before this device's own. It then joins
-    /// their present groups only if another of their devices shares those. Ask after enrolling.
+    /// their present groups only through another of their devices, or a member who may add people.
+    /// Ask after enrolling.
     pub async fn is_passed_over(&self) -> Result<bool> {
         call(self.0.inspect(Device::is_passed_over)).await
     }

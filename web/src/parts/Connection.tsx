@@ -38,7 +38,8 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
           <TriangleAlert size={18} />
           <span>
             A later invitation of yours was used first, so this device joins your present groups
-            only when that one connects. Or add it under “You and your devices” on another.
+            only when that one connects, or somebody who may add people. Or add it under “You and
+            your devices” on another.
           </span>
           <button className="quiet" onClick={() => attempt(call("dismissPassedOver", {}))}>
             Dismiss

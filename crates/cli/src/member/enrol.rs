@@ -68,7 +68,8 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     if client.inspect(Device::is_passed_over).await? {
         eprintln!(
             "A later invitation of yours was used first, so this device joins your present groups when \
-             that invitation's device next connects, or you run `hawser devices share {}` on another.",
+             that invitation's device or a member who may add people next connects, or \
+             you run `hawser devices share {}` on another.",
             short(&device)
         );
     }

@@ -12,7 +12,8 @@ use crate::group::{GroupView, Status};
 
 impl Device {
     /// Whether a later invitation of its user's was used before this device's own. It then joins her
-    /// present groups only if another device [shares](Self::share_with) them, which she must be told.
+    /// present groups only if another device [shares](Self::share_with) them, or a member who may add
+    /// people connects. She must be told that.
     pub fn is_passed_over(&self) -> bool {
         let list = self.device_list();
         list.device(self.id()).is_some_and(|me| list.is_passed_over(me))
