@@ -318,7 +318,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::GroupsNamed { words } => queries::groups_named(phone, &words),
         Request::ReadList { text } => {
             let rows = PeopleList::parse(&text)?.rows.into_iter();
-            rows.map(|it| json!({ "row": it.number, "person": it.person })).collect()
+            let rows = rows.map(|it| json!({ "row": it.number, "person": it.person }));
+            json!({ "rows": Vec::from_iter(rows), "titles": PeopleList::title_rows(&text)? })
         }
         Request::Lacking { device } => phone.device.groups_without(device.parse()?).count().into(),
 
@@ -408,6 +409,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Leave { group } => {
             let id = request_change(phone, &group, Intent::Leave)?;
+            phone.notes.abandoned.review(&phone.device, &phone.history, group.parse()?);
             phone.abandon_corrections(Some(group.parse()?), now_ms);
             id
         }
@@ -415,6 +417,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.history.clear(group.parse()?);
             phone.device.discard_flood(group.parse()?, now_ms);
             phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
+            phone.notes.abandoned.review(&phone.device, &phone.history, group.parse()?);
             phone.forget_failures(group.parse()?);
             Value::Null
         }

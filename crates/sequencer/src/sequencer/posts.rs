@@ -125,7 +125,7 @@ impl Sequencer {
             }
         }
         let (sequence, epoch) = (header.sequence, header.epoch);
-        let bytes = post.ciphertext.len();
+        let bytes = post.ciphertext.len() + size_of_val(&post.mentions[..]);
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
         let scheduler = self.scheduler(group)?;
         let is_admitted = scheduler.starved_senders.admits(sender, sequence, now.instant);

@@ -195,7 +195,7 @@ fn is_just(
                 (
                     Reason::Forbidden,
                     Intent::Add(_) | Intent::Remove(_) | Intent::RemovePeople(_),
-                ) => is_restricted(epochs) || removes_founder(epochs, diaries, phone, intent),
+                ) => is_restricted(epochs) || removes_admin(epochs, diaries, phone, intent, life),
                 (_, Intent::Add(devices)) => devices.iter().copied().any(revoked),
                 _ => false,
             }
@@ -223,7 +223,9 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
         for seated in diaries.iter().filter(|it| !it.revoked && after.stays(it.device)) {
             vacating.retain(|it, _| owner(diaries, *it) != owner(diaries, seated.device));
         }
-        for it in diaries.iter().filter(|it| it.revoked && after.has(it.device)) {
+        let had_ended =
+            |it: &Diary| it.revoked && it.revoked_ms.or(it.expired_ms) <= Some(life.ended_ms);
+        for it in diaries.iter().filter(|it| had_ended(it) && after.has(it.device)) {
             vacating.entry(it.device).or_insert(None);
         }
         let staying = after.seats.keys().filter(|it| after.stays(**it));
@@ -234,14 +236,33 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
     })
 }
 
-/// Whether somebody else asks to remove a device of the group's founder, who is its first admin.
-fn removes_founder(epochs: &Epochs, diaries: &[&Diary], phone: usize, intent: &Intent) -> bool {
-    let has_founded =
-        |it: &&Diary| it.told_in(epochs.group).any(|it| matches!(it.order, Order::Create));
-    let founder =
-        diaries.iter().position(has_founded).map(|at| at / 2).filter(|it| *it != phone / 2);
-    let mut phones = diaries.iter().enumerate();
-    phones.any(|(at, it)| Some(at / 2) == founder && removes(diaries, intent, it.device))
+/// Whether the intent removes a device of somebody else who was an admin while it was pending.
+/// The founder is the first.
+fn removes_admin(
+    epochs: &Epochs,
+    diaries: &[&Diary],
+    phone: usize,
+    intent: &Intent,
+    life: Life,
+) -> bool {
+    let account =
+        |device| owner(diaries, device).map(|it| AccountId::from_seed(&format!("person{it}"), &[]));
+    let seen = epochs.all.get(&life.made_in).map_or(0, |epoch| epoch.entered.record);
+    let mut admins = Vec::new();
+    for (record, ..) in epochs.ledger.steps(epochs.group) {
+        if let Some(Body::Creation(it)) = &record.body {
+            admins.extend(account(it.creator));
+        }
+        for policy in policies_in(record).filter(|_| record.time_ms <= life.ended_ms) {
+            if record.number <= seen {
+                admins.clear();
+            }
+            admins.extend(policy.admins);
+        }
+    }
+    let named = diaries.iter().filter(|it| removes(diaries, intent, it.device));
+    let mut owners = named.filter_map(|it| account(it.device));
+    owners.any(|it| Some(it) != account(diaries[phone].device) && admins.contains(&it))
 }
 
 /// Phones are owned in pairs.
