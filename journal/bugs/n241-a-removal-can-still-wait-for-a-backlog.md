@@ -41,6 +41,12 @@ If the device was reseated or added again in the backlog, the copy goes on from 
   So with `RELEASED`, that line of `backlogs.py removals` holds only if the backlog is read in 2 s.
 - Credit cannot be taken back. The first 32 KiB take a second at 256 kbit/s. A device with no backlog has given its full credit, so live messages that outrun its link can fill that.
 
+**Tried.** We cut the credit of a device with no backlog from 1 MiB to 32 KiB. The expected failure below then passed, but `a_relay_that_says_how_busy_it_is_meets_no_dial_no_repeat_and_no_ping_for_a_send` failed, as a quiet device
+sent an overloaded relay a Credit. By arithmetic every device would send up to 32 times as many, and one message of 128 KiB would still hold an answer up for 4 s at 256 kbit/s. So it was undone.
+
+**Proof** that no design meets 2 s on every link. A new name is readable only with its epoch's keys, and those take every commit before it, which can be any amount. A Removal of a newcomer must be signed for an epoch of that person's place,
+or a relay could keep it to remove her after a later addition. The device must be told that epoch, and a link that is already carrying a large frame can delay any answer for over 2 s.
+
 A leave also waits for what was queued before it, even a removal that the relay has confirmed. That is as documented: a device that has left can send nothing.
 
 **Tests.** `a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link` and the renamed group's line in `backlogs.py removals` were expected failures. `a_removal_of_a_newcomer_is_as_quick_in_the_middle_of_a_slow_backlog`
