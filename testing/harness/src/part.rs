@@ -61,10 +61,10 @@ pub(crate) struct Options {
     // device at once. See journal/runs/forty-machines.md.
     #[arg(long, value_name = "COUNT")]
     shift: Option<NonZeroUsize>,
-    /// If devices may lack something at the drain's limit, go on for up to this long. The run
+    /// Go on for this long after the drain's limit. A run that was behind at the limit
     /// fails all the same, but the merge can tell what was late from what was lost
     // This tells late from lost: in one rehearsal, 381,291 deliveries were owed at the limit, and
-    // 317 after 40 s more. It is off because it lengthens a run that has failed either way. Give it
+    // 317 after 40 s more. It is off because it lengthens every run. Give it
     // in large runs that may fall behind. See journal/decisions/overtime-and-lost-parts.md.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     overtime: u64,
@@ -151,8 +151,10 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     performance::watch("Draining", zero, plan.limit() - LAST_CALL, || {});
     conductor.cue(&Cue::GiveUp)?;
     thread::sleep(zero.until(plan.limit()));
-    let last = plan.limit() + Duration::from_secs(options.overtime);
-    let ended = performance::overtime(&mut conductor, zero, plan.limit()..last)?;
+    let ended = plan.limit() + Duration::from_secs(options.overtime);
+    if options.overtime > 0 {
+        performance::watch("Overtime", zero, ended, || {});
+    }
 
     let unsettled_devices = conductor.count()?.unsettled();
 

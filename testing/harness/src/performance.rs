@@ -1,7 +1,6 @@
 //! The course of a run, on one machine or as a part: set-up, traffic and the drain.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -106,22 +105,4 @@ pub(crate) fn drain(
         thread::sleep(zero.until(plan.limit()).min(GLANCE));
     }
     Ok(zero.instant(plan.limit()))
-}
-
-/// Goes on through `span` for as long as any phone of this part may lack something, and says when
-/// that ended.
-pub(crate) fn overtime(
-    conductor: &mut Conductor,
-    zero: Zero,
-    span: Range<Time>,
-) -> anyhow::Result<Time> {
-    let (mut phase, mut ended) = (None, span.start);
-    while ended < span.end
-        && let busy @ 1.. = conductor.count()?.busy
-    {
-        phase.get_or_insert_with(|| Phase::begin(format!("Overtime for {busy} devices")));
-        thread::sleep(zero.until(span.end).min(4 * GLANCE));
-        ended = zero.now();
-    }
-    Ok(ended)
 }
