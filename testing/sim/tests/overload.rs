@@ -22,9 +22,7 @@ fn check_many_seeds(load: f64, flooder: bool, check: impl Fn(Report)) {
     }
 }
 
-/// Bug N613.
 #[test]
-#[should_panic(expected = "goodput dipped")]
 fn at_three_times_what_the_links_carry_they_carry_little_but_new_messages() {
     let report = run(Bottleneck::Links, 3.0, 5, false);
     assert!(report.requests_per_message < 1.5, "{report}");
