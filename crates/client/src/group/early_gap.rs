@@ -23,7 +23,7 @@ pub(super) struct EarlyGap {
     passed_ms: u64,
     waits: u8,
     #[serde(skip)]
-    pub(super) deadline_ms: u64,
+    deadline_ms: u64,
     #[serde(skip)]
     pub(super) lookup: Option<LookupId>,
 }
@@ -37,6 +37,10 @@ impl Group {
             (gap.passed_ms, gap.lookup) = (passed_ms, None);
             cx.touch(Part::EarlyGap);
         }
+    }
+
+    pub(super) fn early_gap_deadline(&self, now_ms: u64) -> Option<u64> {
+        self.early_gap.as_ref().map(|it| it.deadline_ms).filter(|it| *it > now_ms)
     }
 
     pub(super) fn review_early_gap(&mut self, cx: &mut Scope) {
