@@ -21,6 +21,8 @@ use hawser_protocol::{DeviceId, PostHeader};
 const STARVING: Duration = Duration::from_secs(2);
 /// One that has not been refused for this long has gone away.
 const MEMORY: Duration = Duration::from_secs(3);
+/// One that holds its messages back says so at most once in an epoch.
+const HELD_MEMORY: Duration = Duration::from_secs(20);
 /// The stretched gap, from the commit that begins it. It is longer for a sender that has been seen to
 /// need that, by a margin. As a sender can pretend, one that needs more than the longest is not believed.
 const LONG_GAP: Duration = Duration::from_millis(1500);
@@ -124,7 +126,9 @@ impl StarvedSenders {
         if !self.is_draining(now) || left == Left::Nothing {
             self.open(now);
             let is_any_held = self.senders.values().any(|it| it.is_held && it.is_starving());
-            let drains = left != Left::Nothing && is_any_held && self.is_rested(now);
+            // A rest lets nobody send while the group is halted.
+            let is_due = left == Left::Logged || (left == Left::Waiting && self.is_rested(now));
+            let drains = is_any_held && is_due;
             self.closed_until = drains.then_some(now + LONGEST_DRAIN);
         }
         if self.is_draining(now) && left == Left::Waiting {
@@ -140,7 +144,9 @@ impl StarvedSenders {
             }
             self.senders.insert(sender, late);
         }
-        self.senders.retain(|_, late| now < late.latest + MEMORY.max(late.gap()));
+        self.senders.retain(|_, late| {
+            now < late.latest + if late.is_held { HELD_MEMORY } else { MEMORY.max(late.gap()) }
+        });
     }
 
     /// A removal's turn could begin now. Returns until when it should wait instead, if it should.
