@@ -19,3 +19,12 @@ A device of an earlier release does not say what it holds, and may still wait fo
 
 **Test.** `a_stream_of_removals_does_not_starve_a_group_whose_phones_are_all_slow` has one removal and one message a second for a minute. At a round trip of 1.5 s, 59 messages were waiting at once before the fix.
 Now at most 11 are, and 17 at 2.5 s and 27 at 4 s.
+
+The case that first showed it was run again on real processes, in a debug build on an overloaded machine. Its limit is 45 s. A first version rested between drains and forgot a sender after 5 s.
+
+| Round trip | The first version's longest wait | The longest wait now | The longest time with nothing acknowledged |
+|---|---|---|---|
+| 200 ms | 2 s | 1 s | 2 s |
+| 1.5 s | 31 s | 32 s | 13 s |
+| 2.5 s | 49 s | 25 and 41 s | 16 and 11 s |
+| 4 s | 54 s | 37 s | 16 s |
