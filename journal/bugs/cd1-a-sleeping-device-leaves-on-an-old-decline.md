@@ -12,6 +12,6 @@ Open: A device that slept through a decline and a new addition leaves that group
 
 **Fix.** Such a request is recorded at its own seat's epoch, and a later request outdates a decline.
 
-**Not reached.** If the laptop connects first, nothing in the list tells it of the second addition. It would have to ask the relays for her other seats before it leaves. `devices share` brings it back.
+**Not reached.** If the laptop connects first, nothing in the list tells it of the second addition. It would have to ask the relays for her other seats before it leaves.
 
 **Tests.** `a_device_that_slept_through_a_decline_stays_if_she_has_been_asked_again`, and `a_device_that_slept_through_a_decline_stays_although_it_is_the_first_to_wake`, which is expected to fail.

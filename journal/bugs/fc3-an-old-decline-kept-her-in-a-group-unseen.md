@@ -5,6 +5,7 @@ Bug: FC3
 Found by: the independent test of the fixes at `bf903d15`.
 
 **How it showed.** Ana declined a stranger's group and replaced her phone. The stranger added her again, and she stayed a member with the group hidden. A contact's `add` then changed nothing, and his message never arrived.
+`roll.py blocked_committers` showed the same at a round trip of 200 ms, and now holds there.
 
 **Cause.** Since [K13](k13-the-block-list-is-unsigned-so-a.md), an entry that no valid device has signed only hid a group.
 

@@ -13,4 +13,4 @@ In twelve traced runs, the five that had filled at 23.5 MB or less ran out again
 
 **Cost.** The backlog is still downloaded. If the leave is then refused, what came meanwhile is gone like the messages that were deleted.
 
-**Test.** That test, which now also runs with 22 MB, where the rest of the flood cannot fit.
+**Test.** That test, which now also runs with 22 MB. It sends 80 more messages, as without those it passed once at 22 MB with no fix.
