@@ -125,16 +125,25 @@ audit: $(if $(BIN),,setup)
 	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
 	python3 audit/run.py $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release) $(if $(SEED),--seed $(SEED))
 
-## promises: the scripts behind audit/promise-list.md, as root, in about 40 minutes (BIN=DIR as above)
+## promises: the scripts behind audit/promise-list.md, as root, in about an hour (BIN=DIR as above); without BIN, then `bugs`
 promises: $(if $(BIN),,setup)
 	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
 	@scripts/setup alerts
 	audit/promises/all.sh $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release)
+	$(if $(BIN),,@$(MAKE) bugs)
+
+HAWSER_OLD ?= $(TARGET)/a4df72f/target/release
+HAWSER_PREVIOUS ?= $(TARGET)/414cbc76/target/release
+
+# An earlier release's programs.
+$(TARGET)/%/target/release/hawser:
+	mkdir -p $(TARGET)/$* && git archive $* | tar -x -C $(TARGET)/$*
+	cd $(TARGET)/$* && cargo build --release --locked --target-dir target -p hawser-cli -p hawser-harness
 
 ## bugs: the scripts that show particular bugs, as root (IDS=... picks some; see audit/README.md)
-bugs: web bindings
+bugs: web bindings $(HAWSER_OLD)/hawser $(HAWSER_PREVIOUS)/hawser
 	cargo build --release --locked -p hawser-cli -p hawser-harness
-	audit/bugs/run.py $(TARGET)/release $(IDS)
+	HAWSER_OLD=$(HAWSER_OLD) HAWSER_PREVIOUS=$(HAWSER_PREVIOUS) audit/bugs/run.py $(TARGET)/release $(IDS)
 
 SEEDS ?= 10000
 # Optimised, but with every assertion and overflow check on.

@@ -21,6 +21,8 @@ HERE = Path(__file__).parent
 sys.path.insert(0, str(HERE.parent))
 from known_issues import ID, open_ids  # noqa: E402
 
+ENVIRONMENT = os.environ | {"PYTHONPATH": "audit/bugs:audit/promises"}
+
 
 def ids_of(script: Path) -> set[str]:
     prefix = re.match(rf"({ID}_)*", script.stem.upper())
@@ -31,7 +33,7 @@ def play(script: Path, binaries: Path, log: Path, limit_s: float) -> str:
     app = ["web/dist"] if script.parent.name == "public" else []
     with log.open("w") as output:
         command = [sys.executable, "-B", script, binaries, *app]
-        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=ENVIRONMENT, start_new_session=True)
         try:
             child.wait(limit_s)
         except subprocess.TimeoutExpired:

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 """In a group that 0.1.0 opened to removals, one of two admins leaves. A member on 414cbc76 stops, and upgrading does not resume it."""
-from common import *
+from kit import expect, main, note
+from shared.remote import NEW, OLD, PREVIOUS, group_of, start, stop, use, wait_for_operator, world_on
+
+wait_for_operator()
 
 
 def scene(make, is_open):

@@ -1,6 +1,8 @@
 """DC1: over a real round trip, `add ID` by somebody who was removed and added again is refused (JB2)."""
 
-from common import Link, expect, main, pair
+from kit import expect, main
+from shared.links import Link
+from shared.people import pair
 
 
 def addition(make):

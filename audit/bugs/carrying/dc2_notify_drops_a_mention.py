@@ -4,7 +4,9 @@ import json
 import os
 import time
 
-from common import THREE, Link, collect, expect, has, main, spawn, within
+from kit import THREE, expect, main, within
+from shared.commands import collect, has, spawn
+from shared.links import Link
 
 
 def attempt(make, backlog):

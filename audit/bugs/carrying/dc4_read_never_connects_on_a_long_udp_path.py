@@ -1,6 +1,9 @@
 """DC4: where only UDP passes and the round trip is over 0.4 s, `read` no longer connects in its default time."""
 
-from common import Link, expect, main, pair, plainly
+from kit import expect, main
+from shared.commands import plainly
+from shared.links import Link
+from shared.people import pair
 
 TCP = 6
 

@@ -2,7 +2,9 @@
 
 import time
 
-from common import Link, expect, link, main, offline, pair
+from kit import expect, main, offline
+from shared.links import Link
+from shared.people import link, pair
 
 
 def lost_signal(make):

@@ -2,7 +2,8 @@
 
 import shutil
 
-from common import THREE, Link, expect, main
+from kit import THREE, expect, main
+from shared.links import Link
 
 
 def restored(make):

@@ -1,8 +1,10 @@
 """VD2: where TCP is dropped, a relay that falls silent in a QUIC handshake keeps the device from dialling the other two."""
 
-from common import Link, expect, main, pair
+from kit import expect, main
+from shared.links import Link
+from shared.people import pair
 
-TCP, UDP = 6, 17
+TCP = 6
 
 
 def play(make, passed, drops_tcp=True):

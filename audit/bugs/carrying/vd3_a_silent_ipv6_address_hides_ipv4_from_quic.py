@@ -2,7 +2,10 @@
 
 import subprocess
 
-from common import THREE, Link, expect, main, relays
+from kit import THREE, expect, main
+from shared.links import Link
+
+import relays
 
 
 def dual_stack(make):

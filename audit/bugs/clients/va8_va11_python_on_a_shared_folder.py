@@ -2,7 +2,9 @@
 
 import os
 
-from common import expect, main, pair, program
+from kit import expect, main
+from shared.bindings import program
+from shared.people import pair
 
 SEND = """
 async def main(client, group, text, folder):

@@ -26,24 +26,5 @@ def fill(world, share=7 / 8):
     time.sleep(2)
 
 
-def empty(world):
-    world.is_full = False
-    world.filler.join()
-    for node in world.nodes:
-        world.leave_free(node.data, None)
-    time.sleep(2)
-
-
-def small_quota(make):
-    return make(THREE, dict(archive=dict(person_mib_per_day=1))).start()
-
-
-def use_quota(phone, messages):
-    """Eleven of these use up a day's MiB, and leave nothing queued."""
-    notes = phone.create("Notes")
-    for n in range(messages):
-        phone.say(notes, f"{n} " + "x" * 100_000)
-
-
 def timeline(phone, group):
     return [(it["kind"], (it.get("text") or it.get("reason") or "")[:60]) for it in phone.read(group, 8)]

@@ -1,6 +1,8 @@
 """SB2: relays of 414cbc76 open, and write to, disks on which this release has run."""
 
-from common import *
+import os
+from kit import call, expect, main
+from shared.remote import NEW, OLD, PREVIOUS, group_of, stop, use, world_on
 
 
 def story(make, old, what):

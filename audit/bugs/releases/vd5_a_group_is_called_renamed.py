@@ -1,9 +1,8 @@
 """VD5: since DC3's fix, a contact's group whose name dates from 0.1.0 is said to have been renamed. Needs HAWSER_OLD."""
 
-import sys
 
-sys.path.insert(0, "audit/bugs/releases")
-from common import NEW, OLD, expect, group_of, main, stop, use, world_on  # noqa: E402
+from kit import expect, main
+from shared.remote import NEW, OLD, group_of, stop, use, world_on
 
 
 def old_name(make):

@@ -1,6 +1,6 @@
 """VB1: a stranger's unanswered request stays a request on a linked phone, also if the old one is then revoked."""
 
-from common import THREE, Phone, expect, main
+from kit import Phone, THREE, expect, main
 
 
 def change_phones(make, revokes):

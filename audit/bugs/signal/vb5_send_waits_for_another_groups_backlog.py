@@ -2,7 +2,10 @@
 
 import os
 
-from common import Link, expect, main, pair, plainly
+from kit import expect, main
+from shared.commands import plainly
+from shared.links import Link
+from shared.people import pair
 
 
 def send(make, name, days):

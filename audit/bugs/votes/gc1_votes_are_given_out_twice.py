@@ -3,7 +3,12 @@
 Three relays. Only one disk is ever put back, from a copy that was made while its relay was stopped.
 """
 
-from common import *
+import time
+from kit import expect, main, note
+from shared.clusters import log
+from shared.commands import together
+from shared.partitions import only, reboot_one, supervise, wired
+from shared.remote import copy_disks, group_of, put_back, stop
 
 
 def story(make, is_orderly, round_trip_ms):

@@ -3,7 +3,11 @@
 Default settings, and the restored relays have today's federation.toml. The two are a minority of the list, and the others keep running.
 """
 
-from common import *
+import time
+from kit import THREE, expect, main, note
+from shared.commands import together
+from shared.partitions import only, reboot_one, supervise, wired
+from shared.remote import group_of, put_back, snapshot, start
 
 
 def story(make, founders, added, is_restored=True):

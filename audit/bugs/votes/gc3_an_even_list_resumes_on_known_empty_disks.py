@@ -1,6 +1,11 @@
 """GC3: four relays go on without the only one that has an acknowledged message, though they know two disks to be empty."""
 
-from common import *
+import signal
+import time
+from kit import expect, main, note
+from shared.commands import together
+from shared.partitions import only, reboot_one, supervise, wired
+from shared.remote import group_of, start
 
 
 def story(make, emptied, is_paused=False):

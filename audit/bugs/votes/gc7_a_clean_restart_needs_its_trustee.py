@@ -1,6 +1,10 @@
 """GC7: after SIGTERM, two sound relays of three stay down with the third. After SIGKILL they do not."""
 
-from common import *
+import time
+from kit import expect, main, note
+from shared.clusters import log
+from shared.partitions import wired
+from shared.remote import group_of, start, stop
 
 
 def story(make, end):

@@ -1,6 +1,8 @@
 """GC8: after a power cut to all that costs one relay its disk, `resume` calls the sound disks old images."""
 
-from common import *
+from kit import expect, main
+from shared.partitions import wired
+from shared.remote import group_of, power_cut, start
 
 
 def story(make, emptied):

@@ -1,17 +1,17 @@
-"""The set-up of audit/bugs/releases, with `cluster.list_lifetime_s` left unset, as it is by default.
-
-Run the scripts from the project's root: python3 SCRIPT BIN_DIR [CASE...]
-"""
+"""Relays that wait for their operator, on a network that can be split."""
 
 import asyncio
-import importlib.util
+import os
+import subprocess
+import threading
+import time
 from contextlib import suppress
+from pathlib import Path
 
-spec = importlib.util.spec_from_file_location("releases", "audit/bugs/releases/common.py")
-releases = importlib.util.module_from_spec(spec)
-spec.loader.exec_module(releases)
-globals().update({name: it for name, it in vars(releases).items() if not name.startswith("_")})
-releases.kit.audit_relays.has_list_lifetimes = lambda _: False
+import kit
+from kit import THREE, note
+from shared.clusters import cluster, log
+from shared.remote import start, wait_for_operator
 
 
 def start_in_its_group(node):
@@ -21,28 +21,7 @@ def start_in_its_group(node):
 
 
 kit.audit_relays.Relay.start = start_in_its_group
-
-
-def snapshot(nodes, name):
-    """Copies running relays' disks as of one moment."""
-    for node in nodes:
-        node.process.send_signal(releases.signal.SIGSTOP)
-    releases.time.sleep(0.05)
-    releases.copy_disks(nodes, name)
-    for node in nodes:
-        node.process.send_signal(releases.signal.SIGCONT)
-
-
-def power_cut(world):
-    for node in world.nodes:
-        node.kill()
-    releases.reboot()
-
-
-def start(*nodes):
-    for node in nodes:
-        node.start()
-    releases.wait_until(lambda: all(it.get("/healthz") is not None for it in nodes), "the relays start")
+wait_for_operator()
 
 
 class Net:
@@ -111,7 +90,7 @@ class Net:
 def wired(make, count, spare=0, round_trip_ms=80, shards=1, settings={}, prepare=id):
     """`count` founders on default settings, and `spare` relays that are certified and not started."""
     regions = (THREE * 3)[: count + spare]
-    world = core.cluster(make, regions[:count], shards, settings)
+    world = cluster(make, regions[:count], shards, settings)
     world.children.append(net := Net(round_trip_ms))
     founders, named = list(world.nodes), world.relays.name(regions[count:])
     net.lead(world)
