@@ -289,9 +289,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HC5: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (not reached)
-- [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md) (not reached)
-- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
+- [HC5: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
@@ -304,7 +302,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
-- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
+- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (tried)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
@@ -317,9 +315,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
+- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
 - [VD1: A namesake got a message that was meant for a renamed group](bugs/vd1-a-namesake-still-gets-the-message.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
-- [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
 ### Fixed
 
@@ -457,6 +455,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md)
 - [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md)
 - [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md)
+- [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
@@ -472,6 +471,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md)
 - [J7, F17, F12: Clerks' commands and `enrol` exited with 5 after they were done](bugs/j7-clerks-commands-and-enrol-can-exit-with.md)
 - [J8, F3, K6: A recovery code could be used up while the lost phone stayed a member](bugs/j8-a-recovery-code-can-be-used-up.md)
+- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md)
 - [J10, V19, F20: A stale name picked the wrong group](bugs/j10-a-groups-name-is-resolved-by-stale.md)
 - [J11: Offline, `decline` exited with 0 although the device was still a member](bugs/j11-offline-decline-exits-with-0-although-the.md)
 - [J12, G17: Beside another command, `remove` sat out its timeout before it queued anything](bugs/j12-a-removal-waited-beside-another-command.md)
@@ -518,6 +518,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md)
 - [LC5: A QUIC dial that fell silent held a device for two minutes](bugs/lc5-a-dial-that-fell-silent-held-a-device.md)
 - [LD1: The checker blamed the relays for the wait of a device that never had a seat](bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md)
+- [LD2: A part that ended its overtime early made a run look forked](bugs/ld2-a-part-that-left-early-was-called-a-fork.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -897,7 +898,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md)
 - [VB3: A program that revoked its own device was told that it had failed](bugs/vb3-a-program-that-revokes-its-own-device.md)
 - [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md)
-- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
 - [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md)
 - [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md)
 - [VC1: A blocked person undid a leave if she had another device](bugs/vc1-a-blocked-person-undid-a-leave-through-a-second-device.md)
@@ -962,6 +962,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Y1: A failover silences a group for an app that is opened during it](bugs/y1-a-failover-silences-a-group-for-an.md)
 - [Y2: A clock that leapt under a running program erased unseen disappearing messages](bugs/y2-a-clock-that-leaps-forward-erases-disappearing.md)
 - [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md)
+- [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md)
 - [Y5: One hung push service holds up the same person's other pushes](bugs/y5-one-hung-push-service-holds-up-the.md)
 - [Y6: A blocked person can wake a sleeping phone every minute](bugs/y6-a-blocked-person-can-wake-a-sleeping.md)
 - [Y7: After `decline`, a contact who adds you back cannot wake you](bugs/y7-after-decline-a-contact-who-adds-you.md)
