@@ -6,7 +6,7 @@
 //! log that ends with the restart marker's write, or with the one after it, holds all that its
 //! replicas ever acknowledged, and to Raft the restart is an ordinary one.
 
-use crate::ids::ReplicaId;
+use crate::ids::{NodeId, ReplicaId};
 
 /// The stamps of a log's last write and of the one before. Zero stands for none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +30,8 @@ pub(crate) struct Votes {
     /// Each shard's replica id.
     pub(crate) ids: Vec<ReplicaId>,
     pub(crate) tenure: Tenure,
+    /// How far each peer has said that it had got, which shows one that is [put back](crate::rewind).
+    pub(crate) heard: Vec<(NodeId, Tenure)>,
 }
 
 /// The last write that a process could have acted on, and its votes at that time.

@@ -13,7 +13,8 @@ const SLACK: Duration = Duration::from_secs(1);
 /// What one peer's earlier heartbeats have shown.
 #[derive(Default)]
 pub(crate) struct RewindCheck {
-    tenure: Tenure,
+    /// The furthest that it has told of, to this process or to one whose ids this has kept.
+    pub(crate) tenure: Tenure,
     /// A time by this node's clock, and how long the peer had been awake at some moment after it.
     awake: Option<(Instant, Duration)>,
 }

@@ -224,7 +224,9 @@ impl Cluster {
                 let ids = self.shards.iter().map(Replica::id).collect();
                 // The marker is set once this write is done, and peers may then have heard of it.
                 let tenure = Tenure { writes: self.tenure.writes + 1, ..self.tenure };
-                return Some(Job::Write(Write { parts, votes: Votes { ids, tenure } }));
+                let heard = self.context.peers.iter().map(|(node, it)| (*node, it.rewind.tenure));
+                let votes = Votes { ids, tenure, heard: heard.collect() };
+                return Some(Job::Write(Write { parts, votes }));
             }
         }
         let Context { jobs, read_times, awake, .. } = &mut self.context;

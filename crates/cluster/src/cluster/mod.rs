@@ -146,6 +146,9 @@ impl Cluster {
             ids_at_death: Vec::new(),
         };
         cluster.choose_links();
+        for (node, tenure) in recovered.votes.heard {
+            cluster.context.peers.entry(node).and_modify(|peer| peer.rewind.tenure = tenure);
+        }
         Ok(cluster)
     }
 

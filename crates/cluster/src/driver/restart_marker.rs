@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use crate::config::Config;
-use crate::ids::ReplicaId;
+use crate::ids::{NodeId, ReplicaId};
 use crate::restart_marker::{RestartMarker, Tenure, Votes};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -54,19 +54,15 @@ impl RestartMarkerFile {
         let (mut bytes, mut sealed) = (Vec::new(), Vec::new());
         file.read_to_end(&mut bytes)?;
         seal.read_to_end(&mut sealed)?;
-        let is_own = sealed == seal_of(&stat, &bytes);
 
         let this = Self { file, seal, boot, shards: config.homes.len(), path };
-        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        let [stamp, id, writes] = [(); 3].map(|()| words.next().unwrap_or(0));
-        let votes = Votes {
-            ids: words.take(this.shards).map(ReplicaId).collect(),
-            tenure: Tenure { id: id as u32, writes },
-        };
-        let found = RestartMarker { stamp, votes };
-        let found =
-            if is_own && this.encode(&found) == bytes { found } else { RestartMarker::default() };
-        // This claims the memory, so that no later write can find none.
+        let found = this.decode(&bytes);
+        let encoded = this.encode(&found);
+        // A marker that had more peers may have left its end behind.
+        let is_own = bytes.starts_with(&encoded) && sealed.starts_with(&seal_of(&stat, &encoded));
+        let found = if is_own { found } else { RestartMarker::default() };
+        // This claims a page of memory, which later writes outgrow only with some hundreds of peers
+        // and shards.
         this.set(&found)?;
         Ok((this, found))
     }
@@ -85,10 +81,23 @@ impl RestartMarkerFile {
         }
     }
 
+    /// Checks nothing: what it returns is true only if it encodes to the same bytes.
+    fn decode(&self, bytes: &[u8]) -> RestartMarker {
+        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let tenure = |id, writes| Tenure { id: id as u32, writes };
+        let [stamp, id, writes, peers] = [(); 4].map(|()| words.next().unwrap_or(0));
+        let ids = words.by_ref().take(self.shards).map(ReplicaId).collect();
+        let peer = |_| Some((NodeId(words.next()? as u16), tenure(words.next()?, words.next()?)));
+        let heard = (0..peers).map_while(peer).collect();
+        RestartMarker { stamp, votes: Votes { ids, tenure: tenure(id, writes), heard } }
+    }
+
     fn encode(&self, restart_marker: &RestartMarker) -> Vec<u8> {
-        let RestartMarker { stamp, votes: Votes { ids, tenure } } = restart_marker;
+        let RestartMarker { stamp, votes: Votes { ids, tenure, heard } } = restart_marker;
         let ids = (0..self.shards).map(|shard| ids.get(shard).map_or(0, |id| id.0));
-        let words = [*stamp, tenure.id.into(), tenure.writes].into_iter().chain(ids);
+        let head = [*stamp, tenure.id.into(), tenure.writes, heard.len() as u64];
+        let heard = heard.iter().flat_map(|(node, it)| [node.0.into(), it.id.into(), it.writes]);
+        let words = head.into_iter().chain(ids).chain(heard);
         let (mut bytes, mut checksum) =
             (Vec::from_iter(words.flat_map(u64::to_le_bytes)), self.boot.clone());
         checksum.update(&bytes);
@@ -99,4 +108,28 @@ impl RestartMarkerFile {
 
 fn seal_of(stat: &Metadata, bytes: &[u8]) -> Vec<u8> {
     [&stat.ctime().to_le_bytes(), &stat.ctime_nsec().to_le_bytes(), bytes].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_heard_of_peers_is_read_back_even_over_a_longer_marker() {
+        let [file, seal] = [(); 2].map(|()| tempfile::tempfile().unwrap());
+        let (boot, path) = Default::default();
+        let file = RestartMarkerFile { file, seal, boot, shards: 2, path };
+        for peers in [5, 2] {
+            let heard =
+                (0..peers).map(|it| (NodeId(it), Tenure { id: 7, writes: 9 + u64::from(it) }));
+            let votes = Votes { heard: heard.collect(), ..Votes::default() };
+            file.set(&RestartMarker { stamp: 1, votes }).unwrap();
+        }
+        let mut bytes = Vec::new();
+        (&file.file).read_to_end(&mut bytes).unwrap();
+        let found = file.decode(&bytes);
+        assert!(bytes.starts_with(&file.encode(&found)));
+        let heard = found.votes.heard.iter().map(|(node, it)| (node.0, it.id, it.writes));
+        assert_eq!(Vec::from_iter(heard), [(0, 7, 9), (1, 7, 10)]);
+    }
 }
