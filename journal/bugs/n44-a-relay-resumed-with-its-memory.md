@@ -26,7 +26,7 @@ Two signs within the protocol were considered.
 - *A leap of a clock, or a long gap,* was not built. A pause shows the same. Giving up the ids on it would let one paused node, or one step of a clock, stop a bare majority, and would still miss a recent snapshot.
 - *A peer that remembers a later word from the same process* was built. Peers already dropped frames whose numbers they had seen, but only until the numbers caught up, and the node then voted.
   Now a peer that gets 16 such frames in a row takes no more from that process, and tells it to halt. `a_running_process_that_is_put_back_is_stopped_by_any_peer_that_has_heard_it_since` shows that, in the simulator.
-  It misses a snapshot of under two seconds ago, one that was taken while no relay ran, and a third node that has restarted or been cut off since the snapshot.
+  It misses a snapshot of under two seconds ago, one that was taken while no relay ran, and a third node that has been down or cut off since the snapshot.
 
 **Three more signs** have since been built ([`rewind.rs`](../../crates/cluster/src/rewind.rs)). At each, the node halts and comes back under new ids.
 
@@ -35,7 +35,9 @@ Two signs within the protocol were considered.
 - As a leader, it is answered for entries beyond its own log.
 
 After a new process or a gap in the frames, no replica is heard until a heartbeat has passed those checks. The cost is about 12 bytes in a heartbeat, and that a machine which was only suspended for some seconds also loses its votes.
-Larger quorums for elections were not built: on three nodes, the loss of any leader would then stop the cluster.
+
+A peer used to forget those counts when its process restarted, and yet kept its votes. They are now in its restart marker, as of its last write, so a node that has its votes has the counts too.
+That costs 24 bytes for each peer in that file. `a_machine_that_is_put_back_with_its_memory_does_not_vote_with_a_node_that_has_restarted` fails without it.
 
 So the guide still forbids such snapshots. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
 
@@ -51,4 +53,17 @@ With an older device, so does one that is migrated live. The systemd unit makes 
 
 **Independent check.** The offsets and the flag agree with the device's published layout, and `systemd-analyze verify` finds no fault in the unit's settings. The kernel fails a read that an update holds up for too long, and the node then restarts without its votes, which is safe.
 
-[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found this a trade-off, and no proof. Larger quorums for elections are left to try.
+**Tried.** [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) proposed quorums for elections that meet every commit's in two nodes. On an even list they do already.
+On an odd list of any length that takes one node more than a majority, so no list is large enough for it to be free. It was built, as a condition on standing.
+The expected failure above then forked nothing, but 39 of the 170 scenarios that were run broke, as no leader was elected while the largest minority was down. It was undone.
+By the proof below it would not have been a whole fix either, since a leader that is put back needs no election.
+
+**Proof.** No cluster can both go on unaided when a minority crashes (promises P2 and D2) and be safe from such a snapshot. Take nodes A, B and C, and a moment at which B's machine is saved.
+
+1. C crashes at that moment. A and B must go on, and accept a commit *x* for some epoch.
+2. A crashes at that moment, and B and C are paused for a while. They must then go on, and accept a commit *y* for that epoch.
+3. C is paused, and A and B, who cannot tell this from the first run, accept *x*. Then A is cut off, what was in flight is lost, B is put back with its clocks stepped forward, and C wakes.
+
+B and C have the same memory, disks, clocks and input in the third run as in the second, so they accept *y*. The argument names no protocol, and so covers any quorum and anything that nodes might remember.
+On a longer list, A and C are the two largest minorities, and B is the one node between them, or the two on an even list.
+What is left is word from outside the machine, which the relay takes where there is any, or a cluster that stops for its operator at a loss that it is promised to outlast. On three nodes that is any loss.

@@ -41,7 +41,7 @@ that it has forgotten entries. If its vote is asked for first, it can fork a sha
 
 Neither was in the model. Each of those entries names what another attempt would need.
 
-**Why a power cut on an odd list cannot be made safe.** Of nodes A, B and C, let an entry be on B and C alone. C is cut off, and B reboots. If B's disk was put back from
+**Proof.** There is no whole fix, as a power cut on an odd list cannot be made safe. Of nodes A, B and C, let an entry be on B and C alone. C is cut off, and at the same moment B reboots. If B's disk was put back from
 before that entry, then A and B hold exactly what they would if the entry had never been written, and hear the same. Resuming in the one case means resuming in
 the other, which loses the entry and can accept a second commit for its epoch. Anything that B writes to prove its disk current goes back with the disk. Dropping
 C automatically is unsafe too, as it may only be cut off. `hawser relay --check` warns if the cluster has no node to spare, and so does a relay that is told to stop.
@@ -63,4 +63,8 @@ lost their unsynced writes 47 times in 100 s under load, 15 of them while the th
 **Tests that changed.** The simulator's `kill` now leaves the witness. The older scenarios and seeds call `stop`, which does exactly what `kill` did, so they still try restarts under new ids.
 That was checked independently: `stop` is `kill` and the loss of the witness, and every older use has it. The harness and the audit scripts have no `run_dir` unless the machine has `/run/hawser`, so their restarts are as suspect as before.
 
-[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the argument holds only if both failures come at once. While one node is long down, the others could agree that every quorum needs both.
+**What the proof leaves out.** It covers a reboot just as the other node is lost, and a power cut to all. [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) noted that while C is long down,
+A and B could agree that every quorum needs both, after which either could vouch for the other. That was not built, as it is not plainly safe.
+
+- The survivor would have to change the voters without a quorum. That is a cold start which is not unanimous, like the one that caused GC3, and it leaves C without the new mark, which caused GC5.
+- C could not vote on its return until both had agreed to that, so it would need a second such rule, or losing A just then would stop a majority that goes on today.

@@ -6,6 +6,7 @@ use std::process::Command;
 use hawser_relay::admin::{Operator, Order};
 use hawser_relay::federation::Directory;
 
+use crate::disks::await_status;
 use crate::fleet::{ATTENDED, Fleet, eventually};
 use crate::member::{Member, text};
 use crate::rollback::{copy_and_launch, copy_folders};
@@ -107,6 +108,21 @@ fn a_relay_that_is_restored_in_place_waits_for_the_operator() {
         assert!(shell.status().unwrap().success());
         fleet.launch(0);
     });
+}
+
+/// Bug GC2.
+#[test]
+fn a_relay_that_has_run_throughout_vouches_for_itself_alone() {
+    let mut fleet = Fleet::start(3, ATTENDED);
+    (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    (1..3).for_each(|node| fleet.launch(node));
+    await_expiry(&fleet);
+    assert!(fleet.admin(&["resume", "--keep-invitations"]).contains("has resumed"));
+    fleet.admin(&["wait"]);
+    (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    await_status(&fleet, "hawser admin declare-dead n1 n2");
+    fleet.admin(&["declare-dead", "n1", "n2", "--accept-loss"]);
+    fleet.await_ready(0);
 }
 
 #[test]
