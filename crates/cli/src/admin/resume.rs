@@ -53,10 +53,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     }
     let (mut has_ordered, mut said) = (false, None);
     loop {
-        // An `add` that was interrupted leaves members that the folder does not list. The folder is
-        // the evidence, but it only gains entries from nodes that are not ready, and loses none.
-        let names = console.directory.federation.nodes.iter().map(|node| node.name.clone());
-        let survey = console.reconcile(&Vec::from_iter(names))?;
+        let survey = survey_all(&mut console)?;
         let (_, view) = survey.best()?;
         for status in survey.statuses().filter(|it| it.list_expired) {
             check_is_latest(status, &survey, &console.directory.federation, &args.not_members)?;
@@ -89,6 +86,19 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         return Accounts::new(console)?.cancel_all();
     }
     Ok(())
+}
+
+/// Asks every node of the folder, and any other that the cluster hears from.
+fn survey_all(console: &mut Console) -> Result<Survey> {
+    // An `add` that was interrupted leaves members that the folder does not list. The folder is
+    // the evidence, but it only gains entries from nodes that are not ready, and loses none.
+    let names = console.directory.federation.nodes.iter().map(|node| node.name.clone());
+    let mut survey = console.reconcile(&Vec::from_iter(names))?;
+    // It gains none that clashes with a spare of its own.
+    let live = survey.best()?.1.nodes.iter().filter(|it| it.live).map(|it| &it.entry);
+    let rest = console.ask(live.filter(|it| survey.0.iter().all(|(node, _)| node.uid != it.uid)));
+    survey.0.extend(rest.0);
+    Ok(survey)
 }
 
 /// Lets every node on the waiting one's list resume, as each needs the word itself. Says if any took it.

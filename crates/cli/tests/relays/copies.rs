@@ -8,7 +8,7 @@ use hawser_relay::admin::{Operator, Order};
 use hawser_relay::federation::{Directory, Member};
 
 use crate::disks::await_status;
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{ATTENDED, Fleet, eventually};
 
 /// A second operator's folder, which has these of the first's files.
 fn copy(fleet: &Fleet, more: &[&str]) -> PathBuf {
@@ -59,6 +59,19 @@ fn a_folder_with_a_clashing_spare_can_end_an_outage() {
     succeeds(admin_in(&fleet, &other, &["forget", "spare"]));
     assert!(!other.join("nodes/spare").exists(), "bug S20: its keys are deleted too");
     succeeds(admin_in(&fleet, &folder, &["declare-dead", "n1", "--skip-wait"]));
+}
+
+#[test]
+fn a_folder_with_a_clashing_spare_gives_its_word_to_the_member_that_it_lacks() {
+    let mut fleet = Fleet::start(2, ATTENDED);
+    let folder = copy(&fleet, &["push.key"]);
+    succeeds(admin_in(&fleet, &folder, &["certify", &format!("spare,r0,{}", fleet.address(8))]));
+    fleet.spare();
+    fleet.admin(&["add", "n2"]);
+    fleet.admin(&["wait"]);
+    cut_power_and_start(&mut fleet, 3, 3);
+    succeeds(admin_in(&fleet, &folder, &["resume", "--keep-invitations", "--not-members=spare"]));
+    fleet.admin(&["wait"]);
 }
 
 /// Bug S19.
