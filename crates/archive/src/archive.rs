@@ -342,6 +342,8 @@ impl Archive {
             Message::Arrive { shard, process } => {
                 self.arrivals.requested(shard, from, process, context);
             }
+            Message::Pulling(fragment) => self.coordinator.pulling(from, &fragment, context.now),
+            Message::Rebuilding(segment) => self.repairs.begun(segment, context.now),
             Message::Lost(fragment) => self.local_inventory.give_up(fragment, context),
         }
         Ok(())

@@ -35,6 +35,11 @@ const BACKGROUND_WINDOW: RangeInclusive<usize> = 1..=1024;
 /// How many times as long bulk waits.
 const BULK_WAIT: u32 = 8;
 
+/// Whether it takes several pieces, and so may be long on a thin link.
+pub(crate) fn is_large(fragment: &Fragment) -> bool {
+    fragment.width() > PIECE_BYTES as usize
+}
+
 /// What to get.
 pub(crate) struct Request {
     pub node: NodeId,
@@ -75,6 +80,8 @@ pub(crate) struct Transfers {
     now: Duration,
     /// It grows by one for each piece that comes within the timeout, and loses a quarter for any other.
     background_window: usize,
+    /// How long the last background piece from another node took. Such transfers wait a few times that.
+    background_delay: Duration,
     next_id: u64,
     active: BTreeMap<u64, Transfer>,
     /// The earliest transfer, active or not, for which each node has sent a piece since the last tick.
@@ -100,6 +107,11 @@ impl Transfer {
         (awaited && self.piece(piece.transfer, index) == *piece).then_some(index)
     }
 
+    /// When the earliest of the awaited pieces was asked for.
+    fn waits_since(&self) -> Option<Duration> {
+        Some(self.asked[self.pieces.iter().position(Option::is_none)?])
+    }
+
     fn in_flight(&self) -> usize {
         self.pieces.iter().filter(|it| it.is_none()).count()
     }
@@ -123,6 +135,7 @@ impl Transfers {
             timeout,
             now: Duration::ZERO,
             background_window: WINDOW,
+            background_delay: Duration::ZERO,
             next_id,
             active: BTreeMap::new(),
             arriving: BTreeMap::new(),
@@ -158,6 +171,15 @@ impl Transfers {
         used >= self.background_window
     }
 
+    /// Whether fetching these segments, each given by a fragment, keeps the background window full.
+    pub(crate) fn is_filled_by(&self, segments: impl Iterator<Item = Fragment>) -> bool {
+        let at_once = |it: Fragment| {
+            usize::from(it.needed) * it.width().div_ceil(PIECE_BYTES as usize).min(WINDOW)
+        };
+        // Twice over, as some pieces come from this node's own disk, and transfers end unevenly.
+        segments.filter(is_large).map(at_once).sum::<usize>() > 2 * self.background_window
+    }
+
     pub(crate) fn cancel(&mut self, id: u64) {
         self.active.remove(&id);
     }
@@ -174,7 +196,8 @@ impl Transfers {
         transfer.pieces[index] = Some(payload);
         (transfer.timeouts, transfer.deadline) = (0, None);
         let Request { node, bulk, background, .. } = transfer.request;
-        let is_prompt = self.now <= transfer.asked[index] + self.timeout;
+        let asked = transfer.asked[index];
+        let is_prompt = self.now <= asked + self.timeout;
         if !background {
             transfer.ask_next(id, self.now, outbox);
         }
@@ -183,12 +206,19 @@ impl Transfers {
             self.cancel(id);
         }
         if background {
+            // What was asked for no sooner may be behind this piece on this node's own link.
+            let behind = self.active.values_mut().filter(|it| it.waits_since() >= Some(asked));
+            behind.filter(|it| it.request.background).for_each(|it| it.deadline = None);
             let (least, most) = BACKGROUND_WINDOW.into_inner();
             if !is_prompt {
                 self.background_window = least.max(self.background_window * 3 / 4);
             }
             // This node's own disk says nothing of its link.
-            let may_grow = is_prompt && node != outbox.me && self.background_window < most;
+            let is_remote = node != outbox.me;
+            if is_remote {
+                self.background_delay = (self.now - asked).min(2 * BULK_WAIT * self.timeout);
+            }
+            let may_grow = is_prompt && is_remote && self.background_window < most;
             if self.fill_background_window(outbox) && may_grow {
                 self.background_window += 1;
                 self.fill_background_window(outbox);
@@ -218,7 +248,10 @@ impl Transfers {
             if arriving.get(&transfer.request.node).is_some_and(|earliest| *earliest < id) {
                 transfer.deadline = None;
             }
-            let timeout = self.timeout * if transfer.request.bulk { BULK_WAIT } else { 1 };
+            let mut timeout = self.timeout * if transfer.request.bulk { BULK_WAIT } else { 1 };
+            if transfer.request.background {
+                timeout = timeout.max(3 * self.background_delay);
+            }
             if now < *transfer.deadline.get_or_insert(now + timeout) {
                 return true;
             }

@@ -253,6 +253,15 @@ impl SegmentCoordinator {
         self.placements.get(&piece.fragment.segment)?.supply(piece)
     }
 
+    /// Keeps a rebuilt fragment for a node that has others to pull first.
+    pub(crate) fn pulling(&mut self, node: NodeId, fragment: &Fragment, now: Duration) {
+        if let Some(placement) = self.placements.get_mut(&fragment.segment)
+            && placement.template() == fragment.at(0)
+        {
+            placement.note_progress(node, false, now);
+        }
+    }
+
     /// No manifest that this node has yet to apply rests on an answer from before this time.
     pub(crate) fn horizon(&self, shard: ShardId, context: &Context) -> Duration {
         let open = self.placements.values().filter_map(Placement::prospect);
@@ -358,7 +367,10 @@ impl SegmentCoordinator {
         let mut idle = 0;
         while idle < self.duties.len() && self.rate_limiter.allows(context.now) {
             let small = bytes < context.config.fetch_bytes / 2;
-            if rebuilds >= *if small { REBUILDS.end() } else { REBUILDS.start() } {
+            // More would only queue, while their segments pass to other helpers.
+            let fetching = self.placements.values().filter(|it| it.is_fetching());
+            let is_link_full = context.transfers.is_filled_by(fetching.map(Placement::template));
+            if is_link_full || rebuilds >= *if small { REBUILDS.end() } else { REBUILDS.start() } {
                 return;
             }
             self.turn = (self.turn + 1) % self.duties.len();

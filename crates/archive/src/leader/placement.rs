@@ -21,6 +21,7 @@ use crate::{
     model::layout::Manifest,
     model::message::{Message, Piece},
     planning::redundancy::Plan,
+    transfer::is_large,
 };
 
 /// The wait before a request or a proposal is repeated.
@@ -52,7 +53,10 @@ impl Purpose {
 }
 
 enum Stage {
-    Fetching,
+    Fetching {
+        /// When it began, or the nodes that await a repair were last told that it goes on.
+        told: Option<Duration>,
+    },
     Encoding,
     /// With every fragment to supply, except for a seal.
     Asking {
@@ -114,7 +118,7 @@ impl Placement {
     }
 
     fn new(segment: SegmentId, purpose: Purpose, manifest: Manifest, plan: Option<Plan>) -> Self {
-        let (stage, held) = (Stage::Fetching, BTreeMap::new());
+        let (stage, held) = (Stage::Fetching { told: None }, BTreeMap::new());
         let (pulled, progressed) = Default::default();
         Self { segment, purpose, manifest, plan, stage, held, proposed: None, pulled, progressed }
     }
@@ -129,7 +133,7 @@ impl Placement {
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
-        matches!(self.stage, Stage::Fetching)
+        matches!(self.stage, Stage::Fetching { .. })
     }
 
     pub(crate) fn fetched(&mut self, bytes: Bytes, context: &mut Context) {
@@ -226,6 +230,15 @@ impl Placement {
             return Progress::Over;
         }
         let now = context.now;
+        if is_large(&self.template())
+            && let (Stage::Fetching { told }, Purpose::Repair(nodes)) =
+                (&mut self.stage, &self.purpose)
+            && now >= *told.get_or_insert(now) + RETRY
+        {
+            *told = Some(now);
+            let message = Message::Rebuilding(self.segment);
+            nodes.iter().for_each(|node| context.outbox.send(*node, &message));
+        }
         // A node that has been down since it answered may have lost its disk, so it is asked again.
         self.held.retain(|node, asked| context.is_steady(*node, *asked));
         let Stage::Asking { since, asked, .. } = &mut self.stage else { return Progress::Going };

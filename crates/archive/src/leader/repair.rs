@@ -32,6 +32,10 @@ const REQUEST_LIFE: Duration = Duration::from_millis(1500);
 /// Segments are divided afresh this often, so that a helper that is slow or stuck holds up none.
 const RESHUFFLE: Duration = Duration::from_secs(30);
 
+/// A helper that is slow to fetch a segment keeps saying so. For this long after, no other is asked for
+/// that one while there are more to ask for, or on thin links each helper would fetch every segment.
+const CLAIM_LIFE: Duration = Duration::from_secs(10);
+
 /// A region's keepers are given up for the helpers if the oldest segment has been lacking for this long.
 const KEEPERS_TIME: Duration = Duration::from_secs(10);
 
@@ -48,6 +52,8 @@ struct ShardRepairs {
     ask_from: u64,
     /// The first segment of its last request, and since when that has been the first.
     oldest: Option<(u64, Duration)>,
+    /// The segments that a helper is fetching for this node, and when it last said so.
+    claims: BTreeMap<u64, Duration>,
     /// What each node has asked of this one, and when.
     requests: BTreeMap<NodeId, (BTreeSet<u64>, Duration)>,
     /// Where the search among those goes on from.
@@ -105,6 +111,14 @@ impl Repairs {
         self.shards[shard.index()].requests.insert(from, (segments.into_iter().collect(), now));
     }
 
+    /// Notes that a helper is fetching this segment for this node.
+    pub(crate) fn begun(&mut self, segment: SegmentId, now: Duration) {
+        let claims = &mut self.shards[segment.shard.index()].claims;
+        if claims.len() < MAX_ASKED {
+            claims.insert(segment.number, now);
+        }
+    }
+
     /// Notes that a node has synced its fragment of this segment since it asked.
     pub(crate) fn repaired(&mut self, node: NodeId, segment: SegmentId) {
         if let Some((asked, _)) = self.shards[segment.shard.index()].requests.get_mut(&node) {
@@ -150,15 +164,17 @@ impl ShardRepairs {
             let fragment = context.own_fragment(SegmentId { shard, number });
             number < unbuilt && fragment.is_some_and(|it| !holder.is_busy_with(&it))
         };
-        let mut lacking: Vec<_> = local_inventory
-            .repairable(shard, 0, context)
-            .filter(unattended)
-            .take(MAX_ASKED)
-            .collect();
+        self.claims.retain(|_, at| context.now < *at + CLAIM_LIFE);
+        let unclaimed = |number: &u64| !self.claims.contains_key(number);
+        let repairable = || local_inventory.repairable(shard, 0, context).filter(unattended);
+        let mut lacking = Vec::from_iter(repairable().filter(unclaimed).take(MAX_ASKED));
+        if lacking.is_empty() {
+            lacking.extend(repairable());
+        }
         // A few more take turns: the oldest may be stuck, and the lost may turn up.
         let (first, oldest) = (self.ask_from, lacking.len());
         let others = local_inventory.lacking(shard).skip_while(|&n| n < first).filter(unattended);
-        let others = others.filter(|number| lacking.binary_search(number).is_err());
+        let others = others.filter(|it| unclaimed(it) && lacking.binary_search(it).is_err());
         lacking.extend(Vec::from_iter(others.take(MAX_ASKED / 8)));
         self.ask_from = lacking[oldest..].last().map_or(0, |last| last + 1);
         lacking

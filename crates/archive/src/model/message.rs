@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     model::format::{self, FormatError},
     model::fragment::Fragment,
-    model::ids::{NodeId, ShardId},
+    model::ids::{NodeId, SegmentId, ShardId},
     model::stamp::Stamp,
     model::stats::Health,
 };
 
 /// The version of the datagrams that archives exchange.
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 
 /// The most segments that a [`Report`] names.
 pub(crate) const MAX_REPORTED: usize = 64;
@@ -45,6 +45,10 @@ pub(crate) enum Message {
     Arrive { shard: ShardId, process: u64 },
     /// A helper tells a node that too few fragments are left to rebuild this one from.
     Lost(Fragment),
+    /// Answers `Hold`: the fragment is being pulled, or waits its turn to be.
+    Pulling(Fragment),
+    /// A helper tells a node that it is still fetching a segment that the node asked it for.
+    Rebuilding(SegmentId),
 }
 
 /// An answer repeats all of this, so one meant for an earlier process cannot be mistaken.
@@ -116,9 +120,11 @@ impl Message {
             Self::Get(piece) | Self::Got(piece) | Self::Absent(piece) | Self::Unreadable(piece) => {
                 sound(&piece.fragment) && piece.range().end <= piece.fragment.width()
             }
-            Self::Hold { fragment, .. } | Self::Held { fragment, .. } | Self::Lost(fragment) => {
-                sound(fragment) && !fragment.is_kept()
-            }
+            Self::Hold { fragment, .. }
+            | Self::Held { fragment, .. }
+            | Self::Lost(fragment)
+            | Self::Pulling(fragment) => sound(fragment) && !fragment.is_kept(),
+            Self::Rebuilding(segment) => segment.shard.index() < shards,
             Self::Report(it) => it.shard.index() < shards && it.lacking.len() <= MAX_REPORTED,
             Self::Call { shard, .. } | Self::Rebuild { shard, .. } => shard.index() < shards,
             Self::Arrive { shard, .. } => shard.index() < shards && !shard.is_annex(),

@@ -15,7 +15,7 @@ use crate::{
     model::message::{Message, Piece},
     model::stamp::Stamp,
     output::{Fault, Output},
-    transfer::{PIECE_BYTES, Request},
+    transfer::{Request, is_large},
 };
 
 /// Each queue here is this long at most. A request beyond it is dropped, and comes again.
@@ -65,21 +65,25 @@ impl Holder {
             return;
         }
         self.rebuild(fragment, context);
+        let is_repair = context.own_fragment(fragment.segment) == Some(fragment);
+        // Every helper may offer several at once, which a thin link could not carry in time.
+        let background = is_repair && is_large(&fragment);
         if let Some(asker) = self.busy.get_mut(&fragment) {
             *asker = Some(leader);
+            if background && self.pulls.values().any(|it| *it == fragment) {
+                context.outbox.send(leader.0, &Message::Pulling(fragment));
+            }
         } else if supplied {
             let range = 0..fragment.width() as u32;
-            let is_repair = context.own_fragment(fragment.segment) == Some(fragment);
             let most = if is_repair { MAX_UNWRITTEN_BYTES_FOR_REPAIR } else { MAX_UNWRITTEN_BYTES };
             if self.unwritten_bytes >= most {
                 return;
             }
             let is_deposit = !is_repair && fragment.generation == 1;
             // A leader may be storing any number of blobs, so even small ones can fill its link.
-            let bulk = is_deposit || range.end > PIECE_BYTES;
+            let bulk = is_deposit || is_large(&fragment);
             let time_limit = if bulk { BULK_TIME_LIMIT } else { TIME_LIMIT };
-            let request =
-                Request { node: leader.0, fragment, range, time_limit, bulk, background: false };
+            let request = Request { node: leader.0, fragment, range, time_limit, bulk, background };
             self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
             self.busy.insert(fragment, Some(leader));
         } else if self.early.len() < MAX_QUEUED {

@@ -11,8 +11,8 @@ fn archive() -> Archive {
 #[test]
 fn another_version_is_refused_by_name() {
     assert_eq!(archive().apply(SHARD, &[2, 0, 0]), Err(FormatError::Version("log entry", 2)));
-    let refusal = archive().handle_datagram(NodeId(1), vec![9, 0].into());
-    assert_eq!(refusal, Err(FormatError::Version("datagram", 9)));
+    let refusal = archive().handle_datagram(NodeId(1), vec![8, 0].into());
+    assert_eq!(refusal, Err(FormatError::Version("datagram", 8)));
     assert_eq!(Snapshot::decode(&[9; 20]).unwrap_err(), FormatError::Version("snapshot", 9));
 }
 

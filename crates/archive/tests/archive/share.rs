@@ -238,9 +238,8 @@ fn begin_a_rebuild_over_thin_links() -> (World, [NodeId; 5], u64) {
     (world, nodes, before)
 }
 
-/// What is left of bug C4.
+/// Bug C4.
 #[test]
-#[should_panic(expected = "lack their share after 300 s")]
 fn a_rebuild_over_thin_links_repeats_little() {
     let (mut world, nodes, before) = begin_a_rebuild_over_thin_links();
     await_share(&mut world, &[nodes[1]], 300, |_| {});
