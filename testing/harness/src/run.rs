@@ -1,10 +1,11 @@
 //! `hawser-load run`: a whole workload on this machine.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use hawser_checker::{Besieged, Observations, RelayMetrics, Report, Search};
 use hawser_workload::{Part, Time};
 
@@ -38,6 +39,12 @@ pub(crate) struct Options {
     // journal/decisions/the-backlog-waits-on-the-phones.md.
     #[arg(long, value_name = "LIST")]
     pub(crate) client_cores: Option<Cores>,
+    /// In set-up and the drain, connect the offline devices only so many at a time
+    // This lets a run end on relays whose `limits.connections` cannot hold every device at once. It
+    // is off because devices that keep dialling hide a stall that a new connection cures. See
+    // journal/bugs/n436-full-relays-shut-out-senders.md.
+    #[arg(long, value_name = "COUNT", conflicts_with = "peer")]
+    shift: Option<NonZeroUsize>,
     /// Poison a commit to the largest group after this many seconds, and time the recovery
     // This tests the recovery from poison. With `path-secrets` at 8,000 members, those online had
     // keys again in 11.4 s, and in 31 and 52 s on a loaded machine. It is off because the checker
@@ -77,6 +84,11 @@ pub(crate) enum Peer {
 
 pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let plan = options.script.plan()?;
+    let rounds = past::rounds(&plan);
+    ensure!(
+        options.shift.is_none() || rounds.is_empty() && plan.workload().population.push == 0.0,
+        "neither a past nor push can be set up in shifts"
+    );
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let out = options.out.canonicalize()?;
     for stale in ["report.json", "report.html"] {
@@ -97,7 +109,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         add_distance: true,
         poison: options.poison.map(|after| (Duration::from_secs(after), options.spoil)),
         assault: options.attack,
-        shift: None,
+        shift: options.shift.map(NonZeroUsize::get),
         deadline: None,
         stand_in: false,
     };
@@ -110,7 +122,6 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         conductor.cue(&Cue::Subscribe(service.subscription()?))?;
         performance::settle(&mut conductor)?;
     }
-    let rounds = past::rounds(&plan);
     performance::play_past(&mut conductor, &rounds, |at| {
         stage.set_clock_back(rounds[at].age + calendar::span(&plan))
     })?;
