@@ -94,9 +94,13 @@ impl FetchWindows {
 
 impl Window {
     fn resize(&mut self, bytes: usize, delay: Duration, is_far: bool, timing: &Timing) {
-        let (beats, increase) = if is_far { (2, INCREASE_BYTES) } else { (1, 0) };
-        let factor =
-            (beats * timing.heartbeat + self.other_delay).div_duration_f64(delay).clamp(0.5, 2.0);
+        // Importers share a link, so one that took the others' queue for another cause would starve
+        // them. Their target grows only as the election timeout does, when the cluster is starved.
+        let (target, increase) = match is_far {
+            true => ((2 * timing.heartbeat).max(timing.election_timeout / 3), INCREASE_BYTES),
+            false => (timing.heartbeat + self.other_delay, 0),
+        };
+        let factor = target.div_duration_f64(delay).clamp(0.5, 2.0);
         let is_late_anyway = factor < 1.0 && self.bytes == MIN_BYTES;
         self.late_answers = if is_late_anyway { self.late_answers + 1 } else { 0 };
         if self.late_answers == LATE_ANSWERS {

@@ -4,7 +4,7 @@
 //! whole items; one too big for a frame is cut into pieces, and the first of those is preceded by
 //! the batch's size. *Express* items (node heartbeats, heartbeats)
 //! jump the queue and ride between the pieces, so a 16 MB entry cannot make its sender look dead.
-//! They never cause a frame by themselves.
+//! They never cause a frame by themselves. On a thin link the pieces shrink, so that they still get by.
 //!
 //! The receiver drops frames that come late or twice, and batches that have lost a piece.
 
@@ -14,11 +14,13 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use crate::codec::{Malformed, Reader, Writer, put_varint};
+use crate::config::Timing;
 use crate::wire::{Item, Route};
 
 /// The largest datagram that can be sent.
 pub const MAX_DATAGRAM_BYTES: usize = 64 << 20;
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
+const MIN_PIECE_BYTES: usize = 4 << 10;
 const MAX_EXPRESS_BYTES: usize = 256 << 10;
 /// No frame is larger: a piece, the express items, and room for the one that overshot.
 pub(crate) const MAX_FRAME_BYTES: usize = 2 << 20;
@@ -104,6 +106,9 @@ pub(crate) struct Outbox {
     queued_bytes: usize,
     /// All that has ever been queued.
     offered_bytes: u64,
+    /// What a piece is held to, while the link is too thin for a whole one.
+    piece_limit: Option<usize>,
+    last_frame_bytes: usize,
     /// Whether part of the first batch has gone.
     cut: bool,
     /// Whether there is a reason to send, apart from the batches.
@@ -142,6 +147,21 @@ impl Outbox {
             *self = Self { number, offered_bytes, ..Self::new(self.session) };
         }
         self.state = state;
+    }
+
+    /// The link is no longer busy with the last frame. If that took half an election timeout, pieces
+    /// shrink to what it carries in a heartbeat. Each full one then lets the next be twice as large.
+    pub(crate) fn note_drained(&mut self, now: Instant, timing: &Timing) {
+        let took = self.sent.map_or(Duration::ZERO, |sent| now.saturating_duration_since(sent));
+        if self.piece_limit.is_some() || took > timing.election_timeout / 2 {
+            let fits =
+                (self.last_frame_bytes as f64 * timing.heartbeat.div_duration_f64(took)) as usize;
+            self.piece_limit = Some(fits.clamp(MIN_PIECE_BYTES, self.piece_bytes()));
+        }
+    }
+
+    fn piece_bytes(&self) -> usize {
+        self.piece_limit.unwrap_or(PIECE_BYTES)
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
@@ -240,7 +260,7 @@ impl Outbox {
 
     pub(crate) fn frame(&mut self, now: Instant) -> Option<Bytes> {
         let waiting = self.batches.front().map_or(0, Writer::len);
-        let (express, piece) = (self.express.len(), waiting.min(PIECE_BYTES));
+        let (express, piece) = (self.express.len(), waiting.min(self.piece_bytes()));
         if express + piece == 0 {
             return None;
         }
@@ -264,19 +284,22 @@ impl Outbox {
         }
         self.queued_bytes -= piece;
         self.overflowed = self.queued_bytes > 0;
-        self.sent = Some(now);
+        if piece == self.piece_bytes() {
+            self.piece_limit = Some(2 * piece).filter(|limit| *limit < PIECE_BYTES);
+        }
+        (self.sent, self.last_frame_bytes) = (Some(now), frame.len());
         Some(frame.freeze())
     }
 }
 
 /// Reserves room for a whole batch at its first piece. Growing the buffer instead would copy most
-/// of it again and again.
+/// of it again and again. A small piece reserves less in proportion.
 fn buffer_for_batch(input: &mut Reader) -> Result<BytesMut, Malformed> {
     let bytes = usize::try_from(input.varint()?).unwrap_or(usize::MAX);
-    if input.0.len() != PIECE_BYTES {
+    if !(MIN_PIECE_BYTES..=PIECE_BYTES).contains(&input.0.len()) {
         return Err(Malformed("batch"));
     }
-    Ok(BytesMut::with_capacity(bytes.min(MAX_RESERVED_BYTES)))
+    Ok(BytesMut::with_capacity(bytes.min(MAX_RESERVED_BYTES / PIECE_BYTES * input.0.len())))
 }
 
 fn is_full(batch: &Writer) -> bool {

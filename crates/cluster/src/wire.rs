@@ -25,7 +25,7 @@ use crate::request::Request;
 use crate::restart_marker::Tenure;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 15;
+pub(crate) const VERSION: u8 = 16;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),

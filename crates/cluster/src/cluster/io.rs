@@ -35,6 +35,11 @@ impl Cluster {
         self.context.set_time(now);
         let Some(peer) = self.context.peers.get_mut(&node) else { return };
         let was_down = peer.outbox(lane).state() == LinkState::Down;
+        if (lane, peer.outbox(lane).state(), state)
+            == (Lane::Log, LinkState::Busy, LinkState::Ready)
+        {
+            peer.outbox(lane).note_drained(now, &self.context.config.timing);
+        }
         peer.outbox(lane).set_state(state);
         if lane == Lane::Log && state == LinkState::Down && !was_down {
             if peer.lose() {

@@ -44,9 +44,14 @@ fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
     come_back_by_a_thin_way_in(81..82);
 }
 
-/// What is left of bug N470.
+/// Bug N470. With the last two, importers that differ in their target delays starve one shard.
 #[test]
-#[should_panic(expected = "writes go on under the load")]
+fn a_region_with_a_thin_way_in_regains_its_votes_with_seeds_that_once_failed() {
+    [83..86, 89..90, 173..174, 188..189].into_iter().for_each(come_back_by_a_thin_way_in);
+}
+
+#[test]
+#[ignore = "takes a quarter of an hour"]
 fn a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed() {
     come_back_by_a_thin_way_in(82..400);
 }
@@ -93,13 +98,18 @@ fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_l
     assert_votes_are_regained(
         81,
         |world| narrow_the_ways_out(world, 2 * OFFERED_BYTES_PER_S * 7 / 10),
-        |cluster| assert!(!cluster.serving(), "the links are too wide"),
+        |cluster| {
+            let offered = 75 * u64::from(OFFERED_BYTES_PER_S) / PADDING as u64;
+            let is_thin =
+                cluster.status().shards.iter().all(|it| it.applied + it.lag < offered / 2);
+            assert!(is_thin, "the links are too wide");
+            assert_votes(cluster);
+        },
     );
 }
 
-/// What is left of bug N511.
+/// Bug N511.
 #[test]
-#[should_panic(expected = "writes go on under the load")]
 fn a_region_with_thin_ways_out_regains_its_votes_whatever_the_seed() {
     for seed in 82..120 {
         assert_votes_are_regained(
