@@ -44,6 +44,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A recovery code is a numbered invitation, whose device revokes the others](decisions/recovery-codes.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](decisions/accounts-are-device-lists.md)
 - [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
+- [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
@@ -171,7 +172,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
 - [An account changes in one step](decisions/accounts-change-in-one-step.md)
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
-- [Nodes that have all restarted wait for the operator](decisions/a-full-restart-waits-for-the-operator.md)
+- [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
@@ -186,6 +187,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 - [No member can stop a group: bound what is handed on, and let a removal stand alone](decisions/no-member-can-stop-a-group.md)
 - [Token buckets leave senders time between commits](decisions/commits-are-paced.md)
+- [Held messages are paged out to the store](decisions/held-messages-are-paged.md)
 - [After a poisoned commit, reseat the group instead of resetting it](decisions/reseat-after-poison.md)
 - [A device reseats only on evidence that the committer signed](decisions/reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](decisions/names-are-signed.md)
