@@ -31,7 +31,7 @@ Having a shard that is nearly level give way to the one that is furthest behind 
 - A trace of those showed why a shard starved. An importer whose smallest requests were late took that delay for none of its own making, and allowed itself 200 ms more. The delay was the other importers' queue. Two had so raised their
   targets, and had windows of 75 to 110 KB against the third's 25. All requests to another region now have one target, which grows only with the election timeout. Raising every starved importer's target instead failed 8 of 56 seeds.
 
-With both, none of the seeds from 81 to 399 failed.
+With both, none of the seeds from 81 to 399 failed. With the equal targets alone, 10 of 80 did.
 
 **Cost.** The decision has it. A region that gets less than half of the log's rate still falls behind, and so counts as lost: to keep it level, a minority's link would have to be able to stop the writes.
 

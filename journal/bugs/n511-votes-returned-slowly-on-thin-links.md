@@ -24,7 +24,7 @@ Now a connection that is busy with one frame for half an election timeout [gets 
 |---|---|---|
 | 100 ms | 100 ms | None of 24. But fetches are sized to take 200 ms, and [N470's](n470-a-shards-catch-up-is-starved.md) scene then failed 6 of 30 without its own fix |
 | 300 ms | 300 ms | 1 of 24 |
-| 300 ms, as chosen | 100 ms | None of 60 |
+| 300 ms, as chosen | 100 ms | None of 200 |
 
 **Cost.** More frames on a thin link, and version 16 between peers, as a first piece may now be short. A real socket may hold 512 KiB before it counts as busy, so on a link that has only just become thin the first heartbeats can still be late.
 

@@ -80,7 +80,7 @@ pub(crate) struct Transfers {
     now: Duration,
     /// It grows by one for each piece that comes within the timeout, and loses a quarter for any other.
     background_window: usize,
-    /// How long the last background piece from another node took. Such transfers wait a few times that.
+    /// How long the last full background piece from another node took. Such transfers wait a few times that.
     background_delay: Duration,
     next_id: u64,
     active: BTreeMap<u64, Transfer>,
@@ -206,16 +206,16 @@ impl Transfers {
             self.cancel(id);
         }
         if background {
-            // What was asked for no sooner may be behind this piece on this node's own link.
-            let behind = self.active.values_mut().filter(|it| it.waits_since() >= Some(asked));
-            behind.filter(|it| it.request.background).for_each(|it| it.deadline = None);
             let (least, most) = BACKGROUND_WINDOW.into_inner();
             if !is_prompt {
                 self.background_window = least.max(self.background_window * 3 / 4);
             }
             // This node's own disk says nothing of its link.
             let is_remote = node != outbox.me;
-            if is_remote {
+            if is_remote && piece.length == PIECE_BYTES {
+                // What was asked for no sooner may be behind this piece on this node's own link.
+                let behind = self.active.values_mut().filter(|it| it.waits_since() >= Some(asked));
+                behind.filter(|it| it.request.background).for_each(|it| it.deadline = None);
                 self.background_delay = (self.now - asked).min(2 * BULK_WAIT * self.timeout);
             }
             let may_grow = is_prompt && is_remote && self.background_window < most;

@@ -132,7 +132,8 @@ fn a_relay_that_lacks_one_shard_serves_the_rest_for_a_while_if_links_are_full() 
         let policy = open_policy(&port.world, 2);
         let heavy = Users::new(&mut port.world).found(&mut port.world, 2, policy);
         port.talk(2000);
-        (0..20).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(7000), 0));
+        // Behind smaller messages the pieces would shrink, and it would keep hearing the leader.
+        (0..3).for_each(|_| _ = say(&mut port.world, 2, heavy, &"x".repeat(47_000), 0));
         let is_current = |port: &Port| port.world.servers[1].cluster().unwrap().is_current();
         while is_current(&port) {
             assert!(port.world.elapsed() < ms(60_000), "it never fell behind");
