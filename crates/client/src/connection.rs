@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::limits::RETURN_MS;
 use hawser_protocol::packed::Aliases;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Referral, Relay, Request};
 
@@ -327,6 +328,12 @@ impl Connection {
     ) {
         self.abandon(link, wait_ms, rng, now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
+    }
+
+    /// The relay has given the device's place to another. It stays away unless its user needs it.
+    pub(crate) fn evicted(&mut self, wait_ms: u64, rng: &mut DeviceRng, now_ms: u64) {
+        let wait_ms = wait_ms.min(RETURN_MS);
+        self.search = Some(Search::starting_by(now_ms + wait_ms + rng.below(wait_ms)));
     }
 
     /// Gives up the current link, unless its relay has explained why it does not answer.

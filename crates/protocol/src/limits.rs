@@ -191,6 +191,8 @@ pub const FOUND_ACCOUNTS: usize = 200;
 
 /// The most relays that a device remembers, the retired ones included.
 pub const RELAYS: usize = 256;
+/// The longest that a full relay may ask an idle device to stay away. The device adds up to as much.
+pub const RETURN_MS: u64 = 60_000;
 
 /// The largest file.
 pub const FILE_BYTES: usize = 25 << 20;

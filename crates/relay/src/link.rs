@@ -180,6 +180,8 @@ pub struct Advice {
     pub delay_ms: u32,
     /// Whether that is clearly worse than at other relays.
     pub is_slow: bool,
+    /// Whether another relay that is not slow has room beyond its reserve.
+    pub has_room_elsewhere: bool,
     /// The other relays.
     pub destinations: Vec<Destination>,
 }

@@ -14,6 +14,7 @@ use super::Device;
 use super::requests::Cursors;
 use super::window::ReceiveWindow;
 use crate::connection::LinkId;
+use crate::connection::Wait;
 use crate::context::Scope;
 use crate::event::{Event, Trouble};
 use crate::group::Group;
@@ -321,9 +322,17 @@ impl Device {
             }
             self.cx.output.event(Event::Rejected(denial));
         } else {
+            let is_evicted = reason == Reason::Unavailable
+                && refusal.retry_after_ms > 0
+                && self.connection.is_current(link)
+                && self.wait() == Wait::Nothing;
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
             self.connection.rebuffed(link, wait_ms.into(), &mut self.cx.rng, self.cx.now_ms);
+            if is_evicted {
+                let wait_ms = refusal.retry_after_ms.into();
+                self.connection.evicted(wait_ms, &mut self.cx.rng, self.cx.now_ms);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use hawser_protocol::wire::{Busy, Policy, Referral, Subject, notice::Kind};
 
 use crate::world::{Health, World};
 
-fn pair(seed: u64, region: u32) -> (World, GroupId) {
+pub(crate) fn pair(seed: u64, region: u32) -> (World, GroupId) {
     let mut world = World::new(seed);
     world.config.region = region;
     let group = world.form_group(2, Policy::open());
@@ -18,7 +18,7 @@ fn region(world: &World, phone: usize) -> Option<usize> {
 }
 
 /// How long the first phone waits for the acknowledgement of a message sent now.
-fn wait_ms(world: &mut World, group: GroupId) -> u64 {
+pub(crate) fn wait_ms(world: &mut World, group: GroupId) -> u64 {
     let (start_ms, sent) = (world.now_ms, world.send(0, group, "hello"));
     world.run(10_000);
     let saved = |event: &GroupEvent| matches!(event, GroupEvent::Saved { id, .. } if *id == sent);

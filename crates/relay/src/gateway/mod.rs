@@ -1,6 +1,7 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
 mod chunks;
+mod eviction;
 mod feed;
 mod followed;
 mod frame;
@@ -18,6 +19,7 @@ mod session;
 mod session_memory;
 mod stats;
 mod updates;
+mod usage;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -31,6 +33,7 @@ use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
+use self::eviction::Evictor;
 use self::feed::Feed;
 pub(crate) use self::followed::FollowedGroups;
 pub use self::lanes::Lane;
@@ -123,6 +126,7 @@ pub struct Gateway {
     /// The same for the cursors in its Hellos.
     hello_limiters: HashMap<DeviceId, RequestLimiter>,
     referrer: Referrer,
+    evictor: Evictor,
     /// When a leader last told one of its devices to hold messages back.
     held_back_at: Option<Instant>,
     feed: Feed,
@@ -160,6 +164,7 @@ impl Gateway {
             limiters: HashMap::default(),
             file_limiters: HashMap::default(),
             hello_limiters: HashMap::default(),
+            evictor: Evictor::new(now.instant),
             held_back_at: None,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
@@ -186,7 +191,7 @@ impl Gateway {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
         let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
         // A device gives up the link that it has at a Challenge, so it must not get one in vain.
-        match self.objection() {
+        match self.objection(now) {
             Some((denial, referral)) => self.turn_away(now, id, denial, referral),
             None => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
         }

@@ -123,6 +123,10 @@ impl Referrer {
         Some(referral(&self.advice.destinations[index]))
     }
 
+    pub(super) fn has_room_elsewhere(&self) -> bool {
+        self.advice.has_room_elsewhere
+    }
+
     /// Somewhere with room, for a device that cannot be served here.
     pub(super) fn alternative(&mut self) -> Option<Referral> {
         self.advice.destinations.choose_weighted(&mut self.rng, |to| to.weight).ok().map(referral)

@@ -133,6 +133,7 @@ impl Gateway {
                 self.command(payer, Command::Offers(caller, asked.clone()));
             }
             (Some(kind), Phase::Open, Some((caller, payer))) => {
+                session.usage.mark();
                 session.owes_sleep |= matches!(kind, Kind::PushReport(it) if it.awake);
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
@@ -193,7 +194,7 @@ impl Gateway {
             let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
             return Err(Reason::UnsupportedVersion.because(detail));
         }
-        if self.is_full() {
+        if !self.has_place(now) {
             return Err(full());
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;

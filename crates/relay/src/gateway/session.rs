@@ -14,6 +14,7 @@ use super::outbox::Outbox;
 use super::referrer::Candidate;
 use super::seats::SeatLimit;
 use super::session_memory::{Held, Holder, SessionMemory};
+use super::usage::Usage;
 use crate::link::{Caller, SessionId};
 use crate::queue_quota::{Payer, Pool};
 
@@ -95,6 +96,7 @@ pub(super) struct Session {
     pub(super) noise: RequestLimiter,
     pub(super) seats: SeatLimit,
     pub(super) candidate: Candidate,
+    pub(super) usage: Usage,
     pub(super) outbox: Outbox,
     /// Its handshake has not been admitted yet.
     pub(super) is_queued: bool,
@@ -147,6 +149,7 @@ impl Session {
             noise: RequestLimiter::new(now),
             seats: SeatLimit::default(),
             candidate: Candidate::new(now),
+            usage: Usage::new(now),
             outbox: Outbox::default(),
             is_queued: false,
             is_put_off: false,
@@ -317,11 +320,13 @@ impl Session {
         let is_last = chunk.offset as usize + chunk.bytes.len() == chunk.size as usize;
         let ended = (is_last && chunk.rest.is_none()).then_some(chunk.group);
         self.push_notice(chunk);
+        self.usage.mark();
         Some(ended)
     }
 
     pub(super) fn push_live(&mut self, record: &Bytes, alias: u16) {
         self.fresh = true;
+        self.usage.mark();
         let before = self.outbox.weight();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
         if record.len() <= GATHERED_BYTES.0 {
@@ -331,6 +336,7 @@ impl Session {
 
     pub(super) fn push_history(&mut self, record: &Bytes, alias: u16) {
         self.fresh &= !self.outbox.is_empty();
+        self.usage.mark();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
     }
 
@@ -345,6 +351,11 @@ impl Session {
     /// which would cost far more than a write.
     pub(super) fn reassure(&mut self, delay_ms: u32) {
         self.is_urgent |= self.busy_ms < delay_ms;
+    }
+
+    /// Its next write must not be held.
+    pub(super) fn hasten(&mut self) {
+        self.is_urgent = true;
     }
 
     pub(super) fn lend(&mut self) {

@@ -21,6 +21,8 @@ pub struct Stats {
     pub refusals: crate::Refusals,
     /// Counter: connections that the gateway ended.
     pub dismissals: u64,
+    /// Those of them that were idle, and gave way as every node was full.
+    pub evictions: u64,
     /// Counter: devices advised to move to another relay.
     pub referrals: u64,
     /// Counter: records queued as they were published.

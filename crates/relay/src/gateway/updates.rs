@@ -19,6 +19,7 @@ use super::requests::reconnecting;
 use super::service::Service;
 use super::session::{Phase, Progress};
 use super::session_memory::Holder;
+use super::usage::Usage;
 use crate::link::{
     Caller, Command, Content, Page, Publication, STUCK, Seating, SessionId, Update, has_entered,
 };
@@ -261,6 +262,7 @@ impl Gateway {
         };
         (session.holder, session.is_put_off) = (Holder::Person(payer.person), false);
         session.touch(now.instant);
+        session.usage = Usage::new(now.instant);
         self.stats.greetings += 1;
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
@@ -272,6 +274,7 @@ impl Gateway {
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };
         }
         self.tell(now, caller.session, ready);
+        self.make_room(now);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {
             self.tell(now, caller.session, self.relays.0.clone().into());
         }

@@ -166,7 +166,14 @@ impl Balance {
                 to.returns = gauge::per_review(taker.intake) / hosts as f64;
             }
         }
-        Advice { delay_ms: own.delay_ms, is_slow: own.is_slow(usual_ms), destinations }
+        let has_room_elsewhere =
+            relays.iter().any(|(_, it)| it.room > it.reserve() && !it.is_slow(usual_ms));
+        Advice {
+            delay_ms: own.delay_ms,
+            is_slow: own.is_slow(usual_ms),
+            has_room_elsewhere,
+            destinations,
+        }
     }
 
     /// Where the devices of a node that is cut off should go, given the relays that it has lost.

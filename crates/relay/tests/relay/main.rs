@@ -4,6 +4,7 @@
 mod chunks;
 mod costs;
 mod delivery;
+mod evictions;
 mod files;
 mod hoards;
 mod rig;

@@ -388,7 +388,8 @@ fn a_pong_passes_the_held_writes_only_if_its_device_does_not_know_of_the_hold() 
 /// Advises the gateway of one other relay, and returns the notice that names it.
 fn advise(rig: &mut Rig, is_slow: bool, to: Destination) -> Notice {
     let destinations = vec![Destination { relay: "two".into(), ..to }];
-    rig.updates.push_back(Update::Advice(Advice { is_slow, destinations, delay_ms: 0 }.into()));
+    rig.updates
+        .push_back(Update::Advice(Advice { is_slow, destinations, ..Advice::default() }.into()));
     rig.settle();
     Referral { relay: "two".into(), gain_ms: 0 }.into()
 }

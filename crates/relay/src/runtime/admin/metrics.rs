@@ -148,6 +148,7 @@ const GATEWAYS: &[Metric<Figures>] = &[
     ("page_cache_bytes", "History kept for returning devices to share.", |it| it.gateway.cached_bytes),
     ("greetings_total", "Hellos accepted.", |it| it.gateway.greetings),
     ("dismissals_total", "Connections that the relay ended.", |it| it.gateway.dismissals),
+    ("evictions_total", "Idle connections closed as every node was full.", |it| it.gateway.evictions),
     ("referrals_total", "Devices advised to move to another relay.", |it| it.gateway.referrals),
     ("requests_total", "Requests received.", |it| it.gateway.requests),
     ("throttled_total", "Requests that gateways refused, for their rate or for overload.", |it| it.gateway.throttled),

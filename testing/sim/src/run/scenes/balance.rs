@@ -96,6 +96,27 @@ fn a_full_relay_names_one_with_room() {
     port.finish();
 }
 
+/// Bug N436. A hundred phones are left with 75 places.
+#[test]
+fn devices_take_turns_when_every_relay_is_full() {
+    let mut port = Port::new(1, 5, 25);
+    (3..5).for_each(|server| port.world.stop(server, End::Killed));
+    run_for(&mut port.world, 60_000);
+    let before = port.world.dials();
+    run_for(&mut port.world, 120_000);
+    let dials = port.world.dials() - before;
+    assert_eq!(port.devices(), [25, 25, 25, 0, 0]);
+    for _ in 0..20 {
+        let phone = port.world.phones.iter().position(|it| it.device.relay().is_none()).unwrap();
+        assert!(say(&mut port.world, phone, port.group, "hello", 2000), "after {dials} dials");
+        port.said += 1;
+    }
+    println!("{dials} dials");
+    assert!(dials <= 25 * 4, "{dials}");
+    run_for(&mut port.world, 100_000);
+    port.finish();
+}
+
 #[test]
 fn nobody_moves_while_every_link_is_full() {
     let mut port = Port::with_full_links(3);
