@@ -4,7 +4,7 @@ Bug: N380
 
 Found by: `audit/promises/regions.py cut_links`, on fifteen real relays. Six lost a third of their links, and a sender waited until they healed.
 
-Open: If several relays each lose some of their links to the others and keep a majority, sends can stall for up to about 20 s; nothing is lost.
+Open: If every relay loses about as many of its links to the others and keeps a majority, sends can stall for about 10 s; nothing is lost.
 
 **Cause.** A node serves only while it hears every shard's leader, and a leader stays while it has a majority. Several leaders that lose different links can so leave out most nodes, or all.
 [N36](n36-two-leaders-were-cut-from-each-other.md) has a stalled leader hand over after 15 s, but only to a node that serves, and there may be none. If there was one, the old leader caught up,
@@ -39,6 +39,10 @@ In one run of `regions.py cut_links` on a shared machine (seed 456188139), the l
 **A third fix.** If every node had the same degree, none gave way, and sends stalled until the links healed. A heartbeat now has a checksum of the voters that its sender hears. If a leader's has been steady for 8 s, and is unlike most of its peers',
 and most of those do not serve, it passes its shards towards shard 0's leader. Any two majorities meet, so that takes two handovers at most. The majority that hears that one node then serves. The cost is that one node leads everything until the links heal.
 
-**What is left.** The wait is still 15 s for a leader that sees most of its own peers serving.
+**A fourth fix.** The long wait was for overload, which makes echoes late. A cut link brings none. So the wait is now three election timeouts, or 1.8 s, if no lost link has brought an echo for as long.
+With twenty seeds, all the other nodes served within 5 s of a leader's losing its own region. The cost is that links which are cut for only three seconds now move shards. This was not run on real relays.
 
-**Tests.** `scenarios::cut_links::`. `some_node_serves_although_each_has_lost_half_of_its_links` was an expected failure, and `a_leader_that_leaves_out_others_gives_way_within_five_seconds` is one.
+**What is left.** If no node is better connected than another, the shards gather only after 8 s. A node then served after 9.8 s. No shorter wait was tried for that.
+
+**Tests.** `scenarios::cut_links::`, where `some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links` is expected to fail.
+`two_regions_cut_from_each_other_leave_the_serving_to_the_third` demanded that those two stay out for eight seconds. It now demands that they do so while either leads a shard, and that all serve by the end.

@@ -14,6 +14,10 @@ const LASTING: Duration = Duration::from_secs(15);
 /// The same while most nodes do not serve, when a needless handover has little to spoil.
 const LASTING_IN_OUTAGE: Duration = Duration::from_secs(4);
 
+/// The same, in election timeouts, if no echo at all has come by the lost links for as long. Overload
+/// only makes echoes late, and it stretches the timeout.
+pub(crate) const LASTING_IF_SILENT: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct Connectivity {
     degree: u32,
@@ -27,8 +31,15 @@ pub(crate) struct Connectivity {
 }
 
 impl Connectivity {
-    /// Takes the degree of each voter that is live, and whether most live nodes serve.
-    pub(crate) fn review(&mut self, degrees: &[u32], others_serve: bool, awake: Duration) {
+    /// Takes the degree of each voter that is live, and whether most live nodes serve. `silence` is
+    /// given if every other voter has been silent for that long.
+    pub(crate) fn review(
+        &mut self,
+        degrees: &[u32],
+        others_serve: bool,
+        silence: Option<Duration>,
+        awake: Duration,
+    ) {
         self.degree = degrees.len() as u32;
         let better = degrees.iter().filter(|degree| **degree > self.degree).count();
         // One lost link may as well be the fault of the node at its other end.
@@ -36,6 +47,7 @@ impl Connectivity {
         let is_worse = has_lost_several && 2 * better >= degrees.len();
         self.poor_since = is_worse.then(|| self.poor_since.unwrap_or(awake));
         let lasting = if others_serve { LASTING } else { LASTING_IN_OUTAGE };
+        let lasting = silence.map_or(lasting, |it| it.min(lasting));
         self.is_poor =
             self.poor_since.is_some_and(|since| self.is_poor || awake >= since + lasting);
     }

@@ -221,6 +221,11 @@ impl Peer {
         self.live && awake >= self.heard + timing.election_timeout
     }
 
+    /// How long it is since a new echo came.
+    pub(crate) fn unechoed_for(&self, awake: Duration) -> Duration {
+        awake - self.echo_came
+    }
+
     /// Takes it to be out of touch until its next echo.
     pub(crate) fn give_up(&mut self) {
         self.is_given_up = true;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::Cluster;
 use super::stall::FORSAKEN;
+use crate::connectivity::LASTING_IF_SILENT;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
@@ -51,7 +52,11 @@ impl Cluster {
         context.connectivity.review_circles(&circle, &circles, others_serve, context.awake);
         let degrees =
             Vec::from_iter(voters.filter_map(|(_, it)| Some(it.node_heartbeat()?.degree)));
-        context.connectivity.review(&degrees, others_serve, context.awake);
+        let mut lost =
+            context.peers.iter().filter(|(id, it)| !it.live && context.node_list.votes(**id));
+        let silence = Some(LASTING_IF_SILENT * timing.election_timeout)
+            .filter(|time| lost.all(|(_, it)| it.unechoed_for(context.awake) >= *time));
+        context.connectivity.review(&degrees, others_serve, silence, context.awake);
         if context.connectivity.is_split() {
             context.towards_first_leader = self.shards[0].towards_leader(context);
         }

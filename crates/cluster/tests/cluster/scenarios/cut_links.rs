@@ -91,14 +91,29 @@ fn some_node_serves_although_each_has_lost_half_of_its_links() {
     world.run_until("leaders are home", secs(30), |world| world.all_serve() && at_home(world));
 }
 
+/// Bug N380.
+#[test]
+fn a_leader_that_leaves_out_others_gives_way_within_five_seconds() {
+    for seed in 40..60 {
+        let mut world = World::serving(seed, 9, 3);
+        [3, 6].into_iter().for_each(|other| cut(&mut world, 0, other));
+        world.run(secs(5));
+        assert!(ids(1..9).into_iter().all(|id| world.cluster(id).serving()), "seed {seed}");
+    }
+}
+
 /// What is left of bug N380.
 #[test]
 #[should_panic(expected = "bug N380")]
-fn a_leader_that_leaves_out_others_gives_way_within_five_seconds() {
+fn some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links() {
     let mut world = World::serving(40, 9, 3);
-    [3, 6].into_iter().for_each(|other| cut(&mut world, 0, other));
-    world.run(secs(5));
-    assert!(ids(1..9).into_iter().all(|id| world.cluster(id).serving()), "bug N380");
+    for one in 0..9 {
+        [1, 3].into_iter().for_each(|step| cut(&mut world, one, (one + step) % 9));
+    }
+    world.run(secs(3));
+    let serves = |world: &World| world.processes.values().any(|it| it.cluster.serving());
+    let took = secs(3) + world.run_until("a node serves", secs(40), serves);
+    assert!(took <= secs(5), "bug N380: {took:?}");
 }
 
 /// Bug S18.
