@@ -22,7 +22,7 @@ The first version ended a transfer when all that it had *asked* for had come. Re
 | A helper says which segments it is fetching. They had passed to another every 30 s, and now do so only when no others are left | 203 to 241; 1.1 to 1.4 | 387 to 446; 1.2 to 1.5 | Over 1,500 |
 | A piece is awaited for three times as long as the last took | The same | 387 to 434; 1.2 to 1.3 | 1,010 to 1,200; 2.2 to 3.1 |
 
-At 2 MB/s it took 21 to 28 s, and at 50 MB/s 2.5 s, with each step. So at 50 KB/s it ends in about the time that the link calls for, but helpers still repeat each other's work. This fix has not been run on real relays.
+At 2 MB/s it took 21 to 28 s, and at 50 MB/s 2.5 s, with each step. So at 50 KB/s it ends in about the time that the link calls for, but helpers still repeat each other's work. The table is from before one last change: only a full piece now puts off the timeouts of those behind it, as letting short ones do so failed a test of forty nodes. This fix has not been run on real relays.
 
 **Cost.** A rebuild starts slowly, and goes no faster than keeps most of its pieces within 500 ms. A silent node that still seems live holds a segment up for longer. Reads may use their 64 MiB besides.
 The archive's datagrams have two more messages, and version 9.

@@ -4,9 +4,7 @@ Bug: N436
 
 Found by: `peak-loss.toml` on forty VMs.
 
-Open: After the loss of a minority leaves the other relays full, some sends may wait for minutes; no such run has drained to a verdict.
-
-The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
+Open: A device reads a group's backlog before it sends there, so while crowds are catching up on full links, a send can wait for minutes; nothing is lost.
 
 **How it showed.** In [that run](../runs/following-the-bottleneck.md#the-peaks-faults), all 21 survivors stayed at the 18,543 connections that 20,000 descriptors allow, throughout the drain.
 They dismissed 12,000 to 16,000 dials a second, and greeted about 2,400. The log was all but idle.
@@ -14,10 +12,10 @@ They dismissed 12,000 to 16,000 dials a second, and greeted about 2,400. The log
 **The likely cause.** That is room for 389,000 devices. The workload keeps 360,000 online, and the load generator's shifts added 24,000 or more, which took each place as it came free.
 A device with a message waiting has no better chance than any other, and backs off after each refusal. We did not trace any one sender, but a member that stayed online waited 309 s.
 
-**A fix that was not enough.** Idle devices give way. The figures at the top are from the next run, which had it.
+**A fix that was not enough.** [Idle devices give way.](../decisions/full-relays-evict-idle-devices.md) In the next run, of [unreleased code](../decisions/the-unreleased-work.md) that had it, one send still took 365 s.
 The stall of 20 s in the first run is [N590](n590-a-regions-loss-at-the-peak-stalls-sends.md).
 
-**The likely cause of what remains.** A device reads its backlog before it sends. It sends ahead only if the backlog is longer than `lead_after_records`, which assumes that a shorter one takes under a second.
+**The likely cause of what remains.** A device reads its backlog before it sends. It then sent ahead if the backlog was longer than `lead_after_records`, which is now off.
 The slowest relay had about 5,000 sessions queued for history. Each got a turn every 1.3 to 1.7 s, and 13 or 14 records a second, so 365 s is under 5,000 records. One catch-up in that run took 410 s.
 Again we traced no single sender.
 
@@ -50,6 +48,20 @@ the sender reads about 50 records a second, where another reads about 6, but it 
 
 **Cost.** Any device can make that claim, and the others then catch up at as little as an eighth of the rate. If most of a relay's returning devices have something to send, none gains.
 A change of members does not make the claim, and an answer can wait 1.5 s behind records, and not 0.75 s. The run on forty machines has not been repeated.
-One at `--scale 1000`, with 90% of devices online and 390 connections a relay, had not drained when it was stopped after over five minutes. Its machine was heavily overloaded, and the cause was not traced.
 
-**Test.** `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` is an expected failure.
+We then guessed that the sender moves because its pings wait behind the backlog. With 4 s for each, in place of 0.5 s, the sends took 25 s behind 1,000 records and 21 s behind 1,100. That still fails, and a dead relay is noticed later, so it was not kept.
+
+**Proof,** that this part has no whole fix. A message in the backlog may be the only evidence that a member's phone was revoked ([K12](k12-a-device-that-sends-ahead-of-its.md)). It is encrypted, and a captured relay may leave it out of any selection.
+So a device must read all of the backlog before it encrypts. That takes the backlog's size over the device's share of the link, and neither has a bound. If all the devices are senders, no order of service shortens the last one's wait.
+
+**On one machine.** Each row is one run of `peak-loss.toml` with `--scale 500 --shift 100`, and its whole drain. That is 4,000 devices, of which about 720 are online, and nine relays, of which five are left.
+
+| Code | `limits.connections` | Sends acknowledged, of 52,415 | Verdict |
+|---|---|---|---|
+| `5af2dfa2` | 156, or 8% over those online, as on the VMs | All | Every promise held, in 6.9 million decryptions. The faults stalled sends for 2.2 and 2.1 s |
+| `5af2dfa2` | 130, or 10% under | 52,366 | P2 and P12 were broken: devices without a place never got one, and 5.7 million deliveries were still owed |
+| With evictions | 130 | RUNC |
+
+So evictions are back. Two earlier tries had failed for a reason in the load generator: `run` had no `--shift`, and so connects every device at once in set-up and in the drain. Its 2,000 had 1,755 places in the one, and 1,950 in the other.
+
+**Tests.** `devices_take_turns_when_every_relay_is_full`. `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` and `a_sender_with_a_long_backlog_does_not_wait_for_slow_history` are expected to fail.

@@ -24,6 +24,8 @@ By arithmetic, refusals begin again only when nearly four times as many devices 
 
 ## Measured
 
+These figures are of [the unreleased code](the-unreleased-work.md) from which this was ported. The bug's entry has a later run.
+
 In the simulator, 100 phones were left with 75 places. They made 82 dials in two minutes. Twenty of those outside then sent a message, each of which was acknowledged within 2 s, and everybody had read all 130 s later.
 
 On nine real relays, 3,000 devices of both transports were left with 2,500 places, and sent 200 messages a second. Each row is one run on a shared machine.

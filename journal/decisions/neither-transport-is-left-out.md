@@ -7,7 +7,6 @@ link had been replaced, by another over QUIC (U2). Several handshakes at once fi
 
 - QUIC loses it for ten minutes if, in a connection's first 10 s, a send is neither acknowledged nor answered, or the network turns it back. Open links are judged as each new dial begins.
 - It also loses it while another of the device's QUIC handshakes has been answered and has not ended.
-- A dial gives it up if its first packet has had no answer in 0.4 s (V4).
 - It loses it for ten minutes if a connection is both slow and lossy, and a WebSocket can be opened (O10). Policed UDP looks like a thin link, and WebSocket serves both.
 
 **Not chosen.** One QUIC dial at a time, answered or not, is simpler. But a dead relay's dial would then put the next on WebSocket, so after a region's loss many devices would cost

@@ -24,7 +24,7 @@ Figures in those entries that name a commit after `414cbc76` are of the unreleas
 
 - **Features:** direct conversations, rolling upgrades, backups of the directory, revoking operators, and the Debian package. N551, N662 and N664 were bugs of those alone.
 - **Speed work:** prefetching, the write limit's probe, and N590's shorter timers. After those, `stampede.toml` on links of 7,000 packets gave no result within 280 s, which may have been their doing.
-- **Evicting idle devices from full relays.** It was built for N436, and did not fix it.
+- **Evicting idle devices from full relays.** It was built for N436, and did not fix all of it. It has [since been ported](full-relays-evict-idle-devices.md).
 - **Fixes that change a stored format for one case:** N490's and N630's. Each is a case of a wider rule.
 
 ## Leads that it left

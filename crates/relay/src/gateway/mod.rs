@@ -401,6 +401,7 @@ impl Gateway {
                 Reason::Unavailable.because(format!("idle for {idle_s} s; send a Ping sooner"))
             }
             Phase::Open => {
+                session.usage.sweep(now.instant);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);
                 return None;
