@@ -52,7 +52,7 @@ impl OpenLookups {
     pub(crate) fn ask(&mut self, lookup: Lookup, rng: &mut DeviceRng, now_ms: u64) -> Lookup {
         self.open.retain(|_, it| it.is_fresh(now_ms));
         let open = self.open.entry(lookup.id).or_insert_with(|| {
-            let nonce = if lookup.is_exact() { rng.number().max(1) } else { 0 };
+            let nonce = if lookup.needs_majority() { rng.number().max(1) } else { 0 };
             let lookup = Lookup { nonce, ..lookup };
             Open { lookup, asked_ms: now_ms, found: None, attestations: BTreeMap::new() }
         });
@@ -82,11 +82,11 @@ impl OpenLookups {
     /// Takes a Lookup's answer, once it needs no further signature.
     pub(crate) fn take(&mut self, id: LookupId, quorum: usize, now_ms: u64) -> Option<Found> {
         let open = self.open.get_mut(&id).filter(|it| it.is_fresh(now_ms))?;
-        let needed = if open.lookup.is_exact() { quorum } else { 0 };
-        let lists = &open.found.as_ref()?.lists;
+        let needed = if open.lookup.needs_majority() { quorum } else { 0 };
+        let found = open.found.as_ref()?;
         let checks = open.attestations.values_mut();
         let checks = checks
-            .map(|(it, covers)| *covers.get_or_insert_with(|| it.covers(&open.lookup, lists)));
+            .map(|(it, covers)| *covers.get_or_insert_with(|| it.covers(&open.lookup, found)));
         if checks.filter(|covers| *covers).take(needed).count() < needed {
             return None;
         }
@@ -105,6 +105,8 @@ impl Open {
 pub(crate) struct Verdicts {
     /// By device and handle, each with its time.
     given: BTreeMap<(DeviceId, String), (bool, u64)>,
+    /// When each of them enrolled that its list shows as [passed over](hawser_protocol::Account::is_passed_over).
+    pub(crate) passed_over: BTreeMap<DeviceId, u64>,
     /// The handles to look up, each with the devices that wait for a verdict.
     pub(crate) wanted: BTreeMap<String, BTreeSet<DeviceId>>,
     /// Whether any has come that a group may be waiting for.
@@ -139,6 +141,9 @@ impl Verdicts {
     pub(crate) fn give(&mut self, device: DeviceId, handle: &str, is_valid: bool, now_ms: u64) {
         if now_ms.abs_diff(self.pruned_ms) >= FRESH_MS {
             self.given.retain(|_, it| is_fresh(*it, now_ms));
+            let first =
+                |device| self.given.range((device, String::new())..).next().map(|it| it.0.0);
+            self.passed_over.retain(|device, _| first(*device) == Some(*device));
             self.pruned_ms = now_ms;
         }
         self.given.insert((device, handle.into()), (is_valid, now_ms));
