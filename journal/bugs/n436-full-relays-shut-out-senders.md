@@ -60,7 +60,7 @@ So a device must read all of the backlog before it encrypts. That takes the back
 |---|---|---|---|
 | `5af2dfa2` | 156, or 8% over those online, as on the VMs | All | Every promise held, in 6.9 million decryptions. The faults stalled sends for 2.2 and 2.1 s |
 | `5af2dfa2` | 130, or 10% under | 52,366 | P2 and P12 were broken: devices without a place never got one, and 5.7 million deliveries were still owed |
-| With evictions | 130 | RUNC |
+| With evictions | 130 | All | Every promise held, and nothing was owed. It was a debug build on a starved machine: the stalls were 6.5 and 5.1 s, and the longest delivery took 43 s. It did not yet date sessions' use, so it chose its victims less well |
 
 So evictions are back. Two earlier tries had failed for a reason in the load generator: `run` had no `--shift`, and so connects every device at once in set-up and in the drain. Its 2,000 had 1,755 places in the one, and 1,950 in the other.
 
