@@ -1,8 +1,8 @@
 # `mark_read` took a position beyond the newest
 
-Bug: CD5
+Bug: CD5, VD8
 
-Found by: following a lead of the independent tests after `e8b29c23`.
+Found by: following a lead of the independent tests after `e8b29c23`. The independent test of the clients at `5af2dfa2` found it too.
 
 **How it showed.** Kotlin's `markRead` of the largest number reported a failed database.
 
