@@ -71,7 +71,12 @@ impl Sequencer {
     /// An account has been closed, or a device of it has ended or has stocked a last-resort key package.
     pub(super) fn visit_places_of(&mut self, account: AccountId) {
         let own = &self.state.shard(self.state.layout.account_shard(account)).roll_index;
-        let devices = Vec::from_iter(own.superseded_devices(account));
+        let mut devices = Vec::from_iter(own.superseded_devices(account));
+        // A device that was passed over supersedes none, and is owed the groups of them all.
+        let list = self.state.account(account);
+        if list.valid_devices().any(|it| list.is_passed_over(it)) {
+            devices.extend(list.valid_devices().map(|it| it.id));
+        }
         for (shard, leadership) in (0..).zip(&mut self.leaderships) {
             let Some(visits) = leadership.as_mut().map(|it| &mut it.visits) else { continue };
             let index = &self.state.shard(shard).roll_index;

@@ -160,6 +160,18 @@ fn an_earlier_invitations_device_joins_although_the_later_ones_is_lost() {
     assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
 }
 
+/// Bug GD2.
+#[test]
+fn it_does_so_too_if_the_later_one_is_only_switched_off() {
+    let (mut world, group) = closed_group();
+    let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
+    let first = switch_on(&mut world, later);
+    lose(&mut world, 1);
+    world.go_offline(first);
+    let second = switch_on(&mut world, earlier);
+    assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
+}
+
 /// Bug Y4. The second phone renews on day 366, too soon after it has restocked to do so again for age.
 #[test]
 fn a_device_can_be_added_for_as_long_as_it_is_valid() {
