@@ -155,9 +155,12 @@ impl<'a> Seat<'a> {
             |step| !matches!(&step.kind, PastKind::KeepBack(devices) if devices.contains(&device)),
         );
         let kept_back = unread.next();
-        let first = self.gaps.is_empty() && from + 1 == cursor.epochs.end;
-        if first && kept_back.is_some_and(|step| step.age > RETENTION) {
-            let next_commit = unread.find(|step| matches!(step.kind, PastKind::Ask(_)));
+        let mut commits = unread.filter(|step| matches!(step.kind, PastKind::Ask(_)));
+        // Relays expire history bit by bit, so a later epoch that is as old may have a gap too.
+        let later = self.gaps.first().map_or(0, |first| (from + 1).saturating_sub(first.start));
+        let began = later.checked_sub(1).map_or(kept_back, |it| commits.nth(it as usize));
+        if from + 1 == cursor.epochs.end && began.is_some_and(|step| step.age > RETENTION) {
+            let next_commit = commits.next();
             if gap.end > from + 1 && !next_commit.is_some_and(|it| scope.may_have_expired(it)) {
                 let what = format_args!("{device} gave up its keys of epoch {from}");
                 scope.flag(Promise::Retention, what);

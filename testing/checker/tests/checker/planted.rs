@@ -365,6 +365,25 @@ fn a_gap_excuses_only_what_has_expired_and_what_needs_an_expired_commit() {
     assert!(gap(usize::MAX, DEALT_EPOCH + 10).contains(&Retention));
 }
 
+/// Bug LD3.
+#[test]
+fn a_second_gap_is_allowed_only_in_an_epoch_that_began_over_thirty_days_ago() {
+    for (days, held) in [("group.hall.past_days=30.1", false), ("group.hall.past_days=60", true)] {
+        let mut run = Run::sound(&[days]);
+        let mut founders = run.plan.groups()[HALL.index()].founders.iter().copied();
+        let device = founders.find(|d| run.plan.devices()[d.index()].kept_back.is_some()).unwrap();
+        for to in [DEALT_EPOCH + 1, DEALT_EPOCH + 2] {
+            let next = run.find(|line| {
+                (line.device, line.group) == (device, HALL)
+                    && matches!(&line.event, Event::Entered(it) if it.epoch == to)
+            });
+            let event = Event::Gap { from: to - 1, to };
+            run.lines.insert(next, Line { event, ..run.lines[next].clone() });
+        }
+        assert_eq!(broken(&run.whole()), if held { vec![] } else { vec![Retention] });
+    }
+}
+
 #[test]
 fn a_costly_commit_in_a_full_tree() {
     let calm = ["churn.join=0", "churn.leave=0", "churn.remove=0", "group.hall.tree=full"];
