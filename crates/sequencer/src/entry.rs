@@ -113,6 +113,12 @@ pub(crate) enum Action {
     Hold(DeviceId, bool),
     /// As [`Self::Sweep`], while some device holds the history from this time on.
     HeldSweep(u64),
+    /// As [`Self::Checkpoint`], just before a commit that is too large to bring its own.
+    CheckpointBeforeCommit {
+        group: GroupId,
+        epoch: u64,
+        checkpoint: Bytes,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

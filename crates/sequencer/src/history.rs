@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::format;
 
+/// Begins an item of [`Stream::Trees`] that has the tree of the epoch before its own. Any other
+/// begins with a format's version, which is never zero.
+pub(crate) const PREVIOUS_TREE: &[u8] = &[0];
+
 /// A series of stored items, whose numbers rise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Stream {
@@ -23,7 +27,7 @@ pub enum Stream {
     Checkpoints(GroupId),
     /// A device's one-time key packages.
     KeyPackages(DeviceId),
-    /// The checkpoints that came with commits, again and by epoch, for Welcomes that outlast those.
+    /// The checkpoints that commits brought, again and by epoch, for Welcomes that outlast those.
     /// A read of it gives the last item that is not beyond the range.
     Trees(GroupId),
 }

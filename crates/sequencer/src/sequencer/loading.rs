@@ -8,7 +8,7 @@ use hawser_protocol::{About, Denial, GroupId};
 
 use super::Sequencer;
 use crate::Now;
-use crate::history::Stream;
+use crate::history::{PREVIOUS_TREE, Stream};
 use crate::job::{Base, Debt, Offer, Proposals, Work};
 use crate::origin::Origin;
 use crate::output::{Output, Purpose, Ticket};
@@ -111,6 +111,10 @@ impl Sequencer {
         if load.base.is_none() && load.checkpoint.is_none() {
             let Some((reached, tree)) = items.into_iter().rfind(|it| it.0 <= epoch) else {
                 return self.loaded(group, epoch, Err(expired()));
+            };
+            let (reached, tree) = match tree.starts_with(PREVIOUS_TREE) {
+                true => (reached.saturating_sub(1), tree.slice(PREVIOUS_TREE.len()..)),
+                false => (reached, tree),
             };
             (load.reached, load.base) = (reached, Some(Base::Checkpoint(tree)));
         } else if load.base.is_none() {

@@ -8,13 +8,13 @@ use hawser_protocol::limits::KEY_HISTORY_MS;
 use hawser_protocol::wire::{BlockList, Hold, ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
-use super::MarkKind;
+use super::checkpoints::{Checkpoints, MarkKind};
 use super::group::Seat;
 use super::push::AlertRecord;
 use super::{Appended, ClaimId, Device, Group, PushState, Shard, StateMachine, Swept};
 use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
-use crate::history::{EpochStart, Stream};
+use crate::history::{EpochStart, PREVIOUS_TREE, Stream};
 use crate::layout::ShardId;
 use crate::output::{Output, Published};
 
@@ -115,19 +115,32 @@ impl StateMachine {
                 return Ok(Applied::Blocked(account, Arc::new(change)));
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
-                let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
-                if let Some(group) = group.filter(|group| group.epoch() == epoch) {
-                    let checkpoints = &mut Arc::make_mut(group).checkpoints;
-                    // A large commit follows an early one, and its Welcomes would have no other tree.
-                    // A late one may only renew a silent group's, which must not fill key history.
-                    let is_kept = effects.keeps_key_history && checkpoints.is_recent(time_ms);
-                    if is_kept && !checkpoints.has_lasting_tree() {
+                if let Some(checkpoints) = state.checkpoints_at(id, epoch) {
+                    // Format 12 told one before a commit from a silent group's only by its age.
+                    let kind = if checkpoints.has_tree_after(epoch) {
+                        MarkKind::BeforeCommit
+                    } else if keeps_key_history && checkpoints.has_lasting_tree() {
+                        MarkKind::Repeat
+                    } else if version == format::V12 && checkpoints.is_recent(time_ms) {
                         effects.append(Stream::Trees(id), epoch, checkpoint.clone());
-                    }
-                    let has_tree = effects.keeps_key_history && checkpoints.has_lasting_tree();
-                    let kind =
-                        if is_kept || has_tree { MarkKind::Repeat } else { MarkKind::Passing };
+                        MarkKind::Repeat
+                    } else {
+                        MarkKind::Passing
+                    };
                     let mark = checkpoints.add(kind, epoch, checkpoint.len(), time_ms);
+                    effects.append(Stream::Checkpoints(id), mark.number, checkpoint);
+                    return Ok(Applied::Checkpoint);
+                }
+            }
+            Action::CheckpointBeforeCommit { group: id, epoch, checkpoint } => {
+                if let Some(checkpoints) = state.checkpoints_at(id, epoch) {
+                    // Its own epoch may have a tree already, which would expire before the Welcomes.
+                    if !checkpoints.has_tree_after(epoch) {
+                        let tree = [PREVIOUS_TREE, &checkpoint].concat();
+                        effects.append(Stream::Trees(id), epoch + 1, tree.into());
+                    }
+                    let mark =
+                        checkpoints.add(MarkKind::BeforeCommit, epoch, checkpoint.len(), time_ms);
                     effects.append(Stream::Checkpoints(id), mark.number, checkpoint);
                     return Ok(Applied::Checkpoint);
                 }
@@ -203,7 +216,10 @@ impl StateMachine {
             Action::Barrier => {}
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),
-            Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),
+            Action::Lead(key) => {
+                state.continuity.note_leader(key, previous_ms, time_ms);
+                state.holds.note_leader(version, previous_ms);
+            }
             Action::Rollback { lost_ms } => state.continuity.note_lost(lost_ms),
             Action::AcknowledgeRollbacks { until_ms } => state.continuity.acknowledge(until_ms),
         }
@@ -212,6 +228,13 @@ impl StateMachine {
 }
 
 impl Shard {
+    /// A group's checkpoints, if it is still in this epoch.
+    fn checkpoints_at(&mut self, id: GroupId, epoch: u64) -> Option<&mut Checkpoints> {
+        let group =
+            self.groups.get_mut(&id).filter(|it| !it.is_disbanded() && it.epoch() == epoch)?;
+        Some(&mut Arc::make_mut(group).checkpoints)
+    }
+
     fn apply_to_list(
         &mut self,
         account: AccountId,
@@ -243,10 +266,12 @@ impl Shard {
         let record = Record::decode(bytes.clone()).map_err(|e| Reason::Malformed.because(e))?;
         let (id, number) = (record.group, record.number);
         let founded;
+        let mut has_tree = false;
         let group = match (self.groups.get_mut(&id), transition) {
             (Some(group), _) => {
                 let group = Arc::make_mut(group);
                 let ending = seats_ended_by(&record, group);
+                has_tree = group.checkpoints.has_tree_after(group.epoch());
                 group.apply(&record, transition)?;
                 if transition.is_some() && !effects.keeps_key_history {
                     group.checkpoints.note_passing();
@@ -303,7 +328,7 @@ impl Shard {
             }
             if let (Some(checkpoint), Some(mark)) = (checkpoint, group.checkpoints.newest()) {
                 effects.append(Stream::Checkpoints(id), mark.number, checkpoint.clone());
-                if effects.keeps_key_history && epoch > 0 {
+                if effects.keeps_key_history && epoch > 0 && !has_tree {
                     effects.append(Stream::Trees(id), epoch, checkpoint.clone());
                 }
             }

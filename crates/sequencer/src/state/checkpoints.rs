@@ -25,6 +25,8 @@ pub(crate) enum MarkKind {
     Lasting,
     /// It was logged later in its epoch. Key history has that tree, or an earlier one.
     Repeat,
+    /// It was logged ahead of a large commit, and key history has it under the epoch that that begins.
+    BeforeCommit,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -55,7 +57,8 @@ impl From<StoredMark> for Mark {
         let kind = match last >> KIND_SHIFT {
             0 => MarkKind::Passing,
             1 => MarkKind::Lasting,
-            _ => MarkKind::Repeat,
+            2 => MarkKind::Repeat,
+            _ => MarkKind::BeforeCommit,
         };
         Self { number, epoch, time_ms, used_ms: last & TIME_MASK, kind }
     }
@@ -120,6 +123,11 @@ impl Checkpoints {
     /// Whether key history has been given a tree of the group.
     pub(super) fn has_lasting_tree(&self) -> bool {
         self.newest().is_some_and(|it| it.kind != MarkKind::Passing)
+    }
+
+    /// Whether key history has a tree under the epoch after this one already.
+    pub(super) fn has_tree_after(&self, epoch: u64) -> bool {
+        self.newest().is_some_and(|it| it.kind == MarkKind::BeforeCommit && it.epoch == epoch)
     }
 
     /// Whether the next commit should bring a checkpoint. It does unless the newest is in key history.

@@ -3,13 +3,22 @@
 //! Such a device may leave a record until it is half a retention period old, and then stay away for a
 //! whole one. History expires by shard, and the device may not know all its groups, so a hold covers
 //! every shard. It keeps nothing extra until its device has been away for nearly half a period.
+//!
+//! Earlier releases logged no holds, and their devices left records of any age. So an upgrade holds
+//! all that was kept when the earlier release stopped, for as long as a device may stay away.
 
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::format;
 use crate::layout::ShardId;
 use crate::paged_map::PagedMap;
+
+/// Stands for every device that connected to an earlier release.
+const BEFORE_UPGRADE: DeviceId = DeviceId { high: 0, low: 0 };
+/// The time of its hold while the log's latest entry is an earlier release's.
+const ONGOING: u64 = u64::MAX;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Holds {
@@ -18,6 +27,22 @@ pub(super) struct Holds {
 }
 
 impl Holds {
+    /// Those of an earlier release's snapshot, whose latest entry has this time.
+    pub(super) fn before_upgrade(time_ms: u64) -> Self {
+        let mut holds = Self::default();
+        holds.set(BEFORE_UPGRADE, (time_ms > 0).then_some(ONGOING));
+        holds
+    }
+
+    /// A leader's first entry has this format, and follows an entry of this time.
+    pub(super) fn note_leader(&mut self, version: u8, previous_ms: u64) {
+        if version <= format::V11 {
+            self.set(BEFORE_UPGRADE, Some(ONGOING));
+        } else if self.by_device.get(&BEFORE_UPGRADE) == Some(&ONGOING) {
+            self.set(BEFORE_UPGRADE, Some(previous_ms));
+        }
+    }
+
     pub(super) fn set(&mut self, device: DeviceId, time_ms: Option<u64>) {
         if let Some(old_ms) = self.by_device.remove(&device) {
             self.by_time.remove(&(old_ms, device));
@@ -51,7 +76,13 @@ impl State {
     pub(crate) fn held_from_ms(&self, shard: ShardId, time_ms: u64) -> Option<u64> {
         let setting = &self.shard(shard).retention.setting;
         let cutoff_ms = setting.hold_cutoff_ms(time_ms);
-        let oldest_ms = self.shards().filter_map(|it| it.holds.first_from(cutoff_ms)).min()?;
-        Some(setting.held_from_ms(oldest_ms))
+        let oldest_ms = self.shards().filter_map(|it| it.holds.first_from(cutoff_ms)).min();
+        let upgraded_ms = self
+            .shards()
+            .filter_map(|it| Some(it.time_ms.min(*it.holds.by_device.get(&BEFORE_UPGRADE)?)))
+            .filter(|it| *it >= cutoff_ms)
+            .min();
+        let by_devices = oldest_ms.map(|it| setting.held_from_ms(it));
+        by_devices.into_iter().chain(upgraded_ms.map(|it| setting.cutoff_ms(it))).min()
     }
 }

@@ -46,7 +46,7 @@ impl From<Snapshot> for super::Snapshot {
             directory: old.directory,
             known_endings: old.known_endings,
             claims: old.claims,
-            holds: <_>::default(),
+            holds: super::Holds::before_upgrade(old.time_ms),
             roll_index: old.roll_index,
             revoked_clerks: old.revoked_clerks,
             clock_doubts: old.clock_doubts,

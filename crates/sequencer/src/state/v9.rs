@@ -80,7 +80,7 @@ impl From<Snapshot> for super::Snapshot {
             directory: old.directory,
             known_endings: old.known_endings,
             claims: old.claims,
-            holds: <_>::default(),
+            holds: super::Holds::before_upgrade(old.time_ms),
             revoked_clerks: <_>::default(),
             roll_index: <_>::default(),
             clock_doubts: <_>::default(),

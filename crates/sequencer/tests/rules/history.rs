@@ -1,7 +1,7 @@
 //! Trees and Welcomes, long after.
 
-use hawser_protocol::wire::{Enter, Reason, Retention};
-use hawser_sequencer::Stream;
+use hawser_protocol::wire::{Enter, Message, Reason, Retention};
+use hawser_sequencer::{FORMAT_VERSION, Stream};
 
 use crate::dock::Dock;
 use crate::phone::GROUP;
@@ -54,6 +54,86 @@ fn a_welcome_just_after_an_upgrade_outlasts_the_earlier_releases_checkpoint() {
     dock.node.fail_over();
     dock.join(absent);
     assert_eq!(dock.members(), [0, absent]);
+}
+
+/// Offers a commit of over 1 MiB that adds a new phone.
+fn add_in_a_large_commit(dock: &mut Dock) -> usize {
+    let absent = dock.enrol();
+    let crowd = Vec::from_iter((0..2000).map(|_| dock.enrol()).chain([absent]));
+    let adds = crowd.into_iter().map(|it| dock.add(it)).collect();
+    let commit = dock.build(0, adds);
+    assert!(commit.encoded_len() > 1 << 20);
+    assert_eq!(dock.refusal(0, commit), None);
+    absent
+}
+
+/// Bug SD1. Key history has no tree of the group, or one that is about to expire.
+#[test]
+fn a_welcome_in_a_large_commit_has_a_tree_for_as_long_as_it_is_kept() {
+    for (version, quiet_days) in [(11, 1.0), (FORMAT_VERSION, 80.0)] {
+        let mut dock = Dock::open(1);
+        dock.node.host.version = version;
+        dock.node.host.history.remove(&Stream::Trees(GROUP));
+        dock.node.skip_days(1.0);
+        dock.commit(0, vec![]);
+        dock.node.host.version = FORMAT_VERSION;
+        dock.node.fail_over();
+        dock.node.skip_days(quiet_days);
+        let absent = add_in_a_large_commit(&mut dock);
+        dock.follow();
+        dock.commit(0, vec![]);
+        [40.0, 660.0].into_iter().for_each(|days| dock.node.skip_days(days));
+        dock.node.fail_over();
+        dock.join(absent);
+        assert_eq!(dock.members(), [0, absent]);
+    }
+}
+
+/// The archive takes each number of a stream once.
+#[test]
+fn a_large_commit_that_is_lost_after_its_checkpoint_leaves_one_tree_for_the_next_epoch() {
+    let mut dock = Dock::open(2);
+    dock.node.skip_days(1.0);
+    let mut commit = dock.build(1, vec![]);
+    commit.welcome = vec![0; 1 << 20].into();
+    dock.node.host.stalled = true;
+    dock.send(1, commit);
+    assert!(dock.node.commit_one());
+    dock.node.fail_over();
+    dock.node.resume();
+    let tree = |dock: &Dock| dock.node.host.history[&Stream::Trees(GROUP)][&2].clone();
+    let first = tree(&dock);
+    dock.node.skip_days(31.0);
+    let absent = dock.enrol();
+    let add = dock.add(absent);
+    for proposals in [vec![add], vec![]] {
+        dock.commit(0, proposals);
+        dock.node.skip_days(40.0);
+    }
+    assert!(tree(&dock) == first);
+    dock.node.fail_over();
+    dock.join(absent);
+    assert_eq!(dock.members(), [0, 1, absent]);
+}
+
+/// Bug SD4.
+#[test]
+fn an_upgrade_holds_what_an_earlier_releases_devices_may_have_left() {
+    for (version, upgrade_day) in [(11, 13.0), (11, 29.0), (FORMAT_VERSION, 13.0)] {
+        let mut dock = Dock::open(2);
+        dock.node.host.version = version;
+        dock.node.fail_over();
+        dock.post(1, 1);
+        [upgrade_day, 0.0].into_iter().for_each(|days| dock.node.skip_days(days));
+        dock.node.host.version = FORMAT_VERSION;
+        for days in [20.0, 10.0] {
+            dock.node.fail_over();
+            dock.node.skip_days(days);
+        }
+        assert_eq!(is_kept(&dock), version == 11, "upgraded on day {upgrade_day}");
+        dock.node.skip_days(1.1);
+        assert!(!is_kept(&dock));
+    }
 }
 
 #[test]
