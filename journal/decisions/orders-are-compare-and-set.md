@@ -26,7 +26,7 @@ So it either sees the new addresses, or holds a version that is too old. A remov
 N196's other symptom, a `federation.toml` without the new address, had its own cause. The folder merged whole entries, so an `add` that set `listed` wrote back the addresses that it had read. It now merges the two separately.
 
 **Calling off without an operator ([N166](../bugs/n166-a-loss-during-a-change-stops-archiving.md)).** A call-off and a completion compete for one version, so no late completion can follow a call-off. That is what the earlier attempt lacked.
-Shard 0's leader calls a change off when fewer than half of the next list have taken fragments for 30 s, *and* some shard's backlog is half full. The time alone would let a short outage cancel a rebuild of hours.
+Any leader has a change called off when fewer than half of the next list have taken its fragments for 30 s, *and* a backlog of its own is half full. The time alone would let a short outage cancel a rebuild of hours.
 The node that stays may be one that the operator distrusts, so `status` fails until the change is ordered again or acknowledged. Files still wait until the call-off, and that part of N166 stays open.
 
 **Cost.** A `move` or `drain` that a leader had logged just before an outage is committed when the majority returns, ahead of the call-off. So the command [then reverts it](../bugs/n212-call-off-left-a-logged-move.md).

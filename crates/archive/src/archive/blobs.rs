@@ -63,12 +63,10 @@ impl Archive {
         self.context.shards.iter().map(|shard| shard.register().bytes_of(payer)).sum()
     }
 
-    /// Whether the latest blob of some shard has yet to be stored, by the logs.
-    pub fn is_blob_waiting(&self) -> bool {
-        self.context.shard_ids().filter(|shard| shard.is_annex()).any(|annex| {
-            let catalog = self.context.catalog(annex);
-            catalog.retained().next_back().is_some_and(|last| catalog.is_unstored(last))
-        })
+    /// Whether a shard's latest blob has yet to be stored, by its log.
+    pub fn is_blob_waiting(&self, shard: ShardId) -> bool {
+        let catalog = self.context.catalog(shard.annex());
+        catalog.retained().next_back().is_some_and(|last| catalog.is_unstored(last))
     }
 
     pub(super) fn blob_fetched(&mut self, extent: &Extent, bytes: Option<&Bytes>) {

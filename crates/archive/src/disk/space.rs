@@ -81,6 +81,11 @@ impl DiskSpace {
         self.has_room_for_fragment(0)
     }
 
+    /// Whether it does, and those writes work.
+    pub fn stores_fragments(&self) -> bool {
+        self.takes_fragments() && !self.unwritable
+    }
+
     pub(crate) fn has_room_for_fragment(&self, bytes: usize) -> bool {
         self.fragment_room_bytes() > bytes as u64
     }

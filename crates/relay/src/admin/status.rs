@@ -354,7 +354,7 @@ impl NodeStatus {
     }
 
     fn stores_fragments(&self) -> bool {
-        self.live && self.disk.is_none_or(|disk| disk.takes_fragments() && !disk.unwritable)
+        self.live && self.disk.is_none_or(|disk| disk.stores_fragments())
     }
 }
 

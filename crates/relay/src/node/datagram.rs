@@ -40,6 +40,8 @@ pub(crate) enum Datagram {
     Retain(Retention),
     /// To shard 0's leader: the sender's signature on the latest count of the nodes.
     Count(SignedCount),
+    /// To shard 0's leader: the change of the nodes is about to stop the sender's shards.
+    ChangeBlocks,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +99,7 @@ impl Datagram {
                 out.put_u8(10);
                 count.encode_raw(&mut out);
             }
+            Self::ChangeBlocks => out.put_u8(11),
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload =
@@ -149,6 +152,7 @@ impl Datagram {
             ),
             9 => Self::Retain(get_message(&bytes)?),
             10 => Self::Count(get_message(&bytes)?),
+            11 => Self::ChangeBlocks,
             _ => return Err(Unreadable),
         })
     }
@@ -220,6 +224,7 @@ mod tests {
             ),
             Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),
             Datagram::Count(SignedCount { nodes: 3, issued_ms: 7, ..SignedCount::default() }),
+            Datagram::ChangeBlocks,
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),

@@ -5,7 +5,8 @@
 //! shard's history safe enough under the new list.
 //!
 //! Meanwhile nothing is archived unless half of the new list takes fragments. Before that can stop
-//! writes, the change is called off.
+//! writes, the change is called off. A shard's leader places its fragments, so each leader judges
+//! that for its own shards, and tells shard 0's.
 
 use std::time::{Duration, Instant};
 
@@ -17,17 +18,27 @@ use super::service::Service;
 use super::{Node, archive_id};
 use crate::link::Update;
 
-/// Times how long a change of the nodes has kept the archive from storing anything.
+/// Times a change of the nodes.
 #[derive(Default)]
-pub(super) struct ChangeTimeout(Option<Instant>);
+pub(super) struct ChangeTimeout {
+    began: Option<Instant>,
+    /// Since when it has kept this node from placing fragments.
+    blocked: Option<Instant>,
+}
 
 impl ChangeTimeout {
     /// Long enough for nodes to restart.
     const LIMIT: Duration = Duration::from_secs(30);
 
-    fn has_expired(&mut self, now: Instant, is_blocked: bool) -> bool {
-        self.0 = is_blocked.then(|| self.0.unwrap_or(now));
-        self.0.is_some_and(|since| now >= since + Self::LIMIT)
+    fn has_expired(&mut self, now: Instant, is_changing: bool, is_blocked: bool) -> bool {
+        self.began = is_changing.then(|| self.began.unwrap_or(now));
+        self.blocked = (is_changing && is_blocked).then(|| self.blocked.unwrap_or(now));
+        self.blocked.is_some_and(|since| now >= since + Self::LIMIT)
+    }
+
+    /// Whether it may have expired on another node. If not, that node speaks of an earlier change.
+    fn may_have_expired(&self, now: Instant) -> bool {
+        self.began.is_some_and(|since| now >= since + Self::LIMIT)
     }
 }
 
@@ -83,7 +94,7 @@ impl Node {
     }
 
     /// Calls off a change that is about to stop writes. It may have taken hours so far, so it is
-    /// given until a file is waiting, or some shard's backlog is half full.
+    /// given until a file is waiting, or the backlog is half full, in a shard that this node leads.
     pub(super) fn abort_blocking_changes(&mut self) {
         let cluster = &self.cluster;
         let standings = || cluster.members().map(|it| (it.id, cluster.standing(it.id)));
@@ -91,15 +102,27 @@ impl Node {
             standings().any(|(_, it)| matches!(it, Some(NodeState::Joining | NodeState::Leaving)));
         let next = || standings().filter(|(_, it)| *it != Some(NodeState::Leaving));
         let usable = next().filter(|(id, _)| {
-            cluster.is_live(*id) && self.disk_space(*id).is_none_or(|it| it.takes_fragments())
+            cluster.is_live(*id) && self.disk_space(*id).is_none_or(|it| it.stores_fragments())
         });
-        let is_blocked = 2 * usable.count() < next().count() && is_changing;
-        let is_half_full =
-            |shard| 2 * self.archive.unstored_bytes(ShardId(shard)) > self.settings.backlog_bytes;
-        if self.change_timeout.has_expired(self.now.instant, is_blocked)
-            && (self.archive.is_blob_waiting()
-                || (0..self.settings.layout.shards()).any(is_half_full))
+        let is_blocked = 2 * usable.count() < next().count();
+        let is_waiting = |shard| {
+            self.archive.is_blob_waiting(shard)
+                || 2 * self.archive.unstored_bytes(shard) > self.settings.backlog_bytes
+        };
+        let leads = |shard: &u16| self.shards[usize::from(*shard)].leader == Some(cluster.id());
+        if self.change_timeout.has_expired(self.now.instant, is_changing, is_blocked)
+            && (0..self.settings.layout.shards()).filter(leads).map(ShardId).any(is_waiting)
         {
+            match self.shards[0].leader.filter(|leader| *leader != self.cluster.id()) {
+                Some(leader) => _ = self.send(leader, Datagram::ChangeBlocks),
+                None => self.abort_change(),
+            }
+        }
+    }
+
+    /// Takes a leader's word that the change is about to stop its writes.
+    pub(super) fn abort_change(&mut self) {
+        if self.change_timeout.may_have_expired(self.now.instant) {
             self.cluster.abort_changes();
         }
     }

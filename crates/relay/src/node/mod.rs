@@ -520,6 +520,7 @@ impl Node {
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
             Ok(Datagram::Count(count)) => self.log_peers_count(count),
+            Ok(Datagram::ChangeBlocks) => self.abort_change(),
             Ok(Datagram::Space(space, condition)) => {
                 self.archive.set_disk_space(archive_id(from), space);
                 self.conditions.heard.insert(from, condition);
