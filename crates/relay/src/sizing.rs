@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, fragments_needed, space_to_fit};
 use hawser_cluster::forwarding_pays;
+use hawser_protocol::limits::KEY_HISTORY_MS;
+use hawser_protocol::wire::Retention;
 use serde::Serialize;
 
 use crate::config;
@@ -20,6 +22,9 @@ const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 const CONNECTION_BYTES: f64 = 12e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
+/// What a device adds to key history each day: 8.3 KB of commits, as much in trees for those, and its
+/// leaves in two more trees. This one is by Harborline's load model, and is not measured.
+const DEVICE_DAY_KEY_BYTES: f64 = 20e3;
 /// The archive's index, for each byte of history.
 const INDEX_RATIO: f64 = 140e6 / 39e12;
 /// Processor time to apply one message, which every node does, and to deliver it to one device.
@@ -59,7 +64,7 @@ pub struct Demand {
 pub struct Sizes {
     /// A message as it is stored and sent.
     pub record: f64,
-    /// All history and files, before coding.
+    /// All history, with what is held, key history and files, before coding.
     pub history: f64,
     /// One node's fragments of that.
     pub share: f64,
@@ -99,9 +104,10 @@ impl Demand {
         let lost_nodes = largest.min((nodes - 1) / 2);
 
         let record = self.message_bytes + RECORD_OVERHEAD_BYTES;
-        // Expired records are freed within a day.
-        let kept_s = self.retention.as_secs_f64() + DAY_S;
-        let history = self.mean_sends * record * kept_s + self.file_bytes;
+        let kept_s = self.kept_s();
+        let key_days = (kept_s + KEY_HISTORY_MS as f64 / 1000.0) / DAY_S;
+        let keys = self.devices * DEVICE_DAY_KEY_BYTES * key_days;
+        let history = self.mean_sends * record * kept_s + keys + self.file_bytes;
         let share = history / fragments_needed(nodes) as f64;
         // Any majority of the nodes that are left must hold enough fragments.
         let needed = fragments_needed(nodes).min((nodes - lost_nodes) / 2 + 1);
@@ -142,6 +148,13 @@ impl Demand {
         }
     }
 
+    /// The age of the oldest record under a hold that is about to lapse, and a day to free it.
+    fn kept_s(&self) -> f64 {
+        let days = (self.retention.as_secs_f64() / DAY_S).ceil() as u32;
+        let (setting, now_ms) = (Retention { serial: 1, days, ..Retention::default() }, u64::MAX);
+        (now_ms - setting.held_from_ms(setting.hold_cutoff_ms(now_ms))) as f64 / 1000.0 + DAY_S
+    }
+
     fn leaders(&self) -> f64 {
         let per_leader = config::Cluster::default().nodes_per_leader.get().into();
         self.regions.iter().map(|nodes| nodes.div_ceil(per_leader)).sum::<usize>() as f64
@@ -178,5 +191,31 @@ impl Demand {
             + self.devices * DEVICE_BYTES
             + self.connections / live as f64 * CONNECTION_BYTES
             + history * INDEX_RATIO
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug SD6.
+    #[test]
+    fn sizes_allow_for_held_history_and_key_history() {
+        let history = |mean_sends| {
+            let demand = Demand {
+                regions: vec![3],
+                devices: 1.0,
+                connections: 1.0,
+                peak_sends: 1.0,
+                mean_sends,
+                message_bytes: 0.0,
+                recipients: 1.0,
+                retention: Duration::from_hours(30 * 24),
+                file_bytes: 0.0,
+            };
+            demand.sizes().history
+        };
+        assert_eq!((history(1.0) - history(0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
+        assert_eq!(history(0.0) / DEVICE_DAY_KEY_BYTES, 778.0);
     }
 }
