@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_archive::{Disk, SpaceLevel};
+use hawser_archive::{Disk, DiskSpace, SpaceLevel};
 
 use super::World;
 use crate::dice::ms;
@@ -15,12 +15,13 @@ pub(crate) struct Volume {
     capacity_bytes: u64,
     /// What other programs have taken.
     foreign_bytes: u64,
+    unwritable: bool,
     measured: Option<Instant>,
 }
 
 impl Volume {
     pub(crate) fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, foreign_bytes: 0, measured: None }
+        Self { capacity_bytes, foreign_bytes: 0, unwritable: false, measured: None }
     }
 }
 
@@ -33,6 +34,13 @@ impl World {
             volume.foreign_bytes = foreign.unwrap_or(0);
         }
         self.share_volume(server);
+    }
+
+    /// Makes a server's writes to its archive fail, which its measurements then show.
+    #[cfg(test)]
+    pub(crate) fn make_unwritable(&mut self, server: usize) {
+        self.servers[server].files.set_full(true);
+        self.servers[server].volume.as_mut().expect("it is measured").unwritable = true;
     }
 
     pub(crate) fn enlarge(&mut self, server: usize) {
@@ -59,11 +67,12 @@ impl World {
         let is_due = |it: &&mut Volume| it.measured.is_none_or(|at| now >= at + INTERVAL);
         let Some(volume) = self.servers[server].volume.as_mut().filter(is_due) else { return };
         volume.measured = Some(now);
+        let unwritable = volume.unwritable;
         self.share_volume(server);
         let space = self.servers[server].files.space().expect("it has a capacity");
         let node = &mut self.process(server).node;
         let before = node.space_level();
-        node.handle_disk_space(space);
+        node.handle_disk_space(DiskSpace { unwritable, ..space });
         let (level, blocked) = (node.space_level(), node.cluster().is_disk_full());
         self.ledger.files_may_be_refused |= level >= SpaceLevel::NoFiles;
         self.coverage.add("space: a log is found waiting for room", blocked.into());

@@ -177,3 +177,63 @@ fn a_change_that_keeps_a_file_waiting_is_called_off() {
     run_for(world, 15_000);
     assert_eq!((unsent(world, group), standing(world)), (0, Some(NodeState::Active)));
 }
+
+/// Four nodes join three in three regions, and meet a fault. Returns whether a file is then sent in
+/// a group of region 1, and whether the change has been called off.
+fn attach_during_a_change(fault: impl FnOnce(&mut World)) -> (bool, bool) {
+    let mut dice = Dice::new(1);
+    let shape = Shape {
+        nodes: 3,
+        spares: 4,
+        phones: 2,
+        layout: Layout { regions: 3, shards_per_region: 1 },
+        timing: Timing { list_lifetime: std::time::Duration::from_hours(24), ..Timing::default() },
+        volume_bytes: Some(VOLUME_BYTES),
+        archive: Default::default(),
+        ..Shape::draw(&mut dice, Variant::default())
+    };
+    let world = &mut World::new(shape, dice);
+    run_for(world, 30_000);
+    let group = world.with_device(1, |phone, now_ms| {
+        phone.device.create_group("dock", Policy::open(), now_ms).unwrap()
+    });
+    (3..7).for_each(|server| world.start(server));
+    let changes = Vec::from_iter((3..7).map(|server| Change::Add(peer(&world.shape, server))));
+    let since = world.servers[0].cluster().unwrap().status().list_version;
+    world.with_consensus(0, |it| _ = it.cluster_mut().request_changes(since, changes).unwrap());
+    run_for(world, 20_000);
+    fault(world);
+    run_for(world, 40_000);
+    let is_joining = |world: &World| {
+        world.servers[0].cluster().unwrap().standing(NodeId(6)) == Some(NodeState::Joining)
+    };
+    assert!(is_joining(world), "the fault alone calls nothing off");
+    let head = world.ledger.head(group);
+    crate::files::attach(world, 1, group, "plan".into());
+    run_for(world, 30_000);
+    (world.ledger.head(group) > head, !is_joining(world))
+}
+
+/// Bug JD1.
+#[test]
+fn a_change_is_called_off_if_the_new_nodes_cannot_write_their_archives() {
+    let fail =
+        |end| attach_during_a_change(|it| (3..end).for_each(|node| it.make_unwritable(node)));
+    assert_eq!(fail(4), (true, false), "the control");
+    assert_eq!(fail(7), (true, true));
+}
+
+/// Bug JD2.
+#[test]
+fn a_change_is_called_off_if_it_blocks_only_another_leader_than_that_of_shard_0() {
+    let cut_from = |old| {
+        attach_during_a_change(|world| {
+            for new in (3..7).map(NodeId) {
+                world.hardware.cut(NodeId(old), new);
+                world.hardware.cut(new, NodeId(old));
+            }
+        })
+    };
+    assert_eq!(cut_from(2), (true, false), "that node does not lead the file's shard");
+    assert_eq!(cut_from(1), (true, true));
+}
