@@ -179,6 +179,23 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="HawserNodeChangeStuck", severity="ticket"}' }
 
+  - name: a change of nodes waits its day, and after two hours a joining node goes down
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_changing_nodes{job="hawser", instance="a"}', values: 4x200 }
+      - { series: 'hawser_change_waiting{job="hawser", instance="a"}', values: 1x120 0x79 }
+      - { series: 'hawser_archive_recodes_total{job="hawser", instance="a"}', values: 0x200 }
+      - { series: 'hawser_archive_repairs_total{job="hawser", instance="a"}', values: 0x200 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2h
+        exp_samples: []
+      - expr: *firing
+        eval_time: 160m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserNodeChangeStuck", severity="ticket"}' }
+
   - name: the disks cannot afford full redundancy
     interval: 1m
     input_series:

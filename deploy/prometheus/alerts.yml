@@ -127,7 +127,7 @@ groups:
         annotations:
           summary: "Over 1% of requests are being turned away"
       - alert: HawserNodeChangeStuck
-        expr: max(hawser_changing_nodes and hawser_ready == 1) > 0 and sum(rate(hawser_archive_recodes_total[30m]) + rate(hawser_archive_repairs_total[30m])) == 0
+        expr: max(hawser_changing_nodes and hawser_ready == 1) > 0 and sum(rate(hawser_archive_recodes_total[30m]) + rate(hawser_archive_repairs_total[30m])) == 0 unless min(hawser_change_waiting and hawser_ready == 1) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:

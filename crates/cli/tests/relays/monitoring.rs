@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use crate::fleet::{Fleet, HAWSER};
+use crate::fleet::{ATTENDED, Fleet, HAWSER, eventually};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts.test.yml");
@@ -51,4 +51,19 @@ fn the_manual_says_what_to_do_for_every_alert() {
     let explained: Vec<_> = explained.map(|name| format!("Hawser{name}")).collect();
     assert!(!explained.is_empty());
     assert_eq!(Vec::from_iter(alerts), explained);
+}
+
+/// Bug SD7.
+#[test]
+fn the_metrics_tell_a_change_that_waits_its_day_from_one_that_is_stuck() {
+    let mut fleet = Fleet::start(1, ATTENDED);
+    (0..2).for_each(|_| fleet.spare());
+    let figures =
+        |fleet: &Fleet| ["changing_nodes", "change_waiting"].map(|it| fleet.metric(0, it));
+    eventually("the change to wait", || {
+        fleet.hawser(&["admin", "add", "n1", "n2", "--timeout=3s"]);
+        (figures(&fleet) == [2, 1]).then_some(())
+    });
+    fleet.end(2, "KILL");
+    eventually("it to be stuck", || (figures(&fleet) == [2, 0]).then_some(()));
 }

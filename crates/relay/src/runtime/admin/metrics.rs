@@ -17,6 +17,9 @@ const NODE: &[Metric<Report>] = &[
     ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
     ("changing_nodes", "Nodes that are joining or leaving.",
         |it| members(it, |node| matches!(node.standing, NodeState::Joining | NodeState::Leaving))),
+    ("change_waiting", "Whether a change waits for old images to expire, with every joining node up.",
+        |it| (!it.cluster.completion_delay.is_zero()
+            && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
