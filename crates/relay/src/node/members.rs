@@ -14,6 +14,7 @@ use hawser_archive::{Role, ShardId};
 use hawser_cluster::NodeState;
 use hawser_protocol::wire::Relay;
 
+use super::datagram::Datagram;
 use super::service::Service;
 use super::{Node, archive_id};
 use crate::link::Update;
