@@ -25,6 +25,7 @@ and [5 and 15 µs](../../docs/performance.md#at-ten-and-a-hundred-times-the-peak
 **The disks.** Everything had been sized on 39 TB, from a guess of 180 bytes of envelope that nobody had checked against the real thing. It is
 254, with MLS's framing, the padding and the record's own fields. With the day that expiry may lag, history is 51 TB, and a node's share 3.17 TB. That is 79% of the
 4 TB that we prescribed, so nothing would have been left to make up for a lost region. The guide now says 5 TB. Older entries still say 39 TB.
+[Holds and key history](../bugs/sd6-size-left-out-held-history.md) have since made that 11 TB.
 
 **The network.** The guide had each node send as much log as it takes in. But only one node in three leads, and sends three times that. It also
 left out history that one node fetches from another for a returning device. 2 Gbit/s would not have carried the peak even with every node up.
