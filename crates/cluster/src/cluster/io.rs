@@ -35,6 +35,11 @@ impl Cluster {
         self.context.set_time(now);
         let Some(peer) = self.context.peers.get_mut(&node) else { return };
         let was_down = peer.outbox(lane).state() == LinkState::Down;
+        if (lane, peer.outbox(lane).state(), state)
+            == (Lane::Log, LinkState::Busy, LinkState::Ready)
+        {
+            peer.outbox(lane).note_drained(now, &self.context.config.timing);
+        }
         peer.outbox(lane).set_state(state);
         if lane == Lane::Log && state == LinkState::Down && !was_down {
             if peer.lose() {
@@ -224,7 +229,9 @@ impl Cluster {
                 let ids = self.shards.iter().map(Replica::id).collect();
                 // The marker is set once this write is done, and peers may then have heard of it.
                 let tenure = Tenure { writes: self.tenure.writes + 1, ..self.tenure };
-                return Some(Job::Write(Write { parts, votes: Votes { ids, tenure } }));
+                let heard = self.context.peers.iter().map(|(node, it)| (*node, it.rewind.tenure));
+                let votes = Votes { ids, tenure, heard: heard.collect() };
+                return Some(Job::Write(Write { parts, votes }));
             }
         }
         let Context { jobs, read_times, awake, .. } = &mut self.context;
