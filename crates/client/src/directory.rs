@@ -16,6 +16,8 @@ use crate::submissions::Submissions;
 
 /// The most Lookups for verdicts that are unanswered at once.
 pub(crate) const VALIDATIONS: usize = 128;
+/// How long each device in a Lookup may take to leave, which is 20 bytes at 16 kbit/s.
+const UPLOAD_MS: u64 = 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
@@ -93,7 +95,8 @@ impl Directory {
             cx.look_up(lookup.clone());
         }
         if self.is_waiting() {
-            cx.arm(&mut self.repeat);
+            let devices: usize = self.lookups.values().map(|(it, _)| it.devices.len()).sum();
+            self.repeat.arm(&mut cx.rng, cx.now_ms + cx.busy_ms + devices as u64 * UPLOAD_MS);
         }
     }
 

@@ -173,7 +173,7 @@ impl Session {
             Vec::from_iter(awaited.iter().map(|it| &it.person).filter(|it| added.contains(it)));
         if !awaited.is_empty() {
             eprintln!(
-                "hawser: there is no device yet for {}. They can read what is sent once they have enrolled and joined",
+                "hawser: there is no device yet for {}. They can read what is sent once one has enrolled or come back, and joined",
                 super::text::names(awaited)
             );
         }

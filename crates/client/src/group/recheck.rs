@@ -48,6 +48,11 @@ impl Recheck {
         self.pass.is_some()
     }
 
+    /// The last member that the nodes have answered for, in a pass that is under way.
+    pub(super) fn answered(&self) -> Option<DeviceId> {
+        self.pass.as_ref()?.answered
+    }
+
     pub(super) fn lookup(&self) -> Option<LookupId> {
         Some(self.pass.as_ref()?.asked?.0)
     }

@@ -138,7 +138,8 @@ impl Trickle {
     /// See [`State::headway`](super::State::headway).
     pub(super) fn headway(&self, device: &Device) -> BTreeMap<GroupId, u64> {
         let behind = device.groups().filter(|it| !is_read(*it));
-        behind.map(|it| (it.id(), it.progress().wrapping_add(self.count))).collect()
+        let checks = device.groups().filter_map(|it| Some((it.id(), it.check_progress()?)));
+        checks.chain(behind.map(|it| (it.id(), it.progress().wrapping_add(self.count)))).collect()
     }
 }
 

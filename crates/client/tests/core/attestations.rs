@@ -354,6 +354,23 @@ fn lookups(world: &World, phone: usize) -> impl Iterator<Item = &Lookup> {
     })
 }
 
+/// Bug GD3.
+#[test]
+fn a_long_lookup_is_not_repeated_before_it_can_have_left_a_thin_uplink() {
+    let (mut world, group) = World::with_group(200);
+    (1..200).for_each(|phone| world.go_offline(phone));
+    world.skip_days(2);
+    world.tamper = Box::new(|_, notice| {
+        Vec::from_iter(Some(notice).filter(|it| !matches!(it.kind, Some(notice::Kind::Found(_)))))
+    });
+    world.send(0, group, "good morning");
+    let mut count_after = |span_ms| {
+        world.run(span_ms);
+        lookups(&world, 0).filter(|it| it.devices.len() == 199).count()
+    };
+    assert_eq!([count_after(2400), count_after(2000)], [1, 2]);
+}
+
 /// Bug A25. The relay passes on that the phone is revoked, but not the list that would prove it.
 #[test]
 fn nor_by_refusing_the_owners_list() {
