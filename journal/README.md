@@ -127,7 +127,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
 - [When every relay is full, idle devices give way](decisions/full-relays-evict-idle-devices.md)
-- [Writes slow down for a region with a thin link](decisions/writes-slow-down-for-a-thin-region.md)
+- [Writes do not slow down for a region with a thin link](decisions/writes-slow-down-for-a-thin-region.md)
 - [A restart reads each entry alone, on all cores, and replays a bounded log](decisions/restarts-under-load.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)

@@ -93,3 +93,5 @@ take the second for an impostor. It then needs a new invitation.
 
 **Attacked independently.** That found [N61](n61-a-relay-had-an-honest-phone-evicted.md) and [N70](n70-a-replacement-phone-kept-an-old-name.md). If a restore of the relays loses a revocation, members that know of it
 also hold their messages to that person's new devices, until it is made again (`messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_again`).
+
+**Checked independently.** The proof holds for three nodes. Two majorities of forty share two, so there the obstacle is only that an honest node forgets a revocation that it has logged and not applied. Nor does it cover the day, which is a choice of cost, and goes by the device's clock.

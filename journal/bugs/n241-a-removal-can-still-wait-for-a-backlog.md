@@ -52,3 +52,5 @@ A leave also waits for what was queued before it, even a removal that the relay 
 **Tests.** `a_removal_of_a_newcomer_waits_for_no_backlog_on_a_slow_link` and the renamed group's line in `backlogs.py removals` were expected failures. `a_removal_of_a_newcomer_is_as_quick_in_the_middle_of_a_slow_backlog`
 and `a_name_from_the_backlog_is_learnt_ahead_of_its_messages` are new. `a_name_is_learnt_ahead_by_a_device_that_was_added_again` was an expected failure, and
 `a_removal_of_a_newcomer_waits_for_no_live_messages_that_fill_the_link` is one.
+
+**Checked independently.** It holds as worded, but does not cover the expected failure, whose wait is 1 MiB of credit. It overlooks a credit that follows the link, and a second QUIC stream for answers.

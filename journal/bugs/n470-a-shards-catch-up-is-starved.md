@@ -4,6 +4,8 @@ Bug: N470
 
 Found by: a test that had passed by its seed, when changes to elections altered what that seed does.
 
+Open: If a region returns over links that carry less than the log's own rate, losing a second region stops writes until the first has caught up, which can take over a minute; nothing is lost.
+
 **How it shows.** The scene fails with 3 of the seeds from 81 to 96. With the changes to elections switched off, an earlier build failed 2 of 6.
 
 **Cause.** With seed 81, shard 1's importer got about 40 KB/s of a link of 420, and its requests stayed at 8 to 50 KB. Another was [fetching everything twice](n611-a-late-answer-doubled-every-fetch.md), which is fixed, but 2 of seeds 81 to 86 still fail.
@@ -25,15 +27,14 @@ Sending a new follower nothing until it has answered failed 4 of 40, and with 2 
 
 Having a shard that is nearly level give way to the one that is furthest behind failed with all of 20 seeds, as it then starved in its turn.
 
-**Fix.** There were two causes left.
+**Tried.** There were two causes left.
 
-- Nothing bounded the region's backlog. [Writes now slow down for it](../decisions/writes-slow-down-for-a-thin-region.md). With that alone, 2 of 140 seeds failed.
+- Nothing bounded the region's backlog. [We slowed writes for it](../decisions/writes-slow-down-for-a-thin-region.md). With that alone, 2 of 140 seeds failed.
 - A trace of those showed why a shard starved. An importer whose smallest requests were late took that delay for none of its own making, and allowed itself 200 ms more. The delay was the other importers' queue. Two had so raised their
   targets, and had windows of 75 to 110 KB against the third's 25. All requests to another region now have one target, which grows only with the election timeout. Raising every starved importer's target instead failed 8 of 56 seeds.
 
 With both, none of the seeds from 81 to 399 failed. With the equal targets alone, 10 of 80 did.
 
-**Cost.** The decision has it. A region that gets less than half of the log's rate still falls behind, and so counts as lost: to keep it level, a minority's link would have to be able to stop the writes.
+The slowing let one thin link cap the whole cluster ([HD1](hd1-one-thin-link-capped-the-cluster.md)), which is worse, so it was undone. The equal targets stay.
 
-**Tests.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load` and `a_region_with_a_thin_way_in_regains_its_votes_with_seeds_that_once_failed`.
-`a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed` was an expected failure. It now gets through all its seeds, which is too long for the suite, so it runs only with `--ignored`.
+**Tests.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load`. `a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed` is expected to fail.

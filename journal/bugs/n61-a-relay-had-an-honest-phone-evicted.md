@@ -47,3 +47,5 @@ and in that test no honest node is ever restored. So the rule was undone, and th
 **Proof, for a device that may ask the nodes anything.** An account has phones S and X. Through the captured relay, which tells no other node, S links Y and Y revokes X. Through an honest relay, X revokes S.
 Either S is stolen, which is this bug, or X is, and its thief has struck back. Every node and every member gets the same bytes in both runs. So a member that takes X back in the first writes to the thief in the second, after it has seen him revoked.
 Only someone who knows who holds which phone can decide, as the operator does with a new invitation.
+
+**Checked independently.** It shows that nobody can tell who the thief is, and not that no fix exists. The false revocation was never acknowledged, and a majority attests the phone, so taking it back would break nothing in the brief. The case of a restore is real, and its remedy was not built.

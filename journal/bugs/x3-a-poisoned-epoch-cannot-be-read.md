@@ -197,3 +197,5 @@ overtakes one is kept with it, and applied again when it comes.
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../../crates/client/tests/core/epoch_recovery.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/client/tests/core/escrow.rs) plays the attacks.
 `any_member_can_answer_the_removed_victim_of_a_spoilt_commit` is the expected failure.
+
+**Checked independently.** The limits hold, but the last only for today's trees. Two fixes that change the format have not been built.

@@ -1,13 +1,13 @@
-# Writes slow down for a region with a thin link
+# Writes do not slow down for a region with a thin link
 
 ## The problem
 
 Two regions of three commit without the third. If its link carries less than the log's rate, its backlog grows. When another region is then lost, nothing commits until that backlog has crossed the link ([N470](../bugs/n470-a-shards-catch-up-is-starved.md)).
 
-## The choice
+## What was built, in `d48b6f69`
 
 Each leader finds how much of its log a majority would hold after the loss of any one region. If those nodes lack what was written 15 s ago, and have lost ground over those 15 s,
-[a token bucket](../../crates/cluster/src/replica/throttle.rs) holds its writes to the rate at which they take them. That ends when they are under 15 s behind.
+a token bucket holds its writes to the rate at which they take them. That ends when they are under 15 s behind.
 
 | Rule | Why |
 |---|---|
@@ -18,10 +18,10 @@ Each leader finds how much of its log a majority would hold after the loss of an
 
 In the simulator, with a link of 70% of the log's rate, the region stays about 20 s of writes behind.
 
-## Cost
+## Why it was undone
 
-One region's thin link can now halve the rate of every shard, where the other two would have carried all of it. With one node in each region, one slow node can. Messages then wait on their senders.
-The relay logs `the pace of writes has changed`. The relay's side of this is one condition in its admission, and has not been run over a real thin link.
+On real relays, one thin link cut the rate to 7% ([HD1](../bugs/hd1-one-thin-link-capped-the-cluster.md)). The floor of a half was taken from the rate at which the slowing began, and a leader that holds messages back cannot see that demand has risen.
+A floor that rises with the queue would not help. While demand is above the link's rate the queue only grows, so that floor would soon slow nothing.
 
 ## Not built
 

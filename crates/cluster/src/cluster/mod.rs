@@ -194,12 +194,6 @@ impl Cluster {
         self.shards[usize::from(shard.0)].uncommitted_bytes()
     }
 
-    /// Whether proposals that can wait should, so that nodes behind a thin link fall no further behind.
-    /// Without more proposals, that ends within about a second.
-    pub fn is_throttled(&self, shard: ShardId) -> bool {
-        self.shards[usize::from(shard.0)].is_throttled()
-    }
-
     /// Saves the application's state as of `index`, which it has applied. Once that is durable,
     /// and [`Timing::trim_delay`](crate::Timing::trim_delay) later, the log up to there is dropped.
     ///

@@ -13,7 +13,6 @@ use super::Replica;
 use super::confirmation::Rounds;
 use super::dissemination::Dissemination;
 use super::replication::{Follower, LAG_BEATS};
-use super::throttle::Throttle;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
@@ -46,7 +45,6 @@ pub(super) struct Leadership {
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
-    pub(super) throttle: Throttle,
     /// Where the log ended at the last heartbeats, the latest first.
     pub(super) ends: [u64; LAG_BEATS],
 }
@@ -92,10 +90,7 @@ impl Replica {
             _ => return Err(ProposeError::TooLarge),
         }
         let index = self.append(Entry { data: data.clone(), ..Entry::default() });
-        if let Some(Leadership { term, followers, dissemination, throttle, .. }) =
-            &mut self.leadership
-        {
-            throttle.note_proposed(data.len());
+        if let Some(Leadership { term, followers, dissemination, .. }) = &mut self.leadership {
             let id = PayloadId { leader: Leader { id: self.node.id(), term: *term }, index };
             let keeps_up = |node, context: &Context| {
                 followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
@@ -149,18 +144,10 @@ impl Replica {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
         let elected = context.awake;
-        let (rounds, followers, dissemination, throttle) = Default::default();
+        let (rounds, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
-        self.leadership = Some(Leadership {
-            term,
-            phase,
-            elected,
-            rounds,
-            followers,
-            dissemination,
-            throttle,
-            ends,
-        });
+        self.leadership =
+            Some(Leadership { term, phase, elected, rounds, followers, dissemination, ends });
         self.enlist_voters(context);
         self.skip_probes(context);
     }
@@ -207,7 +194,6 @@ impl Replica {
         self.repeat_round(context);
         self.dirty = true;
         self.review_followers(context);
-        self.review_throttle(context);
         self.drop_lost_learners();
         if self.node.has_committed_in_term() {
             self.freshness.aim(self.node.committed(), context.now);

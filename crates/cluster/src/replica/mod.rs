@@ -5,7 +5,6 @@
 //!
 //! - `ready`: what Raft has decided becomes writes, messages and events, in a safe order;
 //! - `delayed_ack`: how long a write or an acknowledgement can wait;
-//! - `throttle`: slowing writes for followers that a majority may come to need;
 //! - `election`: giving up on a leader, and standing in turn;
 //! - `cold_start`: resuming when no election can be won;
 //! - `divergence`: keeping out a log from a period that a restore has lost;
@@ -40,7 +39,6 @@ mod snapshot;
 mod snapshot_transfer;
 #[cfg(test)]
 mod tests;
-mod throttle;
 
 use std::sync::Arc;
 
@@ -59,7 +57,6 @@ pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::read_ahead::ReadAhead;
 use self::ready::Writes;
 use self::snapshot::Snapshots;
-use self::throttle::Offsets;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId, ShardId};
@@ -92,7 +89,6 @@ pub(crate) struct Replica {
     dirty: bool,
     writes: Writes,
     delayed_ack: DelayedAck,
-    offsets: Offsets,
     read_ahead: ReadAhead,
     /// From the last leader that it has had, which may be itself.
     feed: Option<Feed>,
@@ -146,7 +142,6 @@ impl Replica {
             dirty: true,
             writes: Writes::new(state),
             delayed_ack: DelayedAck::default(),
-            offsets: Offsets::default(),
             read_ahead: ReadAhead::default(),
             feed: None,
             snapshots: Snapshots::new(shard, snapshot, context),

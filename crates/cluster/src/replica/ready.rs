@@ -199,7 +199,6 @@ impl Replica {
 
     fn deliver(&mut self, entry: Entry, context: &mut Context) {
         self.delivered = entry.index;
-        self.offsets.push(entry.index, entry.data.len(), self.node.log().base());
         self.delivery_credit = self.delivery_credit.saturating_sub(entry.data.len());
         if is_proposal(&entry) {
             if let Some(leadership) = &mut self.leadership {

@@ -269,8 +269,7 @@ impl World {
         let Process { cluster, replicas, run, .. } = self.processes.get_mut(&id).unwrap();
         for (replica, shard) in replicas.iter_mut().zip((0..).map(ShardId)) {
             // Like a relay, this leaves the rest of a backlog with its senders.
-            let has_room = self.padding == 0 || cluster.uncommitted_bytes(shard) < 1 << 20;
-            if has_room && !cluster.is_throttled(shard) {
+            if self.padding == 0 || cluster.uncommitted_bytes(shard) < 1 << 20 {
                 replica.propose(cluster, shard, unique, padding);
             }
         }

@@ -112,7 +112,6 @@ pub(super) struct ShardView {
     /// Whether its entries are being left in the log until the node has room.
     pub(super) lacks_credit: bool,
     pub(super) is_stale: bool,
-    pub(super) is_throttled: bool,
 }
 
 #[derive(Clone, Copy)]

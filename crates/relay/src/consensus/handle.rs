@@ -370,10 +370,6 @@ impl Handle {
         self.view.shards[usize::from(shard.0)].is_stale
     }
 
-    pub fn is_throttled(&self, shard: ShardId) -> bool {
-        self.view.shards[usize::from(shard.0)].is_throttled
-    }
-
     pub fn is_disk_full(&self) -> bool {
         self.view.health.is_disk_full
     }

@@ -286,7 +286,6 @@ impl Consensus {
             saved_snapshots: (!cluster.is_saving_snapshot(shard)).then_some(state.snapshots),
             lacks_credit: self.window.credit(shard) == 0,
             is_stale: cluster.is_stale(shard),
-            is_throttled: cluster.is_throttled(shard),
         });
         let links = cluster.send_queues().map(|(node, queues)| {
             let handed = self.handed_bytes.get(&node).copied().unwrap_or_default();

@@ -190,7 +190,6 @@ impl Node {
         let state = &self.shards[usize::from(shard)];
         state.leading
             && state.traffic.window.has_room()
-            && !self.cluster.is_throttled(ShardId(shard))
             && self.uncommitted(shard) <= self.settings.uncommitted_bytes
     }
 

@@ -186,6 +186,25 @@ fn so_can_one_whose_term_is_longer_than_the_default() {
     assert!(is_added_after(900, &[740]), "a valid device cannot be added");
 }
 
+/// Bug GD4.
+#[test]
+#[should_panic(expected = "only the first is seated")]
+fn two_devices_whose_packages_had_expired_are_both_seated() {
+    let (mut world, group) = closed_group();
+    let laptop = world.enrol("away");
+    let devices = [laptop, world.enrol_sibling(laptop)];
+    world.settle();
+    devices.into_iter().for_each(|it| world.go_offline(it));
+    [370, 370].into_iter().for_each(|days| world.skip_days_losing_commits(days));
+    world.grant(0, group, add("away"));
+    for device in devices {
+        world.go_online(device);
+        world.run(60_000);
+    }
+    assert!(is_in(&world, laptop, group));
+    assert!(is_in(&world, devices[1], group), "only the first is seated");
+}
+
 /// Bug Y4.
 #[test]
 fn a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_or_shown_as_lacking() {
