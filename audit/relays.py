@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from http.client import HTTPConnection, HTTPException
 
@@ -55,7 +56,7 @@ class Relay:
         self.folder = federation / "nodes" / name
         self.data, self.process = self.folder / "data", None
         self.clock = Clock(federation, name)
-        self.old_disks = []
+        self.old_disks, self.has_operator = [], False
         self.configure(lambda text: text + SETTINGS)
 
     def configure(self, edit):
@@ -63,8 +64,8 @@ class Relay:
         config.write_text(edit(config.read_text()))
 
     def start(self):
-        # These checks restart and restore every relay with no operator at hand, which takes this setting.
-        if has_list_lifetimes(self.hawser):
+        # With no operator on call, a cold start ends only under this setting.
+        if not self.has_operator and has_list_lifetimes(self.hawser):
             unaided = "\n[cluster]\nlist_lifetime_s = 0\n"
             self.configure(lambda text: text if "\nlist_lifetime_s" in text else text.replace("\n[cluster]\n", unaided))
         command = [self.hawser, "relay", "--config", self.folder / "relay.toml"]
@@ -81,6 +82,10 @@ class Relay:
         """The body of a 200, or None."""
         if self.process.poll() is not None:
             raise RuntimeError(f"relay {self.name} exited by itself")
+        return self.fetch(path)
+
+    def fetch(self, path):
+        """Like `get`, for a relay that may be down."""
         try:
             connection = HTTPConnection(self.host, 7402, timeout=2)
             connection.request("GET", path)
@@ -91,6 +96,9 @@ class Relay:
 
     def ready(self):
         return self.get("/readyz") is not None
+
+    def awaits_operator(self):
+        return json.loads(self.fetch("/status") or "{}").get("list_expired", False)
 
     def connections(self):
         return json.loads(self.get("/status") or "{}").get("connections", 0)
@@ -132,6 +140,26 @@ class Relays:
         subprocess.run([hawser, "init", federation, *options], check=True, capture_output=True)
         self.all = [Relay(hawser, federation, name, host) for name, _, host in nodes]
         self.clock = Clock(federation, "operator")
+        self.operator, self.stopping = None, threading.Event()
+        # Each relay's process when all were last ready.
+        self.last_ready = {}
+        self.resumptions, self.needless_waits = 0, set()
+
+    def put_operator_on_call(self):
+        """Before the start, leaves `cluster.list_lifetime_s` unset, and has the operator end each cold start."""
+        for relay in self.all:
+            relay.has_operator = True
+        self.operator = threading.Thread(target=self.answer_calls, daemon=True)
+        self.operator.start()
+
+    def answer_calls(self):
+        while not self.stopping.wait(0.3):
+            last_ready = self.last_ready
+            if any(relay.awaits_operator() for relay in list(self.all)):
+                lost = [relay.name for relay, process in last_ready.items() if relay.process is not process]
+                if 2 * len(lost) < len(last_ready):
+                    self.needless_waits.add(f"the relays waited for the operator, though only {lost} had stopped")
+                self.resumptions += "has resumed" in (self.admin("resume", "--keep-invitations", seconds=10) or "")
 
     def name(self, regions):
         numbers = range(self.named, self.named + len(regions))
@@ -160,6 +188,7 @@ class Relays:
         new = [Relay(self.hawser, self.federation, name, host) for name, _, host in nodes]
         self.all += new
         for relay in new:
+            relay.has_operator = bool(self.operator)
             relay.start()
         wait_until(lambda: all(relay.get("/healthz") is not None for relay in new), "new relays start")
         return new
@@ -199,6 +228,7 @@ class Relays:
         for relay in self.all:
             relay.mend()
         wait_until(lambda: all(relay.ready() for relay in self.all), "all relays are ready")
+        self.last_ready = {relay: relay.process for relay in self.all}
 
     def torment(self, draw, rounds):
         """Each round is a list of faults, which strike different relays at once."""
@@ -214,6 +244,9 @@ class Relays:
     def stop(self):
         """Kills them all, and returns the names of any that had exited by themselves."""
         exited = [r.name for r in self.all if r.process and r.process.poll() is not None]
+        self.stopping.set()
+        if self.operator:
+            self.operator.join()
         for relay in self.all:
             relay.kill()
         if self.cable:

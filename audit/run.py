@@ -61,6 +61,7 @@ def play_scene(binaries, folder, seed, name):
     scene, hawser, federation = SCENES[name], binaries / "hawser", folder / "federation"
     port = Port(hawser, folder, federation, seed)
     relays = Relays(hawser, federation, getattr(scene, "REGIONS", REGIONS))
+    relays.put_operator_on_call()
     try:
         remark = scene.play(port, relays, random.Random(seed))
         summary, problems, history = port.judge()
@@ -69,11 +70,13 @@ def play_scene(binaries, folder, seed, name):
     finally:
         exited = relays.stop()
     problems += [f"relay {name} exited by itself" for name in exited] + leaks(folder) + blindness(federation)
+    problems += relays.needless_waits
     problems += [f"the history has no {kind}" for kind in set(scene.SHOWS) - {it["event"] for it in history}]
     if problems:
         return summary, problems
+    resumed = relays.resumptions and f"the operator ended {relays.resumptions} cold starts"
     caught, missed = doctor.examine(name, history)
-    return "; ".join(filter(None, [summary, remark, caught])), missed
+    return "; ".join(filter(None, [summary, remark, resumed, caught])), missed
 
 
 def play(how, binaries, folder, *more):

@@ -2,6 +2,7 @@
 """P7, P9, P11, D26, D73, D77: changes by devices that are far behind, and what they save ahead of a backlog.
 
 With RELEASED=FOLDER, the binaries of the last release write the devices, the groups and the backlog first.
+`removals` needs `nft`, `tc` and root.
 """
 
 import os
@@ -9,6 +10,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import kit
@@ -68,6 +70,22 @@ def run_until_reported(phone, *words, timeout):
     return Answer(0 if '"changed":true' in line else 1, line, "", time.monotonic() - began)
 
 
+@contextmanager
+def slow_download(phone):
+    """A backlog of 100,000 then takes over 15 s, however fast the machine. The phone's packets are known by its group id."""
+    rules = "meta skgid 60000 ct mark set 1\nct mark 1 th sport 7400 meta priority set 1:1\n"
+    table = "table ip slow { chain out { type filter hook output priority 0;\n" + rules + "}\n}\n"
+    queues = "qdisc add dev lo root handle 1: htb\nclass add dev lo parent 1: classid 1:1 htb rate 16mbit quantum 65536\n"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+    subprocess.run(["tc", "-batch", "-"], input=queues, text=True, check=True)
+    command, phone.command = phone.command, ["setpriv", "--regid=60000", "--keep-groups", *phone.command]
+    try:
+        yield
+    finally:
+        phone.command = command
+        subprocess.run("tc qdisc del dev lo root && nft delete table ip slow", shell=True, check=True)
+
+
 def stored_bytes(phone):
     return (phone.home / "device.db").stat().st_size
 
@@ -121,7 +139,7 @@ def removals(make):
 
     def check(what, phone, *words, fault=lambda: None, allowed=2, run=kit.Phone.run):
         gone, stored = words[2:] or [phone.name], stored_bytes(phone)
-        with ThreadPoolExecutor() as pool:
+        with slow_download(phone), ThreadPoolExecutor() as pool:
             command = pool.submit(run, phone, *words, timeout=allowed + 3)
             fault()
             time.sleep(allowed)
@@ -141,11 +159,12 @@ def removals(make):
     check("by a restored device", restored, "remove", group, "t4")
     check("by a device that is behind in four groups", crowded, "remove", group, "t5")
     check("an admin, by one that was promoted in its backlog", promoted, "remove", group, "crowded")
-    check("by a device that has not seen its Welcome", invited, "remove", "quay", "t6")
+    check("by a device that has not seen its Welcome", invited, "remove", "north quay", "t6")
     assert within(30, lambda: paused.must("requests")[0]["request"]["paused"])
     check("in a request that has paused", paused, "remove", group, "t12")
     check("a leave", leaver, "leave", group)
-    mistaken.run("remove", group, "ana", timeout=1)
+    with slow_download(mistaken):
+        mistaken.run("remove", group, "ana", timeout=1)
     check("behind a removal that is forbidden", mistaken, "remove", group, "t7")
     check("by a name that the group was given in the backlog", renamed, "remove", "north quay", "t8")
     for node, failover, target in zip(world.nodes, failovers, ["n1", "t9", "t10"]):

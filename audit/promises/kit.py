@@ -270,6 +270,9 @@ def main(*cases):
             for world in worlds:
                 if exited := world.end():
                     expect("D8", "no relay exits by itself", False, exited)
+                if world.relays.operator:
+                    waits = world.relays.needless_waits
+                    expect("P2", "no operator is needed after a minority's faults", not waits, waits or f"she ended {world.relays.resumptions} cold starts")
             if kept := audit_relays.kept_votes(folder):
                 note(kept, "restarts kept their votes")
             # KEEP=1 leaves the run's files to be examined. It is off because they take disk space.

@@ -17,7 +17,7 @@ from math import inf
 
 from kit import FIVE, HAWSER, expect, main, note, wait_until
 from check import check
-from people import DONE, KILLED, NO_ANSWER, NO_SUCH, QUEUED, REFUSED, number
+from people import DONE, KILLED, NO_ANSWER, NO_SEAT, NO_SUCH, QUEUED, REFUSED, number
 from port import Port
 from relays import Relay
 from search import leaks
@@ -246,7 +246,9 @@ def melee(make):
     seed = int(os.environ.get("SEED") or random.randrange(10**9))
     draw, requests, written, reasons = random.Random(seed), [], {}, {}
     note("seed", seed)
-    world = make(FIVE, dict(archive=dict(presume_lost_s=4, recent_mib=1))).start()
+    world = make(FIVE, dict(archive=dict(presume_lost_s=4, recent_mib=1)))
+    world.relays.put_operator_on_call()
+    world.start()
     port, faults = Port(HAWSER, world.folder / "port", world.federation, seed), Faults(world, draw)
     founder, *crew, witness = port.enrol(8, FIVE)
     tablets = {owner: port.person(f"{owner.name}-tablet") for owner in crew[1:4]}
@@ -332,6 +334,10 @@ def melee(make):
     for person in port.people:
         for group in groups:
             reasons |= {(person.name, group, number(it)): it["reason"] for it in person.read[group] if it["kind"] == "failed" and it["text"]}
+        # A refusal for want of a seat frees the `--once` key. The checker judges what a repeat then saved.
+        for message in ((person.name, *it) for it in person.resent):
+            if reasons.get(message, "").startswith(NO_SEAT):
+                del reasons[message]
     history = [it for it in history if not (it["event"] in ("send", "refused") and (it["device"], it["group"], it["n"]) in reasons)]
     note("messages refused:", dict(Counter(json.loads(it.splitlines()[-1])["error"] if it.strip().endswith("}") else it for it in reasons.values())))
     note("requests by exit code:", sorted(Counter((it["verb"], it["code"]) for it in requests if it["code"] != KILLED).items()))

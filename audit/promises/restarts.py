@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P1-P14, D91-D93: processes restart and keep their votes, beside reboots and old and empty disks, and leaders are deposed.
 
-Each relay has a `run_dir` on a tmpfs of its own. SEED=N repeats the plan of `flurry`.
+Each relay has a `run_dir` on a tmpfs of its own. SEED=N repeats the plan of `flurry`. It needs `strace`.
 """
 
 import itertools
@@ -69,6 +69,21 @@ def one_stays_down(make):
         node.start()
     answer = ana.run("send", group, "after", timeout=75)
     expect("D91", "all 5 processes are killed and 3 come back: writes resume", answer.code == 0 and ben.texts(group) == ["before", "after"], answer)
+
+
+def killed_before_its_seal(make):
+    """PD1: `strace` kills a relay that has written its witness, as it is about to write the seal."""
+    world = with_run_dirs(make, THREE)
+    dead, struck, _ = world.nodes
+    ana, ben, group = talking(world)
+    dead.kill()
+    (seal,) = (struck.folder / "run").glob("*.seal")
+    trap = ["strace", "-fqq", "-o", os.devnull, "-P", seal, "-e", "inject=pwrite64:signal=KILL", "-p", str(struck.process.pid)]
+    world.children.append(subprocess.Popen(trap))
+    wait_until(lambda: ben.run("rotate", group, timeout=1) and struck.process.poll() is not None, "the relay is killed")
+    struck.start()
+    answer = ana.run("send", group, "after", timeout=60)
+    expect("D91", "1 of 3 is dead and one is killed between its witness and the seal: writes resume", answer.code == 0, answer)
 
 
 def false_witness(make):
@@ -195,4 +210,4 @@ def flurry(make):
     expect("P8", "no disk holds plaintext", not leaks(world.folder))
 
 
-main(bare_majority, one_stays_down, false_witness, deposed, flurry)
+main(bare_majority, one_stays_down, killed_before_its_seal, false_witness, deposed, flurry)

@@ -197,13 +197,16 @@ def lost_echoes(make):
             ana = restrict(*world.enrol(f"ana{len(world.phones)}"), transport)
             group, home = gather(ana, ben), world.nodes[0]
             texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)][: max(1, n)]) + "." for n in range(8)]
-            command = [*ana.command, "--timeout", "60s", "send", group, "--once", "burst"]
-            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, env=ana.clock.environment) as sender:
+            command = [*ana.command, "--json", "--timeout", "60s", "send", group, "--once", "burst"]
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=ana.clock.environment) as sender:
                 print(texts[0], file=sender.stdin, flush=True)
-                wait_until(lambda: ben.texts(group), "she is connected")
+                # She must have this echo, or the rest may wait behind it.
+                assert "record" in json.loads(sender.stdout.readline())
                 firewall(f"{EITHER} sport 7400 drop")
+                before = world.metric(home, "records_total")
                 sender.stdin.write("\n".join(texts[1:]) + "\n")
                 sender.stdin.close()
+                wait_until(lambda: world.metric(home, "records_total") > before, "her relay applies a post", 20)
                 time.sleep(1)
                 if fault == "changes relay":
                     firewall(*unplug(home))

@@ -47,8 +47,11 @@ def play(port, relays, draw):
             *lost, third = draw.sample(relays.all, 3)
             for relay, fault in zip(lost, faults):
                 relay.strike(fault, draw)
+            # Repair goes by the clock, so neither a slow copy nor slow answers may lengthen this wait.
+            for relay in lost:
                 relay.start()
-            for _ in range(15):
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
                 time.sleep(0.2)
                 [is_back(relay) for relay in lost]
             # With a third frozen, an acknowledgement needs the vote of one of the two.
