@@ -57,7 +57,9 @@ pub(super) fn recover(
             let run_dir = run_dir.display();
             tracing::warn!(%error, %run_dir, "this node will lose its votes at every restart");
         };
-        RestartMarkerFile::open(run_dir, generation.at_start(), config).inspect_err(without).ok()
+        RestartMarkerFile::open(run_dir, generation.at_start(), config.uid(), config.homes.len())
+            .inspect_err(without)
+            .ok()
     };
     let (restart_marker, mut found) = run_dir.and_then(open_restart_marker).unzip();
     let restart_marker = restart_marker.map(Arc::new);

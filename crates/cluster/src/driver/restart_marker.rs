@@ -10,17 +10,24 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use crate::config::Config;
 use crate::ids::ReplicaId;
 use crate::restart_marker::{RestartMarker, Tenure, Votes};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
+/// A seal begins with a time, which the stamp follows.
+const SEAL_TIME_BYTES: u64 = 16;
+
+/// The seal's time of change, in seconds and nanoseconds, and the stamp that it holds.
+type SealVersion = [u64; 3];
 
 pub(super) struct RestartMarkerFile {
     file: File,
     /// Holds the time at which `file` last changed, which no copy can bring back. It also holds the
     /// same bytes, as a write through a mapping may leave that time as it was.
+    ///
+    /// A process can be killed between the two writes. So `file` also holds the [`SealVersion`] that
+    /// it found, and counts for as long as the seal has not been written again.
     seal: File,
     /// A checksum that has been fed the id of this boot, the machine's generation, and what tells
     /// this file from a copy.
@@ -34,7 +41,8 @@ impl RestartMarkerFile {
     pub(super) fn open(
         dir: &Path,
         generation: Option<u64>,
-        config: &Config,
+        uid: u64,
+        shards: usize,
     ) -> io::Result<(Self, RestartMarker)> {
         if rustix::fs::statfs(dir)?.f_type != TMPFS_MAGIC.into() {
             return Err(io::Error::other("it is not on a tmpfs"));
@@ -42,7 +50,7 @@ impl RestartMarkerFile {
         let mut boot = crc32fast::Hasher::new();
         boot.update(&std::fs::read(BOOT_ID)?);
         generation.inspect(|it| boot.update(&it.to_le_bytes()));
-        let path = dir.join(format!("witness-{:016x}", config.uid()));
+        let path = dir.join(format!("witness-{uid:016x}"));
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
         file.try_lock()?;
@@ -54,27 +62,41 @@ impl RestartMarkerFile {
         let (mut bytes, mut sealed) = (Vec::new(), Vec::new());
         file.read_to_end(&mut bytes)?;
         seal.read_to_end(&mut sealed)?;
-        let is_own = sealed == seal_of(&stat, &bytes);
+        let is_sealed = sealed == seal_of(&stat, &bytes);
 
-        let this = Self { file, seal, boot, shards: config.homes.len(), path };
+        let this = Self { file, seal, boot, shards, path };
         let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        let [stamp, id, writes] = [(); 3].map(|()| words.next().unwrap_or(0));
+        let [stamp, id, writes, former_seal @ ..] = [(); 6].map(|()| words.next().unwrap_or(0));
         let votes = Votes {
             ids: words.take(this.shards).map(ReplicaId).collect(),
             tenure: Tenure { id: id as u32, writes },
         };
         let found = RestartMarker { stamp, votes };
-        let found =
-            if is_own && this.encode(&found) == bytes { found } else { RestartMarker::default() };
+        let counts = this.encode(&found, former_seal) == bytes
+            && (is_sealed || former_seal == this.seal_version()?);
+        let found = if counts { found } else { RestartMarker::default() };
         // This claims the memory, so that no later write can find none.
         this.set(&found)?;
         Ok((this, found))
     }
 
     pub(super) fn set(&self, restart_marker: &RestartMarker) -> io::Result<()> {
-        let bytes = self.encode(restart_marker);
-        self.file.write_all_at(&bytes, 0)?;
+        let bytes = self.write_unsealed(restart_marker)?;
         self.seal.write_all_at(&seal_of(&self.file.metadata()?, &bytes), 0)
+    }
+
+    fn write_unsealed(&self, restart_marker: &RestartMarker) -> io::Result<Vec<u8>> {
+        let bytes = self.encode(restart_marker, self.seal_version()?);
+        self.file.write_all_at(&bytes, 0)?;
+        Ok(bytes)
+    }
+
+    fn seal_version(&self) -> io::Result<SealVersion> {
+        let (stat, mut stamp) = (self.seal.metadata()?, [0; 8]);
+        if stat.len() >= SEAL_TIME_BYTES + 8 {
+            self.seal.read_exact_at(&mut stamp, SEAL_TIME_BYTES)?;
+        }
+        Ok([stat.ctime() as u64, stat.ctime_nsec() as u64, u64::from_le_bytes(stamp)])
     }
 
     /// After a failure, what can be read from the log may not be what is on the disk. A write that is
@@ -85,10 +107,11 @@ impl RestartMarkerFile {
         }
     }
 
-    fn encode(&self, restart_marker: &RestartMarker) -> Vec<u8> {
+    fn encode(&self, restart_marker: &RestartMarker, former_seal: SealVersion) -> Vec<u8> {
         let RestartMarker { stamp, votes: Votes { ids, tenure } } = restart_marker;
         let ids = (0..self.shards).map(|shard| ids.get(shard).map_or(0, |id| id.0));
-        let words = [*stamp, tenure.id.into(), tenure.writes].into_iter().chain(ids);
+        let words =
+            [*stamp, tenure.id.into(), tenure.writes].into_iter().chain(former_seal).chain(ids);
         let (mut bytes, mut checksum) =
             (Vec::from_iter(words.flat_map(u64::to_le_bytes)), self.boot.clone());
         checksum.update(&bytes);
@@ -99,4 +122,49 @@ impl RestartMarkerFile {
 
 fn seal_of(stat: &Metadata, bytes: &[u8]) -> Vec<u8> {
     [&stat.ctime().to_le_bytes(), &stat.ctime_nsec().to_le_bytes(), bytes].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn open(dir: &Path) -> (RestartMarkerFile, u64) {
+        let (file, found) = RestartMarkerFile::open(dir, None, 0, 1).unwrap();
+        (file, found.stamp)
+    }
+
+    fn stamped(stamp: u64) -> RestartMarker {
+        RestartMarker { stamp, ..Default::default() }
+    }
+
+    #[test]
+    fn a_kill_between_the_restart_marker_and_its_seal_costs_no_vote() {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        for stamp in 1..4 {
+            open(dir.path()).0.write_unsealed(&stamped(stamp)).unwrap();
+            assert_eq!(open(dir.path()).1, stamp);
+        }
+    }
+
+    #[test]
+    fn a_backup_from_between_the_restart_marker_and_its_seal_keeps_no_vote() {
+        for restored in [&[""][..], &["", "seal"], &["seal", ""]] {
+            let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+            let (file, _) = open(dir.path());
+            file.write_unsealed(&stamped(1)).unwrap();
+            let paths = restored.iter().map(|it| file.path.with_extension(it));
+            let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+            // The kernel's times of change go by ticks.
+            let time = || file.seal_version().unwrap()[..2].to_vec();
+            let backed_up_at = time();
+            while time() == backed_up_at {
+                file.set(&stamped(2)).unwrap();
+            }
+            drop(file);
+            backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+            assert_eq!(open(dir.path()).1, 0, "{restored:?}");
+        }
+    }
 }
