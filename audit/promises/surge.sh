@@ -18,7 +18,8 @@ scripts/thin-links 8mbit "$1/hawser-load" run "$out/workload.toml" --out "$out/r
   --relay-toml '[threads]' --relay-toml 'gateways = 1' --relay-toml 'workers = 1' >"$out/log" 2>&1
 code=$?
 sed 's/^/        /' "$out/log" | tail -40
-"$1/hawser-load" history "$out/run" | python3 -B "$here/judge.py" || code=1
-statement="P17, D110: the backlog clears with no operator, and both checkers pass the record"
-if ((code)); then echo "BROKEN  $statement [the evidence is in $out]"; else echo "held    $statement"; rm -r "$out"; fi
+python3 "$here/violations.py" surge "$out/run/report.json" $code
+statement="P17, D110: the backlog clears with no operator, and the audit's checker passes the record"
+if "$1/hawser-load" history "$out/run" | python3 -B "$here/judge.py"; then echo "held    $statement"; else echo "BROKEN  $statement"; code=1; fi
+if ((code)); then echo "        the evidence is in $out"; else rm -r "$out"; fi
 exit $code

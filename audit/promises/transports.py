@@ -187,6 +187,46 @@ def dead_relays(make):
             world.start()
 
 
+def lose_echoes(world, draw, ben, transport, fault):
+    """Returns how many posts were logged before the sender came back."""
+    ana = restrict(*world.enrol(f"ana{len(world.phones)}"), transport)
+    group, home = gather(ana, ben), world.nodes[0]
+    texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)][: max(1, n)]) + "." for n in range(8)]
+    command = [*ana.command, "--timeout", "60s", "send", group, "--once", "burst"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, env=ana.clock.environment) as sender:
+        print(texts[0], file=sender.stdin, flush=True)
+        wait_until(lambda: ben.texts(group), "she is connected")
+        firewall(f"{EITHER} sport 7400 drop")
+        before = [world.metric(node, "records_total") for node in world.nodes]
+        sender.stdin.write("\n".join(texts[1:]) + "\n")
+        sender.stdin.close()
+        within(10, lambda: all(world.metric(node, "records_total") > it for node, it in zip(world.nodes, before)))
+        time.sleep(1)
+        if fault == "changes relay":
+            firewall(*unplug(home))
+            sender.wait()
+        sender.kill()
+    firewall()
+    within(5, lambda: len(ben.texts(group)) > 1)
+    logged = len(ben.texts(group)) - 1
+    if fault == "loses its relay's disk":
+        world.wipe(home)
+    world.start()
+    if fault == "misses a commit":
+        ben.must("rotate", group)
+    if fault == "is restored":
+        backup = shutil.copytree(ana.home, world.folder / ana.name, ignore=shutil.ignore_patterns("*.sock"))
+        shutil.rmtree(ana.home)
+        shutil.copytree(backup, ana.home)
+    answers = ana.must("send", group, "--once", "burst", lines="\n".join(texts) + "\n")
+    ana.say(group, "last")
+    hers, his = ([(it["record"], it["text"]) for it in phone.read(group) if it["kind"] == "message"] for phone in (ana, ben))
+    is_same = hers == his and his[:-1] == [(it.get("record"), text) for it, text in zip(answers, texts, strict=True)]
+    troubles = ana.troubles(group) + ben.troubles(group)
+    expect("D204", f"{transport}: a sender that {fault} before its echoes has each message once", is_same and not troubles, f"{logged} were logged; {troubles}")
+    return logged
+
+
 def lost_echoes(make):
     """The sender's posts are logged, and it dies, loses its relay or is restored before it hears of that."""
     _, draw = seeded()
@@ -194,42 +234,9 @@ def lost_echoes(make):
     (ben,) = world.enrol("ben", region="west")
     for transport in TRANSPORTS[1:]:
         for fault in "restarts", "changes relay", "loses its relay's disk", "misses a commit", "is restored":
-            ana = restrict(*world.enrol(f"ana{len(world.phones)}"), transport)
-            group, home = gather(ana, ben), world.nodes[0]
-            texts = [f"{n} " + "é" * draw.choice([0, 60, 600, 8000 + draw.randrange(200)][: max(1, n)]) + "." for n in range(8)]
-            command = [*ana.command, "--json", "--timeout", "60s", "send", group, "--once", "burst"]
-            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=ana.clock.environment) as sender:
-                print(texts[0], file=sender.stdin, flush=True)
-                # She must have this echo, or the rest may wait behind it.
-                assert "record" in json.loads(sender.stdout.readline())
-                firewall(f"{EITHER} sport 7400 drop")
-                before = world.metric(home, "records_total")
-                sender.stdin.write("\n".join(texts[1:]) + "\n")
-                sender.stdin.close()
-                wait_until(lambda: world.metric(home, "records_total") > before, "her relay applies a post", 20)
-                time.sleep(1)
-                if fault == "changes relay":
-                    firewall(*unplug(home))
-                    sender.wait()
-                sender.kill()
-            firewall()
-            wait_until(lambda: len(ben.texts(group)) > 1, "a post is logged, without which this case shows nothing", 20)
-            logged = len(ben.texts(group)) - 1
-            if fault == "loses its relay's disk":
-                world.wipe(home)
-            world.start()
-            if fault == "misses a commit":
-                ben.must("rotate", group)
-            if fault == "is restored":
-                backup = shutil.copytree(ana.home, world.folder / ana.name, ignore=shutil.ignore_patterns("*.sock"))
-                shutil.rmtree(ana.home)
-                shutil.copytree(backup, ana.home)
-            answers = ana.must("send", group, "--once", "burst", lines="\n".join(texts) + "\n")
-            ana.say(group, "last")
-            hers, his = ([(it["record"], it["text"]) for it in phone.read(group) if it["kind"] == "message"] for phone in (ana, ben))
-            is_same = hers == his and his[:-1] == [(it.get("record"), text) for it, text in zip(answers, texts, strict=True)]
-            troubles = ana.troubles(group) + ben.troubles(group)
-            expect("D204", f"{transport}: a sender that {fault} before its echoes has each message once", is_same and not troubles, f"{logged} were logged; {troubles}")
+            # A slow sender may give up its deaf connection before it posts. Such a try is judged too, but does not count.
+            is_shown = any(lose_echoes(world, draw, ben, transport, fault) for _ in range(5))
+            assert is_shown, "no post was logged, without which this case shows nothing"
 
 
 def chunked_commits(make):
