@@ -113,11 +113,15 @@ pub struct RelayUse {
 pub struct Footprint {
     /// The resident memory of the largest node. A node that restarts cannot hide another's leak.
     pub rss_bytes: u64,
-    /// What all nodes' archives take on disk.
+    /// What all nodes' archives take on disk, but for key history.
     pub history_bytes: u64,
+    /// What key history takes, which outlasts any run.
+    pub key_history_bytes: u64,
+    /// The number of its files.
+    pub key_history_files: u64,
     /// What their logs and snapshots take.
     pub log_bytes: u64,
-    /// The files on all their disks.
+    /// The other files on all their disks.
     pub files: u64,
     /// The descriptors of all nodes, but for devices' live connections and the logs' own files.
     pub open_files: u64,
@@ -129,6 +133,8 @@ impl Footprint {
         Self {
             rss_bytes: self.rss_bytes.max(other.rss_bytes),
             history_bytes: self.history_bytes.max(other.history_bytes),
+            key_history_bytes: self.key_history_bytes.max(other.key_history_bytes),
+            key_history_files: self.key_history_files.max(other.key_history_files),
             log_bytes: self.log_bytes.max(other.log_bytes),
             files: self.files.max(other.files),
             open_files: self.open_files.max(other.open_files),

@@ -47,7 +47,8 @@ impl ShardId {
         Self(self.0 | LONG_TERM)
     }
 
-    pub(crate) fn is_long_term(self) -> bool {
+    /// Whether this is the twin that holds a shard's long-term records.
+    pub fn is_long_term(self) -> bool {
         self.0 & (ANNEX | LONG_TERM) == LONG_TERM
     }
 

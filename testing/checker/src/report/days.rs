@@ -1,7 +1,7 @@
 //! A run in accelerated time, day by day, and whether the relays' costs level off.
 //!
 //! History is retained for 30 days, so costs may grow until then. After that each day should free
-//! what it adds.
+//! what it adds. Key history is kept for two years more, so it may go on growing, but no faster.
 
 use serde::Serialize;
 
@@ -30,16 +30,19 @@ pub(super) struct Day {
     pub(super) wait_p99_ms: f64,
 }
 
-type Cost = (&'static str, fn(&Footprint) -> u64);
+/// A name, how to measure it, and the share of its earlier rate at which it should grow after day 30.
+type Cost = (&'static str, fn(&Footprint) -> u64, f64);
 
 const LOGS: &str = "the logs on disk";
 
-const COSTS: [Cost; 5] = [
-    ("memory", |it| it.rss_bytes),
-    ("history on disk", |it| it.history_bytes),
-    (LOGS, |it| it.log_bytes),
-    ("the number of files", |it| it.files),
-    ("the number of open files", |it| it.open_files),
+const COSTS: [Cost; 7] = [
+    ("memory", |it| it.rss_bytes, 0.0),
+    ("history on disk", |it| it.history_bytes, 0.0),
+    (LOGS, |it| it.log_bytes, 0.0),
+    ("the number of files", |it| it.files, 0.0),
+    ("the number of open files", |it| it.open_files, 0.0),
+    ("key history", |it| it.key_history_bytes, 1.0),
+    ("the number of key history's files", |it| it.key_history_files, 1.0),
 ];
 
 /// Whether the run is long enough for [`growing`] to mean anything.
@@ -54,7 +57,7 @@ pub(super) fn growing(days: &[Day]) -> Vec<String> {
     }
     let (filling, steady) = days.split_at(FILLING_DAYS);
     let mut growing = Vec::new();
-    for (name, cost) in COSTS {
+    for (name, cost, due_share) in COSTS {
         let values =
             |days: &[Day]| Vec::from_iter(days.iter().map(|it| cost(&it.footprint) as f64));
         let [before, after] = [filling, steady].map(|days| slope(&values(days)));
@@ -62,7 +65,8 @@ pub(super) fn growing(days: &[Day]) -> Vec<String> {
         // The logs grow and are trimmed in turn, so a rise within their earlier range means nothing.
         let [earlier_peak, peak] =
             [filling, steady].map(|days| values(days).into_iter().fold(0.0, f64::max));
-        if (name != LOGS || peak > earlier_peak) && after > noise.max(RATE_SHARE_MAX * before) {
+        let most = noise.max((due_share + RATE_SHARE_MAX) * before);
+        if (name != LOGS || peak > earlier_peak) && after > most {
             growing.push(format!(
                 "{name} still grows by {after:.0} a day, after {before:.0} a day in the first {FILLING_DAYS}"
             ));
@@ -89,18 +93,27 @@ fn median(mut values: Vec<f64>) -> f64 {
     *values.select_nth_unstable_by(middle, f64::total_cmp).1
 }
 
+type Column = (&'static str, fn(&Day) -> String);
+
+const COLUMNS: [Column; 11] = [
+    ("day", |it| it.day.to_string()),
+    ("memory", |it| bytes(it.footprint.rss_bytes)),
+    ("history", |it| bytes(it.footprint.history_bytes)),
+    ("logs", |it| bytes(it.footprint.log_bytes)),
+    ("files", |it| grouped(it.footprint.files)),
+    ("key history", |it| bytes(it.footprint.key_history_bytes)),
+    ("its files", |it| grouped(it.footprint.key_history_files)),
+    ("open files", |it| grouped(it.footprint.open_files)),
+    ("deliveries", |it| grouped(it.deliveries)),
+    ("p50", |it| wait(it.wait_p50_ms)),
+    ("p99", |it| wait(it.wait_p99_ms)),
+];
+
 pub(super) fn table(days: &[Day]) -> String {
-    let line = |cells: [String; 9]| cells.map(|cell| format!("{cell:>12}")).concat() + "\n";
-    let headings =
-        ["day", "memory", "history", "logs", "files", "open files", "deliveries", "p50", "p99"];
-    let rows = days.iter().map(|it| {
-        let Footprint { rss_bytes, history_bytes, log_bytes, files, open_files } = it.footprint;
-        let [files, open_files, deliveries] = [files, open_files, it.deliveries].map(grouped);
-        let [p50, p99] = [it.wait_p50_ms, it.wait_p99_ms].map(wait);
-        let [memory, history, logs] = [rss_bytes, history_bytes, log_bytes].map(bytes);
-        [it.day.to_string(), memory, history, logs, files, open_files, deliveries, p50, p99]
-    });
-    [headings.map(String::from)].into_iter().chain(rows).map(line).collect()
+    let line = |cells: [String; 11]| cells.map(|cell| format!("{cell:>12}")).concat() + "\n";
+    let headings = COLUMNS.map(|(heading, _)| heading.to_owned());
+    let rows = days.iter().map(|day| COLUMNS.map(|(_, cell)| cell(day)));
+    [headings].into_iter().chain(rows).map(line).collect()
 }
 
 #[cfg(test)]
@@ -118,6 +131,8 @@ mod tests {
             let footprint = Footprint {
                 rss_bytes: level,
                 history_bytes: level,
+                key_history_bytes: 100 * day as u64,
+                key_history_files: 100 * day as u64,
                 log_bytes: 100 * (day as u64 % 10),
                 files: level,
                 open_files: 500,
@@ -149,6 +164,14 @@ mod tests {
         named(|it| it.wait_p99_ms += it.day as f64, "latency");
         named(|it| it.wait_p99_ms += if it.day > 5 { 26.0 } else { 0.0 }, "latency");
         named(|it| it.wait_p99_ms += if it.day > 10 { 21.0 } else { 0.0 }, "latency");
+    }
+
+    #[test]
+    fn key_history_may_go_on_growing_but_no_faster() {
+        assert_eq!(verdict(|it| it.footprint.key_history_files *= 50), [""; 0]);
+        let late = |it: &Day| 30 * it.day.saturating_sub(FILLING_DAYS) as u64;
+        assert_eq!(verdict(|it| it.footprint.key_history_bytes += late(it)).len(), 1);
+        assert_eq!(verdict(|it| it.footprint.key_history_files += late(it)).len(), 1);
     }
 
     /// N147: the first and the last five days of `month.toml` must have the same restarts.

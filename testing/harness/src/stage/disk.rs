@@ -114,18 +114,33 @@ impl Disk {
 
     /// The number of files under a folder of its data, and their bytes. The relay may be running, and deleting some.
     pub(super) fn usage(&self, folder: &str) -> (u64, u64) {
-        let (mut files, mut bytes, mut directories) = (0, 0, vec![self.data().join(folder)]);
+        let [ordinary, key_history] = self.usage_by_tier(folder);
+        (ordinary.0 + key_history.0, ordinary.1 + key_history.1)
+    }
+
+    /// Like [`Self::usage`], for all but key history and then for that.
+    pub(super) fn usage_by_tier(&self, folder: &str) -> [(u64, u64); 2] {
+        let (mut tiers, mut directories) = ([(0, 0); 2], vec![self.data().join(folder)]);
         while let Some(directory) = directories.pop() {
+            let tier = &mut tiers[usize::from(holds_key_history(&directory))];
             for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
                 match entry.metadata() {
                     Ok(found) if found.is_dir() => directories.push(entry.path()),
-                    Ok(file) => (files, bytes) = (files + 1, bytes + file.blocks() * 512),
+                    Ok(file) => *tier = (tier.0 + 1, tier.1 + file.blocks() * 512),
                     Err(_) => {}
                 }
             }
         }
-        (files, bytes)
+        tiers
     }
+}
+
+/// Fragments are in `fragments/SHARD/BUCKET`.
+fn holds_key_history(directory: &Path) -> bool {
+    let mut names = directory.iter().rev().skip(1);
+    let shard = names.next().and_then(|name| name.to_str()?.parse().ok());
+    shard.map(hawser_archive::ShardId).is_some_and(hawser_archive::ShardId::is_long_term)
+        && names.next().is_some_and(|name| name == "fragments")
 }
 
 /// All that is under a directory, by relative path.

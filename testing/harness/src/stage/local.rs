@@ -216,6 +216,8 @@ impl Stage {
         self.nodes.iter().map(Node::footprint).fold(Footprint::default(), |all, one| Footprint {
             rss_bytes: all.rss_bytes.max(one.rss_bytes),
             history_bytes: all.history_bytes + one.history_bytes,
+            key_history_bytes: all.key_history_bytes + one.key_history_bytes,
+            key_history_files: all.key_history_files + one.key_history_files,
             log_bytes: all.log_bytes + one.log_bytes,
             files: all.files + one.files,
             open_files: all.open_files + one.open_files,

@@ -149,8 +149,9 @@ impl Node {
     }
 
     pub(super) fn footprint(&self) -> Footprint {
-        let [(history_files, history_bytes), (log_files, log_bytes)] =
-            ["archive", "log"].map(|folder| self.disk.usage(folder));
+        let [(history_files, history_bytes), (key_history_files, key_history_bytes)] =
+            self.disk.usage_by_tier("archive");
+        let (log_files, log_bytes) = self.disk.usage("log");
         let files = history_files + log_files;
         let life = self.life();
         let process = life.process.as_ref();
@@ -158,6 +159,8 @@ impl Node {
         Footprint {
             rss_bytes,
             history_bytes,
+            key_history_bytes,
+            key_history_files,
             log_bytes,
             files,
             open_files: process.map_or(0, |it| it.open_files(self.devices)),
