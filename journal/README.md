@@ -272,6 +272,7 @@ Measurements, soaks and independent checks.
 - [The third fixes after 414cbc76, and what is left of them](runs/the-third-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
+- [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
 
 ## Bugs
 

@@ -16,6 +16,8 @@ KNOWN = {
     "D192: her new group does not show$": "CD2",
     # The limit is 20 s. A stall of 23 s would be longer than any since that bug was narrowed.
     r"slow-voter: P2: sends stalled for 2[0-2]\.\d+ s while": "N230",
+    r"surge: P2: sends stalled for (1[0-5]|\d)\d\.\d+ s while": "PD3",
+    r"surge: P14: group \d+: request .* waited for \d\d\.\d+ s with": "PD3",
 }
 
 

@@ -4,7 +4,7 @@ Bug: N230
 
 Found by: [an independent check of the promises](../runs/checking-the-promises-of-0-2-0.md).
 
-Open: While every majority needs a relay whose disk takes a second to sync, and round trips between relays pass 400 ms, a failover can make sends wait for nearly 20 s, where the goal is 10; nothing is lost.
+Open: While every majority needs a relay whose disk takes a second to sync, and round trips between relays pass 400 ms, a failover can make sends wait for up to 22 s, where the goal is 10; nothing is lost.
 
 **How it showed.** Three real relays took 3,000 sends a second. One had syncs of a second, and another lost power. The elections ended in 5 s, yet sends stalled for 55.4 s
 (seed 967751290, at a load of 59 to 199). Leaders had refused 150,000 requests as `uncommitted_log`. The same seed, given more processor time, stalled for 7.7 s, so it looked like the machine's fault. That was only the trigger.

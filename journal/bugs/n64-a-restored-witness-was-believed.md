@@ -12,7 +12,7 @@ with no reboot since. The node kept its votes, without the entries that it had a
 **Fix.** Its checksum also covers its inode's number and time of birth, so a copy in a new file says nothing. That is every copy under the systemd unit, where stopping the relay deletes the file.
 After each write, the witness's time of change goes in a second file, and the witness counts only while the two agree. The kernel sets that time, so writing an old copy into the same file spoils it, with or without the second file.
 
-**Cost.** Each sync is followed by two more system calls. A process that is killed in the microseconds between the two writes loses its votes, as does one whose witness has had its owner, mode or label changed.
+**Cost.** Each sync is followed by two more system calls. A process whose witness has had its owner, mode or label changed loses its votes. So did one that was killed between the two writes, until [PD1](pd1-a-kill-before-the-seal-cost-the-votes.md).
 
 **Tests.** `a_restart_marker_that_is_put_back_with_its_log_keeps_no_vote` and `a_restart_marker_that_is_rewritten_in_place_keeps_no_vote`. The test of a torn witness rewrote it in place, and expected the whole one to count. It now also writes the second file, so
 that it is still the checksum that refuses each torn byte.

@@ -1,0 +1,16 @@
+# A surge on thin links outlasts the limits on waiting
+
+Bug: PD3
+
+Found by: `SEED=405874706 audit/promises/surge.sh BINARIES`, at `5af2dfa2`.
+
+Open: If a region loses power during a surge of several times what the links between relays carry, messages can wait for over two minutes, and additions and removals for up to 80 s; nothing is lost.
+
+**How it showed.** Sends stalled for 131 s, and a removal took 80 s. At `ea738072` the same seed had 125 s and 44 s, and an addition of 53 s. The backlog cleared by itself both times.
+
+**Cause.** The script is older than `hawser-load`'s limits on waiting. When it [first held](../runs/earlier-checks-of-the-promises.md), half of its deliveries took over 80 s, and a removal up to 49 s.
+It offers far more than the links carry, so messages must wait. Why changes wait so long was not traced.
+
+**Not reached.** The limits stay as they are.
+
+**Test.** `surge.sh`. `verdict.py` puts down to this bug only that script's stalls of under 160 s, and its changes that took under 100 s.
