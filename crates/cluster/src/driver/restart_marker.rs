@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use crate::ids::ReplicaId;
+use crate::ids::{NodeId, ReplicaId};
 use crate::restart_marker::{RestartMarker, Tenure, Votes};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -62,20 +62,17 @@ impl RestartMarkerFile {
         let (mut bytes, mut sealed) = (Vec::new(), Vec::new());
         file.read_to_end(&mut bytes)?;
         seal.read_to_end(&mut sealed)?;
-        let is_sealed = sealed == seal_of(&stat, &bytes);
 
         let this = Self { file, seal, boot, shards, path };
-        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        let [stamp, id, writes, former_seal @ ..] = [(); 6].map(|()| words.next().unwrap_or(0));
-        let votes = Votes {
-            ids: words.take(this.shards).map(ReplicaId).collect(),
-            tenure: Tenure { id: id as u32, writes },
-        };
-        let found = RestartMarker { stamp, votes };
-        let counts = this.encode(&found, former_seal) == bytes
-            && (is_sealed || former_seal == this.seal_version()?);
-        let found = if counts { found } else { RestartMarker::default() };
-        // This claims the memory, so that no later write can find none.
+        let (found, former_seal) = this.decode(&bytes);
+        let encoded = this.encode(&found, former_seal);
+        // A marker that had more peers may have left its end behind.
+        let is_sealed = sealed.starts_with(&seal_of(&stat, &encoded));
+        let is_own =
+            bytes.starts_with(&encoded) && (is_sealed || former_seal == this.seal_version()?);
+        let found = if is_own { found } else { RestartMarker::default() };
+        // This claims a page of memory, which later writes outgrow only with some hundreds of peers
+        // and shards.
         this.set(&found)?;
         Ok((this, found))
     }
@@ -107,11 +104,25 @@ impl RestartMarkerFile {
         }
     }
 
+    /// Checks nothing: what it returns is true only if it encodes to the same bytes.
+    fn decode(&self, bytes: &[u8]) -> (RestartMarker, SealVersion) {
+        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let tenure = |id, writes| Tenure { id: id as u32, writes };
+        let [stamp, id, writes, peers, former_seal @ ..] =
+            [(); 7].map(|()| words.next().unwrap_or(0));
+        let ids = words.by_ref().take(self.shards).map(ReplicaId).collect();
+        let peer = |_| Some((NodeId(words.next()? as u16), tenure(words.next()?, words.next()?)));
+        let heard = (0..peers).map_while(peer).collect();
+        let votes = Votes { ids, tenure: tenure(id, writes), heard };
+        (RestartMarker { stamp, votes }, former_seal)
+    }
+
     fn encode(&self, restart_marker: &RestartMarker, former_seal: SealVersion) -> Vec<u8> {
-        let RestartMarker { stamp, votes: Votes { ids, tenure } } = restart_marker;
+        let RestartMarker { stamp, votes: Votes { ids, tenure, heard } } = restart_marker;
         let ids = (0..self.shards).map(|shard| ids.get(shard).map_or(0, |id| id.0));
-        let words =
-            [*stamp, tenure.id.into(), tenure.writes].into_iter().chain(former_seal).chain(ids);
+        let head = [*stamp, tenure.id.into(), tenure.writes, heard.len() as u64];
+        let heard = heard.iter().flat_map(|(node, it)| [node.0.into(), it.id.into(), it.writes]);
+        let words = head.into_iter().chain(former_seal).chain(ids).chain(heard);
         let (mut bytes, mut checksum) =
             (Vec::from_iter(words.flat_map(u64::to_le_bytes)), self.boot.clone());
         checksum.update(&bytes);
@@ -166,5 +177,24 @@ mod tests {
             backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
             assert_eq!(open(dir.path()).1, 0, "{restored:?}");
         }
+    }
+
+    #[test]
+    fn what_was_heard_of_peers_is_read_back_even_over_a_longer_marker() {
+        let [file, seal] = [(); 2].map(|()| tempfile::tempfile().unwrap());
+        let (boot, path) = Default::default();
+        let file = RestartMarkerFile { file, seal, boot, shards: 2, path };
+        for peers in [5, 2] {
+            let heard =
+                (0..peers).map(|it| (NodeId(it), Tenure { id: 7, writes: 9 + u64::from(it) }));
+            let votes = Votes { heard: heard.collect(), ..Votes::default() };
+            file.set(&RestartMarker { stamp: 1, votes }).unwrap();
+        }
+        let mut bytes = Vec::new();
+        (&file.file).read_to_end(&mut bytes).unwrap();
+        let (found, former_seal) = file.decode(&bytes);
+        assert!(bytes.starts_with(&file.encode(&found, former_seal)));
+        let heard = found.votes.heard.iter().map(|(node, it)| (node.0, it.id, it.writes));
+        assert_eq!(Vec::from_iter(heard), [(0, 7, 9), (1, 7, 10)]);
     }
 }

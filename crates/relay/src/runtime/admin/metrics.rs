@@ -17,6 +17,9 @@ const NODE: &[Metric<Report>] = &[
     ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
     ("changing_nodes", "Nodes that are joining or leaving.",
         |it| members(it, |node| matches!(node.standing, NodeState::Joining | NodeState::Leaving))),
+    ("change_waiting", "Whether a change waits for old images to expire, with every joining node up.",
+        |it| (it.status.completion_delay_s > 0
+            && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
@@ -148,6 +151,7 @@ const GATEWAYS: &[Metric<Figures>] = &[
     ("page_cache_bytes", "History kept for returning devices to share.", |it| it.gateway.cached_bytes),
     ("greetings_total", "Hellos accepted.", |it| it.gateway.greetings),
     ("dismissals_total", "Connections that the relay ended.", |it| it.gateway.dismissals),
+    ("evictions_total", "Idle connections closed as every node was full.", |it| it.gateway.evictions),
     ("referrals_total", "Devices advised to move to another relay.", |it| it.gateway.referrals),
     ("requests_total", "Requests received.", |it| it.gateway.requests),
     ("throttled_total", "Requests that gateways refused, for their rate or for overload.", |it| it.gateway.throttled),
