@@ -287,25 +287,16 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md) (not reached)
 - [CD1: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md) (not reached)
 - [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
-- [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md) (not reached)
-- [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md) (not reached)
-- [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HC5: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (not reached)
-- [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md) (not reached)
-- [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md) (not reached)
-- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md) (tried)
-- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md) (tried)
+- [HC5, GD1: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [LC3: A few of the simulator's seeds fail, untraced](bugs/lc3-a-few-simulator-seeds-fail-untraced.md) (not reached)
-- [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md) (not reached)
-- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (not reached)
+- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
 - [N84: An idle device can take minutes to find the one relay that is back](bugs/n84-an-idle-device-is-slow-to-find-the-last-relay.md) (not reached)
@@ -313,12 +304,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
-- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (not reached)
+- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (tried)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
-- [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
-- [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
@@ -326,9 +315,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
+- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
 - [VD1: A namesake got a message that was meant for a renamed group](bugs/vd1-a-namesake-still-gets-the-message.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
-- [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md) (tried)
 
 ### Fixed
 
@@ -372,6 +361,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C1, F2: A relay that needed many snapshots fetched their first parts for ever](bugs/c1-snapshots-never-arrive.md)
 - [C2: A relay caught up only from its neighbour](bugs/c2-a-relay-catches-up-only-from-its.md)
 - [C3: A relay with no neighbour was never ready again while people kept writing](bugs/c3-a-lone-relay-never-draws-level.md)
+- [C4: Rebuilding a disk over a shared wide-area link gets nowhere](bugs/c4-rebuilding-a-disk-over-a-shared-wide.md)
 - [C5: A clean restart on a full disk cost a relay its votes](bugs/c5-a-clean-restart-on-a-full-disk.md)
 - [C6: A starting relay did not treat truncated fragments or a damaged log as damage](bugs/c6-a-starting-relay-does-not-treat-truncated.md)
 - [C7: A relay with a slow disk queues files in memory without bound](bugs/c7-a-relay-with-a-slow-disk-queues.md)
@@ -382,8 +372,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
 - [CD3: `blocked` listed the decline of a group that had since been accepted](bugs/cd3-blocked-lists-a-group-that-was-accepted.md)
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
+- [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
+- [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
+- [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)
+- [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
 - [DC4: `read` does not connect where only UDP works and the round trip is long](bugs/dc4-read-never-connects-on-a-long-udp-path.md)
+- [DC5: An edit that was sent into a dead link beats a later one](bugs/dc5-an-edit-sent-into-a-dead-link-wins.md)
 - [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
@@ -440,6 +435,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GC6: On loopback, a restore in place resumes unasked](bugs/gc6-a-restore-in-place-is-not-noticed.md)
 - [GC7: A clean restart needed the peer that held its votes](bugs/gc7-a-clean-restart-needed-its-trustee.md)
 - [GC8: One empty disk dated all to 1970](bugs/gc8-one-empty-disk-dated-all-to-1970.md)
+- [GD2: A phone that was switched off kept an earlier invitation's device out](bugs/gd2-a-phone-that-was-off-kept-another-out.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
 - [H3: Revoking one's own devices hung every relay](bugs/h3-revoking-ones-own-devices-hung-every-relay.md)
@@ -461,6 +457,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md)
 - [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md)
 - [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md)
+- [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
+- [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)
@@ -475,6 +473,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [J6: Accepting a request does not lift its pause on your other devices](bugs/j6-accepting-a-request-does-not-lift-its.md)
 - [J7, F17, F12: Clerks' commands and `enrol` exited with 5 after they were done](bugs/j7-clerks-commands-and-enrol-can-exit-with.md)
 - [J8, F3, K6: A recovery code could be used up while the lost phone stayed a member](bugs/j8-a-recovery-code-can-be-used-up.md)
+- [J9, G13, F4: Two invitations for one person that were made at once shared a serial](bugs/j9-two-invitations-for-one-person-that-are.md)
 - [J10, V19, F20: A stale name picked the wrong group](bugs/j10-a-groups-name-is-resolved-by-stale.md)
 - [J11: Offline, `decline` exited with 0 although the device was still a member](bugs/j11-offline-decline-exits-with-0-although-the.md)
 - [J12, G17: Beside another command, `remove` sat out its timeout before it queued anything](bugs/j12-a-removal-waited-beside-another-command.md)
@@ -483,6 +482,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JA2: A device that had to rejoin lost messages while its owner was suspended or over quota](bugs/ja2-a-device-that-must-rejoin-while-its.md)
 - [JA3: The last seated device's leave ended a group in silence](bugs/ja3-the-last-seated-devices-leave-ends-a.md)
 - [JA4: On full disks or over the quota, a recovery said "not enrolled yet"](bugs/ja4-on-full-disks-or-over-quota-a.md)
+- [JA5: A device whose clock stood still accused an honest relay](bugs/ja5-a-device-whose-clock-stood-still-accuses.md)
 - [JB1: One removal a second shuts out a slow sender for as long as it lasts](bugs/jb1-one-removal-a-second-shuts-out-a.md)
 - [JB2: Somebody who was removed and added again between two commands was told that they were out](bugs/jb2-somebody-who-was-removed-and-added-again.md)
 - [JB3: `read` gave up after 5 s in a moving backlog that spanned many seats](bugs/jb3-read-gives-up-after-5-s-in.md)
@@ -492,6 +492,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JC4: A name that was known to be out of date passed for the true one](bugs/jc4-an-outdated-name-passed-for-the-true-one.md)
 - [JC5: A successor's first `delete` could be refused](bugs/jc5-a-successors-first-delete-was-refused.md)
 - [JC6: A second column of handles was ignored if its heading was numbered](bugs/jc6-a-numbered-column-of-handles-was-ignored.md)
+- [JD1: A change was never called off if the new nodes could not write](bugs/jd1-a-failing-archive-was-never-called-off.md)
+- [JD2: A change that blocked only other leaders than shard 0's was never called off](bugs/jd2-only-one-leader-could-call-a-change-off.md)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md)
 - [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
@@ -517,8 +519,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
 - [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
 - [LC2: The audit had fallen behind the fixes](bugs/lc2-the-audit-had-fallen-behind-the-fixes.md)
+- [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md)
 - [LC5: A QUIC dial that fell silent held a device for two minutes](bugs/lc5-a-dial-that-fell-silent-held-a-device.md)
 - [LD1: The checker blamed the relays for the wait of a device that never had a seat](bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md)
+- [LD2: A part that ended its overtime early made a run look forked](bugs/ld2-a-part-that-left-early-was-called-a-fork.md)
+- [LD3: The checker called a second gap in expired history a loss](bugs/ld3-a-second-gap-was-called-a-loss.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -758,8 +763,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N431: Early data starved a QUIC handshake](bugs/n431-early-data-starved-a-handshake.md)
 - [N435: A timer that was rounded down hung a gateway](bugs/n435-a-rounded-timer-hung-a-gateway.md)
 - [N437: The load generator runs out of UDP ports](bugs/n437-the-load-generator-runs-out-of-udp-ports.md)
+- [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md)
 - [N490: A replacement phone shows a group that its predecessor would have declined](bugs/n490-a-replacement-shows-a-blocked-group.md)
 - [N510: A removal raced with a request's pause](bugs/n510-a-removal-raced-with-a-pause.md)
+- [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
@@ -844,6 +851,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SC6: `relay --check` did not warn a cluster of one](bugs/sc6-the-check-did-not-warn-a-cluster-of-one.md)
 - [SC7: Damage to a log deleted a history that had been set aside](bugs/sc7-damage-deleted-a-history-that-was-set-aside.md)
 - [SC8: After an even split, shards could keep different histories](bugs/sc8-shards-could-keep-different-histories.md)
+- [SD1: A large addition left its Welcomes with no tree](bugs/sd1-a-large-addition-had-no-lasting-tree.md)
+- [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md)
+- [SD6: `hawser size` left out held history and key history](bugs/sd6-size-left-out-held-history.md)
+- [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
 - [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
@@ -898,7 +909,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VB2: `chat` exits with 0 in silence while a `/remove` is still queued](bugs/vb2-chat-exits-with-0-in-silence-while.md)
 - [VB3: A program that revoked its own device was told that it had failed](bugs/vb3-a-program-that-revokes-its-own-device.md)
 - [VB4: A `stop` whose wait is cancelled leaves the client running](bugs/vb4-a-stop-whose-wait-is-cancelled-leaves.md)
-- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md)
 - [VB6: A change that is asked for with no signal undoes a later one, if the signal returns within 15 s](bugs/vb6-a-change-that-is-asked-for-with.md)
 - [VB7: A message that waits for an offline removal reaches its target, if others have removed and added them meanwhile](bugs/vb7-a-message-that-waits-for-an-offline.md)
 - [VC1: A blocked person undid a leave if she had another device](bugs/vc1-a-blocked-person-undid-a-leave-through-a-second-device.md)
@@ -963,6 +973,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Y1: A failover silences a group for an app that is opened during it](bugs/y1-a-failover-silences-a-group-for-an.md)
 - [Y2: A clock that leapt under a running program erased unseen disappearing messages](bugs/y2-a-clock-that-leaps-forward-erases-disappearing.md)
 - [Y3: A command dismissed an app's failed removal](bugs/y3-a-command-dismissed-an-apps-failed-removal.md)
+- [Y4: After a year, one unused device made every addition of its owner fail](bugs/y4-after-a-year-one-unused-device-makes.md)
 - [Y5: One hung push service holds up the same person's other pushes](bugs/y5-one-hung-push-service-holds-up-the.md)
 - [Y6: A blocked person can wake a sleeping phone every minute](bugs/y6-a-blocked-person-can-wake-a-sleeping.md)
 - [Y7: After `decline`, a contact who adds you back cannot wake you](bugs/y7-after-decline-a-contact-who-adds-you.md)
