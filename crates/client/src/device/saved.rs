@@ -80,6 +80,10 @@ impl Device {
             let mut group = Box::new(Group::load(&parts, &mut device.cx.scope(id)));
             if is_upgraded {
                 group.note_upgrade(&mut device.cx.scope(id));
+                // Earlier releases did not record whether a seat had ended by this device's leave.
+                if group.is_over() {
+                    device.inbox.set_left(id, true, &mut device.cx);
+                }
             }
             device.groups.insert(id, group);
             device.stirred.push(id);

@@ -89,8 +89,14 @@ impl CatchUp {
             }
             Self::Account => device.is_account_settled(),
         };
-        let lacks_groups = matches!(self, Self::All | Self::Welcomes | Self::Newest(None))
-            && device.awaits_offers();
+        let needs_offers = match self {
+            Self::All | Self::Welcomes | Self::Newest(None) => true,
+            Self::Group(id) | Self::Newest(Some(id)) => {
+                device.group(id).is_none_or(|it| it.status() == Status::Removed)
+            }
+            Self::Keys | Self::Names | Self::Account => false,
+        };
+        let lacks_groups = needs_offers && device.awaits_offers();
         device.relay().is_some()
             && !lacks_groups
             && self.pending(device).next().is_none()
