@@ -12,6 +12,8 @@ It is not [N631](n631-memory-grew-after-day-30.md), which is about memory, and i
 **Fix.** The harness counts key history's bytes and files apart. They may go on growing, but not a quarter faster than in the first 30 days.
 All else must level off by the same rule as before, and key history no longer adds to its allowance.
 
+With that seed, key history then took about 400 more files and 3.5 MB a day on five relays, before and after day 30, and nothing else was still growing.
+
 **Not checked.** No run on real relays is long enough to see key history expire.
 
 **Test.** `key_history_may_go_on_growing_but_no_faster`.

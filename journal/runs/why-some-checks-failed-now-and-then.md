@@ -9,7 +9,7 @@ The new runs are of `5af2dfa2` and `ea738072`, on 32 shared cores at loads of 10
 | T2 | `talking.spec.ts` | [Traffic got through Chromium's emulation of being offline](../bugs/t2-a-browser-that-was-offline-sent-a-message.md). A proxy has replaced it. | Whether the first failure was the same. |
 | T3 | `hawser-sim failover` | It was the product: stalled relays referred devices to each other. N515 is fixed, and 120 seeds then passed. | |
 | T4 | `load.sh wide-regions` | [Shown by halving its processor time](../decisions/where-a-stalls-time-goes.md#why-wide-regions-stalls-on-a-starved-machine): relays are killed faster than they get their votes back, which is R21. | It was not traced again. It held at `5af2dfa2`. |
-| T5 | `load.sh pile-up`, `deposed` and `stale-neighbours`; audit `restless` | `restless` was [LD1](../bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md), a fault of the checker. `deposed` reported a change of 54 s where no finished one took over 47 s, and with LD1's fix that seed reports none. It then stalled for 24 s, at a load of 200 to 700. The log never stopped: two senders in the busy group waited through six faults to their leader's region. | Why those two got no message in between the faults and the removals. Whether the earlier stalls were LD1, R21 or this. `deposed` can still fail. |
+| T5 | `load.sh pile-up`, `deposed` and `stale-neighbours`; audit `restless` | `restless` was [LD1](../bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md), a fault of the checker. `deposed` reported a change of 54 s where no finished one took over 47 s, which looks like LD1. With that fixed it stalled for 24 to 71 s in four runs, whose phones were 0.1 to 0.9 s late. Beside two of them, `414cbc76` stalled for 87 and 95 s. In the one that was traced, the log never stopped: two senders in the busy group waited through six faults to their leader's region. [PD5](../bugs/pd5-the-checker-counted-a-wait-after-a-removal.md) can lengthen any such figure. | Why those two got no message in between the faults and the removals. Whether the earlier stalls were LD1, PD5, R21 or this. `deposed` has not been run with those fixes on a quiet machine. |
 | T6 | `load.sh slow-voter` | It is N230, which is open: 18.3 to 21.6 s, against 20. `verdict.py` names a stall of under 23 s in that workload so, and nothing else. | |
 | T7 | Audit `readiness` | Its premise failed: repair ended too soon. Repair goes by the clock, but the scene waited for a disk to be copied and for 60 answers from the relays, however slow. It now waits the 3 s that it meant to. | That is from reading. The failure has not recurred. |
 | T8 | A total power cut | A cold start makes about fifty syncs in a row, and [syncs of 250 ms made it take 16 s](the-relays-redesigns-were-checked.md). | Whether the disk was that slow in the run that failed. |
@@ -18,6 +18,10 @@ The new runs are of `5af2dfa2` and `ea738072`, on 32 shared cores at loads of 10
 | T11 | `removed_victim.sh`; D100 in `insiders.sh` | They can meet X3 and A25, both of which have been narrowed and are open. The first held in one run at `5af2dfa2`. | How often they fail now. `verdict.py` names neither, as their output cannot tell those bugs from a new loss. |
 | T12 | `make month`, `steady-month` | N147 and [PD2](../bugs/pd2-the-month-took-key-history-for-a-leak.md) were faults of the checks. `steady-month`'s p99 is still too noisy for its limit: one message to the largest group is 2% of a day's deliveries. In a run that failed, the medians of each five days were 1,260, 467, 631, 442, 664, 606 and 713 ms, and p50 was level. | The rise to 25 s. A sound check of p99 there needs more messages a day, and was not built, so it can still fail by chance. |
 | T13 | Controls of `restarts.py deposed`, `backups` and `make mutants`; N430's test | By reading, the first needs a pause that is shorter than an election timeout. The second needs a history in which a copy skipped an epoch, and the third can meet N148. N430's test reads the real clock. | None was changed. The controls fail when they show nothing, but N430's test still passes then. |
+
+`make month`'s workload was run once, in a debug build, and its phones were 11 s late at p99. No cost was still growing, but it **failed**, naming P1 to P5, P7, P9 to P12 and P14.
+Deliveries waited for up to ten of its days, so an absence of 29 days became one of over 30. Three groups were traced. In one, the missed messages were over 30 days old when they were asked for.
+In two, a device learnt over 30 days late that it had been removed, and put that at the epoch after its last. Each epoch that was examined had one commit. The run must be repeated on a quiet machine.
 
 ## Others that were traced
 

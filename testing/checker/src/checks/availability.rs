@@ -21,7 +21,26 @@ pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, at: Time, wait: Range<Ti
         && scope.has_good_link(seat.device)
         && plan.online(seat.device, at, wait.end.min(plan.limit()));
     let nodes = plan.workload().cluster.nodes.iter().sum();
-    if is_judged { longest_with_majority(from..wait.end, faults, nodes) } else { Wait(0) }
+    if !is_judged {
+        return Wait(0);
+    }
+    let parts = seated_parts(seat, wait).map(|part| part.start.max(from)..part.end);
+    let waits =
+        parts.filter(|it| !it.is_empty()).map(|it| longest_with_majority(it, faults, nodes));
+    waits.max().unwrap_or(Wait(0))
+}
+
+/// The parts of a wait in which a device had a seat, given that it began with one.
+fn seated_parts(seat: &Seat<'_>, wait: Range<Time>) -> impl Iterator<Item = Range<Time>> {
+    let removals = seat.removals.iter().map(|&(removed, _)| removed);
+    let removals =
+        removals.filter(move |it| (wait.start..wait.end).contains(it) && seat.is_out(*it));
+    let returns = removals.clone().filter_map(|removed| {
+        seat.entries.iter().map(|&(entered, _)| entered).find(|entered| *entered > removed)
+    });
+    [wait.start].into_iter().chain(returns).map(move |start| {
+        start..removals.clone().find(|removed| *removed >= start).unwrap_or(wait.end)
+    })
 }
 
 /// The longest unbroken part of `wait` in which a majority of `nodes` was up. A node with a slow

@@ -245,6 +245,24 @@ fn a_change_by_a_device_that_never_got_its_seat_is_no_wait_for_the_relays() {
     assert!(!violations.iter().any(|it| it.detail.contains("s with a majority up")));
 }
 
+/// Bug PD5.
+#[test]
+fn a_wait_counts_before_a_removal_and_after_the_next_seat_but_not_between() {
+    let fails = |removed_s, back_s| {
+        let mut run = after_an_outage(50.0, 1);
+        let [removed, back] = [removed_s, back_s].map(Time::from_secs);
+        for line in run.lines.clone().into_iter().filter(|line| line.t < removed) {
+            let Event::Entered(entry) = &line.event else { continue };
+            let event = Event::Removed { epoch: entry.epoch + 1 };
+            run.lines.push(Line { t: removed, event, ..line });
+            run.lines.push(Line { t: back, ..line });
+        }
+        run.lines.sort_by_key(|line| line.t);
+        run.whole().violations().iter().any(|it| it.detail.contains("sends stalled"))
+    };
+    assert_eq!([fails(10.0, 40.0), fails(25.0, 40.0), fails(10.0, 25.0)], [false, true, true]);
+}
+
 #[derive(PartialEq)]
 enum Ending {
     AtOnce,
