@@ -1,7 +1,7 @@
 # Why some checks failed now and then
 
 Thirteen checks had each failed at least once with no cause given. Most left no evidence, so each row keeps what was shown apart from what was not.
-The new runs are of `5af2dfa2` and `ea738072`, on 32 shared cores at loads of 100 to 740. No limit was changed.
+The new runs are of `5af2dfa2` and `ea738072`, on 32 shared cores at loads of 30 to 740. No limit was changed.
 
 | | Check | Known | Not known |
 |---|---|---|---|
@@ -9,7 +9,7 @@ The new runs are of `5af2dfa2` and `ea738072`, on 32 shared cores at loads of 10
 | T2 | `talking.spec.ts` | [Traffic got through Chromium's emulation of being offline](../bugs/t2-a-browser-that-was-offline-sent-a-message.md). A proxy has replaced it. | Whether the first failure was the same. |
 | T3 | `hawser-sim failover` | It was the product: stalled relays referred devices to each other. N515 is fixed, and 120 seeds then passed. | |
 | T4 | `load.sh wide-regions` | [Shown by halving its processor time](../decisions/where-a-stalls-time-goes.md#why-wide-regions-stalls-on-a-starved-machine): relays are killed faster than they get their votes back, which is R21. | It was not traced again. It held at `5af2dfa2`. |
-| T5 | `load.sh pile-up`, `deposed` and `stale-neighbours`; audit `restless` | `restless` was [LD1](../bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md), a fault of the checker. `deposed` reported a change of 54 s where no finished one took over 47 s, which looks like LD1. With that fixed it stalled for 24 to 71 s in four runs, whose phones were 0.1 to 0.9 s late. Beside two of them, `414cbc76` stalled for 87 and 95 s. In the one that was traced, the log never stopped: two senders in the busy group waited through six faults to their leader's region. [PD5](../bugs/pd5-the-checker-counted-a-wait-after-a-removal.md) can lengthen any such figure. | Why those two got no message in between the faults and the removals. Whether the earlier stalls were LD1, PD5, R21 or this. `deposed` has not been run with those fixes on a quiet machine. |
+| T5 | `load.sh pile-up`, `deposed` and `stale-neighbours`; audit `restless` | `restless` was [LD1](../bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md), a fault of the checker. `deposed` reported a change of 54 s where no finished one took over 47 s, and with LD1 fixed both its failing seeds held, with phones 7 ms late. The same seeds and build stalled for 24 to 71 s in four runs whose phones were 0.1 to 0.9 s late. Beside two of them, `414cbc76` stalled for 87 and 95 s. In the one that was traced, the log never stopped: two senders in the busy group waited through six faults to their leader's region. [PD5](../bugs/pd5-the-checker-counted-a-wait-after-a-removal.md) can lengthen any such figure. | Why those two got no message in between the faults and the removals. Whether the earlier stalls were LD1, PD5, R21 or this. |
 | T6 | `load.sh slow-voter` | It is N230, which is open: 18.3 to 21.6 s, against 20. `verdict.py` names a stall of under 23 s in that workload so, and nothing else. | |
 | T7 | Audit `readiness` | Its premise failed: repair ended too soon. Repair goes by the clock, but the scene waited for a disk to be copied and for 60 answers from the relays, however slow. It now waits the 3 s that it meant to. | That is from reading. The failure has not recurred. |
 | T8 | A total power cut | A cold start makes about fifty syncs in a row, and [syncs of 250 ms made it take 16 s](the-relays-redesigns-were-checked.md). | Whether the disk was that slow in the run that failed. |
