@@ -15,3 +15,5 @@ An unsigned block, which an earlier release or a captured relay may have made, i
 **Not built.** The proof does not rule out a smaller error. A device could follow a hidden group, and show it once somebody who is not blocked writes there. Or a revocation could ask her which blocks are hers.
 
 **Test.** `a_block_of_a_contact_outlasts_the_revocation_of_the_device_that_made_it`, expected to fail.
+
+**Checked independently.** It holds only for a device that is given no help. She is at a valid device when she revokes or enrols, and could be asked. The brief also prefers showing a request to leaving a group, and enrolling is no sign that she approves the list.

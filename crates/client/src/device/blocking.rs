@@ -235,7 +235,9 @@ impl Device {
         let is_taken_over =
             self.account.list().valid_devices().any(|it| it.enrolled_ms >= entry.id);
         self.is_by_valid_device(|it| entry.is_signed_by(it))
+            // An earlier release's block came with no record of the groups that she keeps.
             || (self.is_by_any_device(|it| entry.is_signed_by(it))
+                && (entry.id > Block::FIRST_ID || entry.group.is_some())
                 && (is_taken_over || is_stranger()))
     }
 

@@ -321,10 +321,13 @@ impl Sequencer {
                 return Ok(());
             }
             Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
-            Applied::Stocked(device, has_last_resort) => {
+            Applied::Stocked { device, has_last_resort, is_first } => {
                 self.charge(time_ms, device, entry.len());
                 let owner = self.state.person(device).filter(|_| has_last_resort);
                 owner.into_iter().for_each(|account| self.visit_places_of(account));
+                if let Some(account) = owner.filter(|_| is_first) {
+                    self.visit_for_newcomer(account, device);
+                }
             }
             Applied::Epoch(group, author, added, accounts) => {
                 self.charge(time_ms, author, entry.len());

@@ -71,12 +71,20 @@ impl Sequencer {
     /// An account has been closed, or a device of it has ended or has stocked a last-resort key package.
     pub(super) fn visit_places_of(&mut self, account: AccountId) {
         let own = &self.state.shard(self.state.layout.account_shard(account)).roll_index;
-        let mut devices = Vec::from_iter(own.superseded_devices(account));
-        // A device that was passed over supersedes none, and is owed the groups of them all.
+        self.visit_groups_of(account, &Vec::from_iter(own.superseded_devices(account)));
+    }
+
+    /// A device has stocked its first last-resort key package. If it was passed over it supersedes no
+    /// other, and is owed the groups of them all.
+    pub(super) fn visit_for_newcomer(&mut self, account: AccountId, device: DeviceId) {
         let list = self.state.account(account);
-        if list.valid_devices().any(|it| list.is_passed_over(it)) {
-            devices.extend(list.valid_devices().map(|it| it.id));
+        if list.device(device).is_some_and(|it| list.is_passed_over(it)) {
+            self.visit_groups_of(account, &Vec::from_iter(list.valid_devices().map(|it| it.id)));
         }
+    }
+
+    /// Walks an account's vacant places, and the groups of these devices of it.
+    fn visit_groups_of(&mut self, account: AccountId, devices: &[DeviceId]) {
         for (shard, leadership) in (0..).zip(&mut self.leaderships) {
             let Some(visits) = leadership.as_mut().map(|it| &mut it.visits) else { continue };
             let index = &self.state.shard(shard).roll_index;

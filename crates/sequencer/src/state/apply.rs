@@ -25,8 +25,12 @@ pub(crate) enum Applied {
     Message(DeviceId, u64, Option<(GroupId, Vec<DeviceId>)>),
     /// By this device.
     GapNote(DeviceId),
-    /// With whether it included a last resort.
-    Stocked(DeviceId, bool),
+    /// A device has stocked key packages, perhaps with a last-resort one, which may be its first.
+    Stocked {
+        device: DeviceId,
+        has_last_resort: bool,
+        is_first: bool,
+    },
     /// A device began a group's epoch, with these new members, and changed these accounts' places.
     Epoch(GroupId, DeviceId, Vec<DeviceId>, Vec<AccountId>),
     Checkpoint,
@@ -165,11 +169,12 @@ impl StateMachine {
                 let until_ms = expires_ms.min(state.retention.stocked_until_ms(time_ms));
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
                 let has_last_resort = !last_resort.is_empty();
+                let is_first = has_last_resort && device.last_resort.is_empty();
                 let numbers = device.stock(batch, one_time.len(), last_resort, time_ms, until_ms);
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
-                return Ok(Applied::Stocked(id, has_last_resort));
+                return Ok(Applied::Stocked { device: id, has_last_resort, is_first });
             }
             Action::Claim { device, claimer, person, id } => {
                 let claim = ClaimId { device, claimer, id };

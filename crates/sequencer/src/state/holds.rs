@@ -4,8 +4,7 @@
 //! whole one. History expires by shard, and the device may not know all its groups, so a hold covers
 //! every shard. It keeps nothing extra until its device has been away for nearly half a period.
 //!
-//! Earlier releases logged no holds, and their devices left records of any age. So an upgrade holds
-//! all that was kept when the earlier release stopped, for as long as a device may stay away.
+//! Earlier releases logged no holds, so an upgrade counts as one.
 
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -82,7 +81,6 @@ impl State {
             .filter_map(|it| Some(it.time_ms.min(*it.holds.by_device.get(&BEFORE_UPGRADE)?)))
             .filter(|it| *it >= cutoff_ms)
             .min();
-        let by_devices = oldest_ms.map(|it| setting.held_from_ms(it));
-        by_devices.into_iter().chain(upgraded_ms.map(|it| setting.cutoff_ms(it))).min()
+        oldest_ms.into_iter().chain(upgraded_ms).min().map(|it| setting.held_from_ms(it))
     }
 }

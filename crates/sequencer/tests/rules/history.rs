@@ -119,7 +119,18 @@ fn a_large_commit_that_is_lost_after_its_checkpoint_leaves_one_tree_for_the_next
 /// Bug SD4.
 #[test]
 fn an_upgrade_holds_what_an_earlier_releases_devices_may_have_left() {
-    for (version, upgrade_day) in [(11, 13.0), (11, 29.0), (FORMAT_VERSION, 13.0)] {
+    upgrade_and_wait(&[(11, 13.0), (FORMAT_VERSION, 13.0)]);
+}
+
+/// What is left of bug SD4. To hold this too took room for 62 days, which was bug HD2.
+#[test]
+#[should_panic(expected = "upgraded on day 29")]
+fn it_does_so_even_if_they_had_left_it_for_four_weeks() {
+    upgrade_and_wait(&[(11, 29.0)]);
+}
+
+fn upgrade_and_wait(cases: &[(u8, f64)]) {
+    for &(version, upgrade_day) in cases {
         let mut dock = Dock::open(2);
         dock.node.host.version = version;
         dock.node.fail_over();

@@ -1,0 +1,13 @@
+# The upgrade filled disks of the advised size
+
+Bug: HD2
+
+Found by: the independent test of the fixes at `e6414bd8`.
+
+**How it showed.** At a steady rate, files were refused 24 days after an upgrade, and messages after 30.
+
+**Cause.** [SD4's fix](sd4-an-upgrade-held-no-paused-request.md) held all history for 31 days, so it grew to 62.
+
+**Fix.** The upgrade holds only what any device's paused request does, which makes 47 days. `hawser size` allows for that. Disks that an earlier release's sizes left barely enough can still fill, and the changelog says to check them.
+
+**Test.** `it_does_so_even_if_they_had_left_it_for_four_weeks` shows that older history goes. The tester's script was not run again.
