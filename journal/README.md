@@ -472,7 +472,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md)
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
-- [HD1: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
+- [HD1, HD3: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
 - [HD2: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)

@@ -1,10 +1,10 @@
 # One relay's thin link capped the cluster's writes
 
-Bug: HD1
+Bug: HD1, HD3
 
 Found by: the independent test of the fixes at `e6414bd8`.
 
-**How it showed.** With one relay of three on 0.3 Mbit/s, the other two took 600 messages in 42 s, against 3 s.
+**How it showed.** With one relay of three on 0.3 Mbit/s, the other two took 600 messages in 42 s, against 3 s. Nor did it end N470: losing a second relay then stopped writes for 130 s or more, against 57 to 94 (HD3).
 
 **Cause.** N470's fix held writes to a lagging region's rate, or to half of what they had been when it began to lag.
 
