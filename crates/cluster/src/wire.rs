@@ -154,6 +154,8 @@ pub(crate) struct Report {
     pub(crate) started_empty: bool,
     /// Whether its node has caught up with the leaders since it started, or has an operator's word.
     pub(crate) vouched_for: bool,
+    /// Whether it hears every node, and its cold start lacks nothing but an operator's word.
+    pub(crate) awaits_operator: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
@@ -420,6 +422,7 @@ impl Report {
         out.byte(self.used.into());
         out.byte(self.started_empty.into());
         out.byte(self.vouched_for.into());
+        out.byte(self.awaits_operator.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -443,6 +446,7 @@ impl Report {
             used: input.flag()?,
             started_empty: input.flag()?,
             vouched_for: input.flag()?,
+            awaits_operator: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -28,7 +28,7 @@ use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::recovered::{Recovered, StoredShard};
 use crate::replica::{ProposeError, Replica, Round};
 use crate::restart_marker::Tenure;
-use crate::status::{ColdStart, NodeStatus, Status};
+use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
 
@@ -459,9 +459,9 @@ impl Cluster {
 
     /// Lets a cold start go ahead that [waits for that](crate::ColdStart::Expired). Call it on
     /// every node, as it vouches only for this one's disk, until this one restarts. It does nothing
-    /// unless a cold start is waiting here.
+    /// unless a cold start is waiting here, or at a peer that hears the nodes that this one cannot.
     pub fn resume(&mut self) {
-        let waits = |it: &Replica| it.cold_start_status(&self.context) == Some(ColdStart::Expired);
+        let waits = |it: &Replica| it.awaits_operator(&self.context);
         self.context.is_vouched_for |= self.shards.iter().any(waits);
     }
 

@@ -75,6 +75,18 @@ impl Replica {
         (!may_have_leader || !matches!(status, ColdStart::Missing(_))).then_some(status)
     }
 
+    /// Whether a cold start lacks nothing but an operator's word. Only its candidate must hear every
+    /// node, so one that has a link down goes by a peer that does.
+    pub(crate) fn awaits_operator(&self, context: &Context) -> bool {
+        match self.cold_start_status(context) {
+            Some(ColdStart::Expired) => true,
+            Some(ColdStart::Missing(_)) => {
+                self.election.reports(context).any(|it| it.awaits_operator)
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn start_cold(&mut self, context: &mut Context) {
         if self.leader.is_some() || !self.is_at_rest() {
             return;

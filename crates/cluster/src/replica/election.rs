@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
 use crate::node_list::NodeState;
+use crate::status::ColdStart;
 use crate::wire::{Item, Position, Report, ShardItem};
 
 /// A replica waits for no more than this many others.
@@ -210,6 +211,8 @@ impl Replica {
             lacking: context.completeness == Completeness::Lacking,
             started_empty: self.started_empty,
             vouched_for: context.is_vouched_for,
+            // This is judged from the reports, so it is filled in only as one is sent.
+            awaits_operator: false,
             used: self.log().is_used(),
             eager: self.node.is_promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge().filter(|_| self.is_term_durable()),
@@ -243,7 +246,9 @@ impl Replica {
 
     pub(super) fn broadcast_report(&self, context: &mut Context) {
         if self.leader.is_none() {
-            let item = Item::Replica(self.shard, ShardItem::Report(self.own_report(context)));
+            let awaits_operator = self.cold_start_status(context) == Some(ColdStart::Expired);
+            let report = Report { awaits_operator, ..self.own_report(context) };
+            let item = Item::Replica(self.shard, ShardItem::Report(report));
             for outbox in context.peers.values_mut().map(|peer| peer.outbox(Lane::Log)) {
                 outbox.push_express(&item);
                 outbox.want();

@@ -219,3 +219,26 @@ fn a_node_that_has_caught_up_since_it_restarted_needs_no_word() {
     resume(&mut world, 1..3);
     world.drain(&ids(0..3), secs(10));
 }
+
+/// Bug FD2. Nodes 3 and 4 lose power first, so neither has the best log.
+#[test]
+fn two_nodes_that_cannot_reach_each_other_take_the_word_too() {
+    let mut world = found(false);
+    add(&mut world, 3..5);
+    world.drain(&ids(0..5), secs(10));
+    ids(3..5).into_iter().for_each(|id| world.cut_power(id));
+    world.run(secs(5));
+    power_cut(&mut world, secs(1));
+    world.hardware.cut(NodeId(3), NodeId(4));
+    world.hardware.cut(NodeId(4), NodeId(3));
+    ids(3..5).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    let missing = Some(ColdStart::Missing(ids(4..5)));
+    assert_eq!(world.cluster(NodeId(3)).status().cold_start, missing);
+    resume(&mut world, 0..3);
+    ids(3..5).into_iter().for_each(|id| world.cluster(id).resume());
+    world.run(secs(10));
+    assert!(ids(0..3).into_iter().all(|id| world.cluster(id).serving()));
+    world.hardware.heal();
+    world.drain(&ids(0..5), secs(10));
+}
