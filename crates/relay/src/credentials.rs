@@ -97,13 +97,17 @@ pub(crate) fn validity_s(federation: &Federation, leaf: &CertificateDer) -> Rang
 }
 
 /// A chain's generation, if it is an operator's and is valid now. It may have been revoked.
-/// Earlier releases named none, which stands for 0.
 pub(crate) fn operator_generation(
     federation: &Federation,
     chain: &[CertificateDer],
 ) -> Option<u64> {
     verify(federation, OPERATOR, chain, UnixTime::now()).ok()?;
-    let leaf = webpki::EndEntityCert::try_from(&chain[0]).ok()?;
+    named_generation(&chain[0])
+}
+
+/// The generation that a certificate claims. Earlier releases named none, which stands for 0.
+pub(crate) fn named_generation(certificate: &CertificateDer) -> Option<u64> {
+    let leaf = webpki::EndEntityCert::try_from(certificate).ok()?;
     let named = leaf.valid_dns_names().find_map(|it| it.strip_prefix(GENERATION)?.parse().ok());
     Some(named.unwrap_or(0))
 }

@@ -9,8 +9,9 @@ use serde_json::json;
 
 use super::console::{Console, Survey};
 
-/// No honest node is so many generations ahead of a folder. One that lies must not use them all up.
-const MOST_AHEAD: u64 = 1 << 32;
+/// No honest node is so many generations ahead of a folder: in milliseconds, this is five centuries.
+/// One that lies must not use them all up.
+const MOST_AHEAD: u64 = 1 << 44;
 
 /// A console for the holder of the authority's key, whose operator's key may be lost or revoked.
 pub(super) fn console(directory: Directory, lifetime: Duration, json: bool) -> Result<Console> {
@@ -20,7 +21,7 @@ pub(super) fn console(directory: Directory, lifetime: Duration, json: bool) -> R
 
 /// The latest generation that the folder or any node knows of.
 fn generation(directory: &Directory, survey: &Survey) -> u64 {
-    let own = directory.federation.operator_generation.unwrap_or(0);
+    let own = directory.operator_generation();
     let others = survey.statuses().map(|it| it.operator_generation);
     others.filter(|it| it.saturating_sub(own) < MOST_AHEAD).fold(own, u64::max)
 }
@@ -39,8 +40,11 @@ pub(super) fn revoke(mut console: Console, lifetime: Duration) -> Result<()> {
     let authority = load_authority(&console.directory.path, &console.directory.federation)?;
     let generation = loop {
         let survey = console.reconcile(&[])?;
-        if survey.best()?.1.ready {
-            break generation(&console.directory, &survey) + 1;
+        let (_, view) = survey.best()?;
+        if view.ready {
+            // A restore may have erased every record of a generation, but the cluster's time has passed it.
+            let next = generation(&console.directory, &survey) + 1;
+            break next.max(view.time_ms.min(MOST_AHEAD / 2));
         }
         console.pause()?;
     };

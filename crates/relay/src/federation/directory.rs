@@ -7,9 +7,13 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
 use super::certificates::{Pem, Root, YEAR};
 use super::node_plan::NodePlan;
 use super::{FILE, Federation, GENERATION, Member, OPERATOR, load_authority, split_address};
+use crate::credentials::named_generation;
 use crate::file::{self, FileError};
 use crate::push::{KEY_FILE, VapidKey};
 
@@ -140,6 +144,14 @@ impl Directory {
         self.publish()
     }
 
+    /// The latest generation of operators' certificates that this directory knows of. Its own may
+    /// have been copied from another directory, without the federation's file.
+    pub fn operator_generation(&self) -> u64 {
+        let [path, _] = self.operator_files();
+        let own = CertificateDer::from_pem_file(path).ok().and_then(|it| named_generation(&it));
+        own.max(self.federation.operator_generation).unwrap_or(0)
+    }
+
     /// Notes which [operators' certificates](Federation::operator_generation) are revoked.
     pub fn set_operator_generation(&mut self, generation: u64) -> Result<(), DirectoryError> {
         let _lock = self.lock_and_merge()?;
@@ -210,7 +222,7 @@ impl Directory {
     }
 
     pub(super) fn issue_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
-        let generation = self.federation.operator_generation.unwrap_or(0);
+        let generation = self.operator_generation();
         write_pair(&self.operator_files(), &self.certify_operator(generation, lifetime)?)
     }
 
