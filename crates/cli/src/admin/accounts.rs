@@ -100,6 +100,8 @@ impl Accounts {
             is_recovery,
             ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
         };
+        let view = self.console.order(&self.node, &Order::Status)?;
+        super::node_count::check_folder(&self.console.directory.federation, &view)?;
         let federation = self.console.directory.federation.for_devices();
         let invitation = self.authority()?.invite(federation, terms, rng)?;
         let grant = &invitation.grant;

@@ -151,8 +151,7 @@ impl Console {
         let is_wanted = |node: &&Member| node.listed || others.contains(&node.name);
         let mut survey = self.ask(nodes.clone().filter(is_wanted));
         if !survey.statuses().any(|it| it.ready) {
-            let rest = self.ask(nodes.filter(|node| !is_wanted(node))).0.into_iter();
-            survey.0.extend(rest.filter(|(_, it)| it.as_ref().is_ok_and(|it| it.ready)));
+            survey.add_ready(self.ask(nodes.filter(|node| !is_wanted(node))));
         }
         survey
     }
@@ -188,6 +187,11 @@ impl Console {
 }
 
 impl Survey {
+    /// Adds those of another survey's nodes that take devices.
+    pub(super) fn add_ready(&mut self, other: Self) {
+        self.0.extend(other.0.into_iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it.ready)));
+    }
+
     pub(super) fn of(&self, name: &str) -> Option<&Status> {
         self.0.iter().find(|(node, _)| node.name == name)?.1.as_ref().ok()
     }

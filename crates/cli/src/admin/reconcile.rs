@@ -33,6 +33,15 @@ pub(super) fn updates(
     view.nodes.iter().filter_map(|node| update(&node.entry)).collect()
 }
 
+/// The directory's nodes that the cluster has no record of. It has lost the addition of any that is
+/// listed, in a restore from backups.
+pub(super) fn unknown<'a>(
+    federation: &'a Federation,
+    view: &Status,
+) -> impl Iterator<Item = &'a Member> {
+    federation.nodes.iter().filter(|node| view.nodes.iter().all(|it| it.entry.uid != node.uid))
+}
+
 /// The directory's nodes that can never be members.
 pub(super) fn clashing<'a>(
     federation: &'a Federation,

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::accounts::Accounts;
 use super::console::{Console, Survey, member};
+use super::reconcile;
 
 const REMEDY: &str = "stop the nodes that were restored, empty their `data_dir`, and start them with \
                       the present federation.toml";
@@ -63,9 +64,16 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         // A node that has run throughout stays ready for a moment after the others have restarted.
         if view.ready && view.spare_nodes >= 0 {
+            // Invitations count the listed nodes, and the cluster will never say that these have left.
+            let lost = reconcile::unknown(&console.directory.federation, view);
+            let lost = lost.filter(|it| it.listed && args.not_members.contains(&it.name));
+            for node in Vec::from_iter(lost.cloned()) {
+                console.set_listed(&node.name, false);
+            }
             break;
         }
-        let mut why = view.waiting_for.clone().filter(|_| !view.list_expired);
+        let own = view.waiting_for.clone().filter(|_| !view.list_expired);
+        let mut why = held_up(&survey).filter(|_| view.awaited.is_empty()).or(own);
         let waiting = survey.statuses().filter(|it| it.list_expired);
         if let Some(status) = waiting.max_by_key(|it| it.list_term_ms.as_ref().map(|it| it.start)) {
             check_is_recent(status, args.last_ran)?;
@@ -82,7 +90,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         console.pause()?;
     }
-    super::node_count::correct(&console, has_ordered)?;
+    super::node_count::correct_on_resuming(&console, has_ordered)?;
     let text = if has_ordered { "The cluster has resumed." } else { "The cluster is running." };
     console.say(json!({ "resumed": has_ordered }), text)?;
     if args.cancel_invitations {
@@ -100,6 +108,12 @@ fn give_word(console: &Console, survey: &Survey, waiting: &Status, voids: bool) 
         console.order::<()>(node, &Order::VoidInvitations)?;
     }
     Ok(members.filter(|node| console.order::<()>(node, &Order::Resume).is_ok()).count() > 0)
+}
+
+/// Says whom some node waits for. With a link down, only those at its ends know.
+fn held_up(survey: &Survey) -> Option<String> {
+    let status = survey.statuses().find(|it| it.list_version > 0 && !it.awaited.is_empty())?;
+    Some(format!("on {}, {}", status.name, status.waiting_for.as_ref()?))
 }
 
 /// Names a node that the cluster hears from, but that cannot be given the word.

@@ -148,7 +148,11 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
 /// Every node's answer, and the best of their views.
 fn look(console: &mut Console) -> Result<(Survey, Status)> {
     let asked = Instant::now();
-    let survey = console.reconcile(&[])?;
+    let mut survey = console.reconcile(&[])?;
+    // If `resume --not-members` was a mistake, these are running as a second cluster.
+    let unknown = super::reconcile::unknown(&console.directory.federation, survey.best()?.1);
+    let rest = console.ask(unknown.filter(|it| !it.listed && survey.of(&it.name).is_none()));
+    survey.add_ready(rest);
     let (node, view) = survey.best()?;
     let view = confirm(view.clone(), asked, || console.order(node, &Order::Status).ok());
     Ok((survey, view))

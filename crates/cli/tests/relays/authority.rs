@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use hawser_protocol::AccountId;
-use hawser_protocol::wire::Invitation;
+use hawser_protocol::wire::{Invitation, Relay};
 
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
@@ -170,4 +170,91 @@ fn no_clock_decides_which_operators_are_revoked() {
     fleet.admin_refuses(&["status"], "has been revoked");
     fleet.admin(&["renew"]);
     fleet.admin(&["status"]);
+}
+
+/// Bug FD1.
+#[test]
+fn a_key_that_was_copied_after_a_revocation_can_be_renewed() {
+    let fleet = Fleet::start(1, "");
+    shell(&fleet, "mkdir copy && cp -a federation.toml authority copy");
+    fleet.admin(&["revoke-operators"]);
+    shell(&fleet, "cp -a operator copy");
+    fleet.admin(&["renew", "--federation=copy"]);
+    fleet.admin(&["status", "--federation=copy"]);
+}
+
+/// Bug FD4. The folder is as old as the node's backup.
+#[test]
+fn a_revocation_ends_the_key_of_one_that_a_restore_has_erased() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.end(0, "KILL");
+    shell(&fleet, "mkdir backup && cp -a federation.toml operator nodes backup");
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    fleet.admin(&["revoke-operators"]);
+    fleet.end(0, "KILL");
+    shell(&fleet, "mkdir lost && mv federation.toml operator nodes lost && mv backup/* .");
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    fleet.admin(&["status", "--federation=lost"]);
+    fleet.admin(&["revoke-operators"]);
+    fleet.admin_refuses(&["status", "--federation=lost"], "has been revoked");
+}
+
+/// Bug FD3. Both folders have seen the cluster grow.
+#[test]
+fn no_invitation_counts_the_nodes_that_a_restore_has_lost() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.end(0, "KILL");
+    shell(&fleet, "cp -a nodes/n0 backup");
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    (0..2).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
+    shell(&fleet, "mkdir copy && cp -a federation.toml authority operator copy");
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    shell(&fleet, "rm -r nodes/n0 && mv backup nodes/n0");
+    fleet.launch(0);
+    eventually("n0", || fleet.get(0, "/readyz").filter(|it| it.1.contains("admin resume")));
+
+    let resume_and_count = |folder, person| {
+        fleet.admin(&["resume", folder, "--keep-invitations", "--not-members", "n1", "n2"]);
+        fleet.invite(&[person, folder]).federation.node_count.as_ref().unwrap().nodes
+    };
+    assert_eq!(resume_and_count("--federation=.", "ada"), 1);
+    let refused = fleet.hawser(&["invite", "bram", "--federation=copy"]);
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(!refused.status.success() && said.contains("--not-members n1 n2"), "{said}");
+    assert_eq!(resume_and_count("--federation=copy", "bram"), 1);
+}
+
+/// Bug FD5. Like an earlier release's device, Ada's has no count, and relays whose going nobody signed.
+#[test]
+#[should_panic(expected = "not confirmed")]
+fn a_device_that_slept_through_an_earlier_releases_shrink_adds_people_without_the_authority() {
+    let fleet = Fleet::start(1, "");
+    Member::enrol(&fleet, "bram", 0);
+    let mut invitation = fleet.invite(&["ada"]);
+    invitation.federation.node_count = None;
+    for node in 1..3 {
+        let (name, address) = (format!("n{node}"), fleet.address(node));
+        invitation.federation.relays.push(Relay { name, address, region: 0, retired: false });
+    }
+    let ada = Member::at(&fleet, "ada");
+    ada.command(&["--timeout=5s", "enrol", &invitation.to_code()]).output().unwrap();
+    ada.ok(&["--timeout=5s", "create", "Quay", "bram"]);
+}
+
+/// Bug FD5.
+#[test]
+fn resume_asks_for_the_authority_if_the_cluster_may_have_halved() {
+    let fleet = Fleet::start(2, "");
+    rename(&fleet, "authority", "offline");
+    let asks = || {
+        let said = String::from_utf8(fleet.hawser(&["admin", "resume"]).stderr).unwrap();
+        said.contains("with the authority's key")
+    };
+    assert!(!asks());
+    fleet.admin(&["remove", "n1"]);
+    assert!(asks());
 }

@@ -1,0 +1,19 @@
+# An upgrade without the authority's key strands devices that slept through a shrink
+
+Bug: FD5
+
+Found by: the independent test of the fixes at `ea738072`.
+
+Open: If a cluster shrank to half its size or less under an earlier release, a device that was away from then until its upgrade adds nobody, and soon sends nothing, until `hawser admin resume` is run with the authority's key.
+
+**How it showed.** Seven nodes became three under an earlier release, while a phone was away. The upgrade was made from a folder without `authority/`, and nothing warned. That phone's `create` exited with 4.
+
+**Cause.** The phone counts its seven stored relays, and wants the word of four. The earlier release's nodes signed no count as they left.
+
+**Proof.** Suppose instead that there was no shrink, and three of the seven are captured. They hold the same keys as the three that remain here, so they can send the phone the same bytes, while the other four are kept from it.
+A phone that believes the one believes the other, and then adds a revoked device on a minority's word, against P15. So it needs a signature that those three cannot make. The nodes that left made none, and the authority's is the only other that it trusts.
+
+**What was done.** If half of the nodes that the cluster has had are gone, `resume` logs the authority's count even after a warm restart, or warns that it lacks the key. The guide to upgrades names the case.
+The list does not say when nodes left, so the warning also comes where it is needless.
+
+**Tests.** `a_device_that_slept_through_an_earlier_releases_shrink_adds_people_without_the_authority` is expected to fail. `resume_asks_for_the_authority_if_the_cluster_may_have_halved` shows the warning.
