@@ -146,6 +146,9 @@ impl Cluster {
             ids_at_death: Vec::new(),
         };
         cluster.choose_links();
+        for (node, tenure) in recovered.votes.heard {
+            cluster.context.peers.entry(node).and_modify(|peer| peer.rewind.tenure = tenure);
+        }
         Ok(cluster)
     }
 
@@ -189,6 +192,12 @@ impl Cluster {
     /// The size of this node's proposals that have not been applied yet, for backpressure.
     pub fn uncommitted_bytes(&self, shard: ShardId) -> usize {
         self.shards[usize::from(shard.0)].uncommitted_bytes()
+    }
+
+    /// Whether proposals that can wait should, so that nodes behind a thin link fall no further behind.
+    /// Without more proposals, that ends within about a second.
+    pub fn is_throttled(&self, shard: ShardId) -> bool {
+        self.shards[usize::from(shard.0)].is_throttled()
     }
 
     /// Saves the application's state as of `index`, which it has applied. Once that is durable,
