@@ -59,7 +59,7 @@ pub(super) fn check_folder(federation: &Federation, view: &Status) -> Result<()>
     let lost = reconcile::unknown(federation, view).filter(|it| it.listed);
     let lost = Vec::from_iter(lost.map(|it| it.name.as_str()));
     let quorum = federation.for_devices().node_count.unwrap_or_default().quorum();
-    let live = view.nodes.iter().filter(|it| it.live && it.standing.votes());
+    let live = view.nodes.iter().filter(|it| it.live && it.entry.listed);
     ensure!(
         lost.is_empty() || live.count() >= quorum,
         "this folder lists {}, which the cluster does not know, so a new device would wait for their \
