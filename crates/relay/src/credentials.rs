@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::federation::{Federation, GENERATION, OPERATOR};
+use crate::federation::{Federation, OPERATOR, named_generation};
 use crate::file::{self, FileError};
 
 pub(crate) struct Credentials {
@@ -103,13 +103,6 @@ pub(crate) fn operator_generation(
 ) -> Option<u64> {
     verify(federation, OPERATOR, chain, UnixTime::now()).ok()?;
     named_generation(&chain[0])
-}
-
-/// The generation that a certificate claims. Earlier releases named none, which stands for 0.
-pub(crate) fn named_generation(certificate: &CertificateDer) -> Option<u64> {
-    let leaf = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let named = leaf.valid_dns_names().find_map(|it| it.strip_prefix(GENERATION)?.parse().ok());
-    Some(named.unwrap_or(0))
 }
 
 /// The federation's root, alone.

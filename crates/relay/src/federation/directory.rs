@@ -12,8 +12,9 @@ use rustls::pki_types::pem::PemObject;
 
 use super::certificates::{Pem, Root, YEAR};
 use super::node_plan::NodePlan;
-use super::{FILE, Federation, GENERATION, Member, OPERATOR, load_authority, split_address};
-use crate::credentials::named_generation;
+use super::{
+    FILE, Federation, GENERATION, Member, OPERATOR, load_authority, named_generation, split_address,
+};
 use crate::file::{self, FileError};
 use crate::push::{KEY_FILE, VapidKey};
 

@@ -34,7 +34,7 @@ pub const FILE: &str = "federation.toml";
 /// The name in an operator's certificate, which no node may have.
 pub(crate) const OPERATOR: &str = hawser_cluster::OPERATOR_NAME;
 /// Its second name is this and a number, which each revocation raises. No clock has a say in that.
-pub(crate) const GENERATION: &str = "operator-generation-";
+const GENERATION: &str = "operator-generation-";
 const FORMAT: u32 = 1;
 const AUTHORITY_KEY: &str = "authority/authority.key";
 
@@ -289,4 +289,11 @@ pub(crate) fn load_directory_key(
 pub(crate) fn split_address(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
     Some((host.trim_matches(['[', ']']), port.parse().ok()?))
+}
+
+/// The generation that a certificate claims. Earlier releases named none, which stands for 0.
+pub(crate) fn named_generation(certificate: &CertificateDer) -> Option<u64> {
+    let leaf = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let named = leaf.valid_dns_names().find_map(|it| it.strip_prefix(GENERATION)?.parse().ok());
+    Some(named.unwrap_or(0))
 }
