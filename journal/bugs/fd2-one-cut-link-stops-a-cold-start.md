@@ -11,6 +11,6 @@ Found by: the independent test of the fixes at `ea738072`.
 **Fix.** Each report says whether its node lacks nothing but the word. A node that misses some peer takes the word if another says so. To take it at any time would let a node keep it for a later cold start, with other disks.
 `resume` also says whom any node waits for. As before that fix, the node with a shard's best log must itself hear all the others.
 
-**Cost.** One byte in each report, in version 16 of the peers' protocol.
+**Cost.** One bit in each report, in version 16 of the peers' protocol.
 
 **Test.** `two_nodes_that_cannot_reach_each_other_take_the_word_too`.

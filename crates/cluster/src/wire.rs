@@ -409,6 +409,7 @@ impl Envelope {
 
 impl Report {
     fn encode(&self, out: &mut Writer) {
+        out.byte(u8::from(self.vouched_for) | u8::from(self.awaits_operator) << 1);
         out.nonce(self.id);
         out.varint(self.term);
         out.byte(self.syncing.into());
@@ -421,8 +422,6 @@ impl Report {
         out.byte(self.lacking.into());
         out.byte(self.used.into());
         out.byte(self.started_empty.into());
-        out.byte(self.vouched_for.into());
-        out.byte(self.awaits_operator.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -432,6 +431,7 @@ impl Report {
     }
 
     fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
+        let flags = input.byte()?;
         Ok(Self {
             id: input.nonce(route.from)?,
             term: input.varint()?,
@@ -445,8 +445,8 @@ impl Report {
             lacking: input.flag()?,
             used: input.flag()?,
             started_empty: input.flag()?,
-            vouched_for: input.flag()?,
-            awaits_operator: input.flag()?,
+            vouched_for: flags & 1 != 0,
+            awaits_operator: flags & 2 != 0,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -242,3 +242,36 @@ fn two_nodes_that_cannot_reach_each_other_take_the_word_too() {
     world.hardware.heal();
     world.drain(&ids(0..5), secs(10));
 }
+
+/// Bug SD3. The three founders know the other two only as removed.
+#[test]
+#[should_panic(expected = "the cluster stays stopped")]
+fn a_minority_that_is_restored_from_after_a_call_off_rejoins_once_the_partition_heals() {
+    let mut world = found(false);
+    world.partition(&ids(0..3), true, true);
+    for change in [|id| Change::Add(node(id)), |id| Change::Remove(NodeId(id))] {
+        (3..5).for_each(|id| world.cluster(NodeId(0)).change_nodes(change(id)).unwrap());
+        world.run(secs(2));
+    }
+    let backups: Vec<_> = ids(1..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
+    world.run(secs(1));
+    world.config.nodes.extend((3..5).map(node));
+    ids(3..5).into_iter().for_each(|id| world.start(id));
+    world.hardware.heal();
+    world.partition(&ids(0..1), true, true);
+    (3..5).for_each(|id| world.cluster(NodeId(1)).change_nodes(Change::Add(node(id))).unwrap());
+    world.drain(&ids(1..5), secs(10));
+
+    for (id, backup) in ids(1..3).into_iter().zip(backups) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(backup);
+        world.start(id);
+    }
+    world.hardware.heal();
+    world.partition(&ids(0..3), true, true);
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
+    world.hardware.heal();
+    world.run(secs(20));
+    assert!(world.cluster(NodeId(3)).serving(), "the cluster stays stopped");
+}
