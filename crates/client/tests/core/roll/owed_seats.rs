@@ -160,6 +160,18 @@ fn an_earlier_invitations_device_joins_although_the_later_ones_is_lost() {
     assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
 }
 
+/// Bug GD2.
+#[test]
+fn it_does_so_too_if_the_later_one_is_only_switched_off() {
+    let (mut world, group) = closed_group();
+    let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
+    let first = switch_on(&mut world, later);
+    lose(&mut world, 1);
+    world.go_offline(first);
+    let second = switch_on(&mut world, earlier);
+    assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
+}
+
 /// Bug Y4. The second phone renews on day 366, too soon after it has restocked to do so again for age.
 #[test]
 fn a_device_can_be_added_for_as_long_as_it_is_valid() {
@@ -172,6 +184,25 @@ fn a_device_can_be_added_for_as_long_as_it_is_valid() {
 fn so_can_one_whose_term_is_longer_than_the_default() {
     assert!(is_added_after(900, &[690]), "the control has failed");
     assert!(is_added_after(900, &[740]), "a valid device cannot be added");
+}
+
+/// Bug GD4.
+#[test]
+#[should_panic(expected = "only the first is seated")]
+fn two_devices_whose_packages_had_expired_are_both_seated() {
+    let (mut world, group) = closed_group();
+    let laptop = world.enrol("away");
+    let devices = [laptop, world.enrol_sibling(laptop)];
+    world.settle();
+    devices.into_iter().for_each(|it| world.go_offline(it));
+    [370, 370].into_iter().for_each(|days| world.skip_days_losing_commits(days));
+    world.grant(0, group, add("away"));
+    for device in devices {
+        world.go_online(device);
+        world.run(60_000);
+    }
+    assert!(is_in(&world, laptop, group));
+    assert!(is_in(&world, devices[1], group), "only the first is seated");
 }
 
 /// Bug Y4.
