@@ -154,6 +154,8 @@ pub(crate) struct Report {
     pub(crate) started_empty: bool,
     /// Whether its node has caught up with the leaders since it started, or has an operator's word.
     pub(crate) vouched_for: bool,
+    /// Whether it hears every node, and its cold start lacks nothing but an operator's word.
+    pub(crate) awaits_operator: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn. None until the term is durable.
@@ -407,6 +409,7 @@ impl Envelope {
 
 impl Report {
     fn encode(&self, out: &mut Writer) {
+        out.byte(u8::from(self.vouched_for) | u8::from(self.awaits_operator) << 1);
         out.nonce(self.id);
         out.varint(self.term);
         out.byte(self.syncing.into());
@@ -419,7 +422,6 @@ impl Report {
         out.byte(self.lacking.into());
         out.byte(self.used.into());
         out.byte(self.started_empty.into());
-        out.byte(self.vouched_for.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         for nodes in [&self.dead, &self.leavers] {
@@ -429,6 +431,7 @@ impl Report {
     }
 
     fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
+        let flags = input.byte()?;
         Ok(Self {
             id: input.nonce(route.from)?,
             term: input.varint()?,
@@ -442,7 +445,8 @@ impl Report {
             lacking: input.flag()?,
             used: input.flag()?,
             started_empty: input.flag()?,
-            vouched_for: input.flag()?,
+            vouched_for: flags & 1 != 0,
+            awaits_operator: flags & 2 != 0,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,
