@@ -292,6 +292,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DD3, DD4: Seats behind a blocked person's are misjudged](bugs/dd3-seats-behind-a-blocked-persons.md) (not reached)
 - [DD7, DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
+- [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [HC5, GD1: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (tried)
@@ -320,6 +321,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
+- [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (not reached)
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
@@ -416,6 +418,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [FC3: An old decline kept her in a group unseen](bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md)
 - [FC4: The audit's scene of expiry crashed](bugs/fc4-the-audits-scene-of-expiry-crashed.md)
 - [FC5: An absence lifted the quota](bugs/fc5-an-absence-lifted-the-quota.md)
+- [FD1: `renew` replaces a working key by a revoked one](bugs/fd1-renew-writes-a-revoked-key.md)
+- [FD2: One cut link stops a cold start](bugs/fd2-one-cut-link-stops-a-cold-start.md)
+- [FD3: Invitations count the nodes that a restore has lost](bugs/fd3-invitations-count-lost-nodes.md)
+- [FD4: A generation of operators' keys is given out twice](bugs/fd4-a-generation-is-given-out-twice.md)
 - [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
 - [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
 - [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
@@ -870,6 +876,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SC7: Damage to a log deleted a history that had been set aside](bugs/sc7-damage-deleted-a-history-that-was-set-aside.md)
 - [SC8: After an even split, shards could keep different histories](bugs/sc8-shards-could-keep-different-histories.md)
 - [SD1: A large addition left its Welcomes with no tree](bugs/sd1-a-large-addition-had-no-lasting-tree.md)
+- [SD2: Deaths that are declared in a cold start stop revocations](bugs/sd2-deaths-in-a-cold-start-stop-revocations.md)
+- [SD5: After a restore from before growth, the authority's count helps for a day only](bugs/sd5-a-count-helped-for-a-day.md)
 - [SD6: `hawser size` left out held history and key history](bugs/sd6-size-left-out-held-history.md)
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
 - [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
