@@ -22,40 +22,33 @@ fn awaits_removal(device: &Device, group: GroupId) -> bool {
     device.group(group).is_some_and(|it| it.status() != Status::Removed && has_left(device, it))
 }
 
-/// A seat that has merely ended is not enough, as the user may have been added again.
-fn is_leave_sure(device: &Device, group: GroupView) -> bool {
-    group.is_leave_confirmed() && group.is_leaving(device.id())
-}
-
 fn is_leaving(device: &Device, group: GroupId) -> bool {
     device
         .group(group)
         .is_some_and(|it| it.status() != Status::Removed && it.is_leaving(device.id()))
 }
 
-/// The groups whose messages the user has deleted, and which she is leaving. A device reads up to its
-/// leave, and the rest of a flood would fill it again.
+/// The groups that the user has emptied and left while the app was offline to make room. A device reads
+/// up to its leave, and the rest of a flood would fill it again.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct AbandonedGroups(BTreeSet<String>);
 
 impl AbandonedGroups {
     /// Takes each group that is left, and each whose history is cleared.
     pub(crate) fn review(&mut self, device: &Device, history: &History, group: GroupId) {
-        if history.is_empty(group) && is_leaving(device, group) {
+        if !device.is_online() && history.is_empty(group) && is_leaving(device, group) {
             self.0.insert(group.to_string());
         }
     }
 
-    /// Takes each new entry, and returns whether it belongs in the history. All do until the relays
-    /// have the leave, as that may yet be refused.
-    pub(crate) fn admits(&mut self, device: &Device, entry: &Entry) -> bool {
+    /// Takes each new entry, and returns whether it belongs in the history.
+    pub(crate) fn admits(&mut self, entry: &Entry) -> bool {
         if let Kind::Removed { .. } = entry.kind {
             self.0.remove(&entry.group.to_string());
         }
         self.0.is_empty()
             || entry.incoming().is_none()
             || !self.0.contains(&entry.group.to_string())
-            || !device.group(entry.group).is_some_and(|it| is_leave_sure(device, it))
     }
 
     /// Call this after each batch of entries, as a leave may have been refused.

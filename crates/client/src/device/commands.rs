@@ -196,6 +196,11 @@ impl Device {
         })
     }
 
+    /// Whether it has been told to [go online](Self::go_online), connected or not.
+    pub fn is_online(&self) -> bool {
+        self.online
+    }
+
     /// Deletes the [delayed](GroupView::delayed) messages that a group has paged out, if it holds over
     /// 128 MiB. Call it when the user deletes the group's messages to free room.
     pub fn discard_flood(&mut self, group: GroupId, now_ms: u64) {
