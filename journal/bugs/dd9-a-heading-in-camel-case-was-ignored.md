@@ -9,3 +9,5 @@ Found by: the independent test of the fixes at `e6414bd8`.
 **Fix.** A capital after a small letter begins a word too, so such a list is refused.
 
 **Test.** A case among the refused lists in `people_list.rs`.
+
+The same report has that the bindings' `set_bookmark` blames the database for a number of 2^63 or more. That wording is unchanged.

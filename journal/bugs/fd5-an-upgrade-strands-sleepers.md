@@ -17,3 +17,5 @@ A phone that believes the one believes the other, and then adds a revoked device
 The list does not say when nodes left, so the warning also comes where it is needless.
 
 **Tests.** `a_device_that_slept_through_an_earlier_releases_shrink_adds_people_without_the_authority` is expected to fail. `resume_asks_for_the_authority_if_the_cluster_may_have_halved` shows the warning.
+
+**Checked independently.** This is a trade-off, and no proof. The phone could also take the count from an operator's certificate, which three captured nodes cannot make. That was not tried.

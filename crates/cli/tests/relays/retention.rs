@@ -24,12 +24,15 @@ fn archived(fleet: &Fleet) -> u64 {
     (0..3).map(|node| fleet.disk_bytes(node, "archive")).sum()
 }
 
+/// One of the indexes in a node's status, for each shard.
+fn indexes(fleet: &Fleet, node: usize, name: &str) -> Vec<Option<u64>> {
+    let shards = fleet.status(node)["shards"].take();
+    shards.as_array().unwrap().iter().map(|shard| shard[name].as_u64()).collect()
+}
+
 /// Moves the clocks, and waits until every shard has swept out what has expired by then.
 pub(crate) fn skip_to(fleet: &Fleet, days: f64) {
-    let applied = || -> Vec<_> {
-        let shards = fleet.status(0)["shards"].take();
-        shards.as_array().unwrap().iter().map(|shard| shard["applied"].as_u64()).collect()
-    };
+    let applied = || indexes(fleet, 0, "applied");
     archived(fleet);
     // An entry in flight across the leap would look like a long stop, after which the last records
     // are rightly kept for longer. A sweep follows a change of retention within a second.
@@ -148,16 +151,13 @@ fn a_group_whose_tree_is_lost_from_every_disk_gets_it_from_a_member_and_removes_
     ada.ok(&["create", "Quay", "bram", "chidi"]);
     ada.ok(&["send", "Quay", "before"]);
     [&bram, &chidi].into_iter().for_each(|member| member.expect("Quay", &["ada: before"]));
-    let snapshots = [0, 1, 2].map(|node| fleet.metric(node, "snapshots_total"));
+    let before = [0, 1, 2].map(|node| indexes(&fleet, node, "applied"));
     skip_to(&fleet, 1.0);
-    for (node, before) in snapshots.into_iter().enumerate() {
-        eventually("the logs to be trimmed", || {
-            let shards = fleet.status(node)["shards"].take();
-            let is_short = |shard: &Value| {
-                shard["first_index"].as_u64().map(|first| first + 2) > shard["applied"].as_u64()
-            };
-            let saved = fleet.metric(node, "snapshots_total") > before;
-            (saved && shards.as_array()?.iter().all(is_short)).then_some(())
+    for node in 0..3 {
+        eventually("all that was logged before to be trimmed", || {
+            let firsts = indexes(&fleet, node, "first_index");
+            let mut pairs = before.iter().flat_map(|applied| firsts.iter().zip(applied));
+            pairs.all(|(first, applied)| first > applied).then_some(())
         });
     }
     (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
