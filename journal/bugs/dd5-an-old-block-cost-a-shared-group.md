@@ -1,6 +1,6 @@
 # An earlier release's block made a new phone leave a group that she had accepted
 
-Bug: DD5
+Bug: DD5, ED2
 
 Found by: the independent test of the fixes at `e6414bd8`.
 
@@ -8,8 +8,8 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cause.** Since FC3's fix an upgraded device signs its old blocks. That implies a record of the groups that she keeps, and it had only its own.
 
-**Fix.** Such a block makes nobody leave once its signer has ended.
+**Fix.** Such a block applies only to a place that begins with the seat that is being judged. Our first fix spared her groups only once the signer had ended, and the independent test of the fixes at `2cdb0b93` found the rest (ED2).
 
-**Cost.** That person's groups then show as requests, until she blocks him again. We did not try a device that is linked while the signer is still valid.
+**Cost.** A new device shows an unanswered request by that person, until she blocks him again.
 
-**Test.** [`dd5_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_a_signed_old_block_costs_a_shared_group.py).
+**Tests.** [`dd5_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_a_signed_old_block_costs_a_shared_group.py) and [`ed2_dd5_remains_while_the_signer_is_valid.py`](../../audit/bugs/carrying/ed2_dd5_remains_while_the_signer_is_valid.py).

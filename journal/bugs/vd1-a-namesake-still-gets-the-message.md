@@ -4,7 +4,7 @@ Bug: VD1
 
 Found by: the independent test of the clients at `5af2dfa2`.
 
-Open: If your device has missed a group's renaming, as after a restore, and another group of yours has the new name too, that name picks the other until a member tells yours.
+Open: If your device has missed a group's renaming, as after a restore, and another group that you have accepted has the new name too, that name picks the other until a member tells yours.
 
 **How it showed.** Her group was renamed "Night crew", and her phone was restored from before that. `send "Night crew"` posted in a stranger's request of that name, or in an accepted namesake.
 

@@ -168,13 +168,13 @@ impl Which {
 }
 
 /// A group whose new name is unknown, and which the user may mean: it had the wanted name, or it is
-/// one of her own and only strangers' requests have that name.
+/// no request and only groups that she has not accepted have that name.
 fn renamed_rival(device: &Device, wanted: &str, namesakes: &[GroupId]) -> Option<GroupId> {
-    let is_request = |id: &GroupId| device.group(*id).is_some_and(|it| it.request().is_some());
-    let fits_only_requests = !namesakes.is_empty() && namesakes.iter().all(is_request);
+    let is_accepted = |id: &GroupId| device.group(*id).is_some_and(|it| it.is_accepted());
+    let fits_only_unaccepted = !namesakes.is_empty() && !namesakes.iter().any(is_accepted);
     let may_be_meant = |it: &GroupView| {
         it.unverified_name().is_some_and(|it| fold(it) == wanted)
-            || (fits_only_requests && it.request().is_none() && it.status() != Status::Removed)
+            || (fits_only_unaccepted && it.request().is_none() && it.status() != Status::Removed)
     };
     device.groups().filter(GroupView::has_missed_rename).find(may_be_meant).map(|it| it.id())
 }

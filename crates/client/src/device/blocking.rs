@@ -235,9 +235,7 @@ impl Device {
         let is_taken_over =
             self.account.list().valid_devices().any(|it| it.enrolled_ms >= entry.id);
         self.is_by_valid_device(|it| entry.is_signed_by(it))
-            // An earlier release's block came with no record of the groups that she keeps.
             || (self.is_by_any_device(|it| entry.is_signed_by(it))
-                && (entry.id > Block::FIRST_ID || entry.group.is_some())
                 && (is_taken_over || is_stranger()))
     }
 
@@ -278,8 +276,14 @@ impl Device {
         // The list has no say in this, as a thief may have written it.
         let is_stranger =
             || Inbox::classify(group, adder.clone(), &self.groups, &self.cx).request().is_some();
+        // An earlier release's block came with no record of the places that she had kept.
+        let applies = |it: &Block| {
+            it.id > Block::FIRST_ID || it.group.is_some() || request.since == request.epoch
+        };
         let find = |is_about: &dyn Fn(&Block) -> bool| {
-            list.entries.iter().find(|it| is_about(it) && self.counts(it, is_stranger))
+            list.entries
+                .iter()
+                .find(|it| is_about(it) && applies(it) && self.counts(it, is_stranger))
         };
         let block_of = |person| find(&|it| it.is_block_of(person));
         // Until the relays have a block, another device may have kept the group unbeknown to this one.
