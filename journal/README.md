@@ -272,6 +272,8 @@ Measurements, soaks and independent checks.
 - [The first fixes after 414cbc76, and what is left of them](runs/the-first-fixes-after-414cbc76.md)
 - [The second fixes after 414cbc76, and what is left of them](runs/the-second-fixes-after-414cbc76.md)
 - [The third fixes after 414cbc76, and what is left of them](runs/the-third-fixes-after-414cbc76.md)
+- [Changed checks and new proofs were reviewed again](runs/changed-checks-and-new-proofs-were-reviewed-again.md)
+- [The fourth fixes after 414cbc76, and what is left of them](runs/the-fourth-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 - [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
@@ -293,11 +295,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DD6: The web app dropped messages for a leave that was then refused](bugs/dd6-the-web-app-dropped-messages-for-a-refused-leave.md) (tried)
 - [DD7, DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
 - [DD11: A blocked person's group becomes an ordinary one](bugs/dd11-a-blocked-persons-group-becomes-ordinary.md) (not reached)
+- [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [HC5, GD1: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (tried)
+- [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (not reached)
 - [HD4: A relay that devices cannot reach stops all evictions](bugs/hd4-an-unreachable-relay-stops-evictions.md) (not reached)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
@@ -393,10 +397,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md)
 - [DD1: A stranger's request stood in for a contact's renamed group](bugs/dd1-a-request-stood-in-for-a-contacts-group.md)
 - [DD2: An upgraded laptop left a contact's group](bugs/dd2-an-upgraded-laptop-left-a-contacts-group.md)
-- [DD5: An earlier release's block made a new phone leave a group that she had accepted](bugs/dd5-an-old-block-cost-a-shared-group.md)
+- [DD5, ED2, ED3: An earlier release's block made a new phone leave a group that she had accepted](bugs/dd5-an-old-block-cost-a-shared-group.md)
 - [DD9: A second column headed `nightHandle` was ignored](bugs/dd9-a-heading-in-camel-case-was-ignored.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
+- [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
@@ -480,7 +485,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [HD1, HD3: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
-- [HD2: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)

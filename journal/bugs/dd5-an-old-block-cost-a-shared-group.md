@@ -1,6 +1,6 @@
 # An earlier release's block made a new phone leave a group that she had accepted
 
-Bug: DD5, ED2
+Bug: DD5, ED2, ED3
 
 Found by: the independent test of the fixes at `e6414bd8`.
 
@@ -8,8 +8,8 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cause.** Since FC3's fix an upgraded device signs its old blocks. That implies a record of the groups that she keeps, and it had only its own.
 
-**Fix.** Such a block applies only to a place that begins with the seat that is being judged. Our first fix spared her groups only once the signer had ended, and the independent test of the fixes at `2cdb0b93` found the rest (ED2).
+**Fix.** Such a block applies only to a place that begins with the seat that is being judged. Our first fix spared her groups only once the signer had ended, and the independent test of the fixes at `2cdb0b93` found the rest (ED2), and that it let the blocked person in after a recovery (ED3).
 
 **Cost.** A new device shows an unanswered request by that person, until she blocks him again.
 
-**Tests.** [`dd5_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_a_signed_old_block_costs_a_shared_group.py) and [`ed2_dd5_remains_while_the_signer_is_valid.py`](../../audit/bugs/carrying/ed2_dd5_remains_while_the_signer_is_valid.py).
+**Tests.** [`dd5_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_a_signed_old_block_costs_a_shared_group.py), [`ed2_dd5_remains_while_the_signer_is_valid.py`](../../audit/bugs/carrying/ed2_dd5_remains_while_the_signer_is_valid.py) and [`ed3_an_old_block_ends_with_its_phone.py`](../../audit/bugs/carrying/ed3_an_old_block_ends_with_its_phone.py).

@@ -26,3 +26,5 @@ Her device could replace the rule ahead of that leave, and on becoming an admin.
 
 **Tests.** `the_commit_of_an_admins_departure_does_not_change_who_may_remove`, `nor_does_that_of_the_last_admins_off_boarding_once_she_has_been_upgraded` and
 `a_group_that_an_earlier_release_set_aside_is_read_as_soon_as_the_device_is_upgraded`. `nor_does_that_of_a_last_admin_who_was_never_upgraded` is expected to fail.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof does not hold: the group could go without an admin until all have upgraded. A stopped device also loses what expires before its upgrade.

@@ -1,8 +1,10 @@
 # The upgrade filled disks of the advised size
 
-Bug: HD2
+Bug: HD2, ED5
 
 Found by: the independent test of the fixes at `e6414bd8`.
+
+Open: History grows to 47 days after an upgrade, so disks of the size that an earlier release advised can come to refuse files.
 
 **How it showed.** At a steady rate, files were refused 24 days after an upgrade, and messages after 30.
 
@@ -10,4 +12,6 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Fix.** The upgrade holds only what any device's paused request does, which makes 47 days. `hawser size` allows for that. Disks that an earlier release's sizes left barely enough can still fill, and the changelog says to check them.
 
-**Test.** `it_does_so_even_if_they_had_left_it_for_four_weeks` shows that older history goes. The tester's script was not run again.
+**Test.** `it_does_so_even_if_they_had_left_it_for_four_weeks` shows that older history goes. In [`hd2_an_upgrade_fills_the_disks.py`](../../audit/bugs/releases/hd2_an_upgrade_fills_the_disks.py), which is expected to fail, messages now go on, but status says that files are refused (ED5).
+
+**Not reached.** The hold could give way as the disks fill.

@@ -67,3 +67,5 @@ By the proof below it would not have been a whole fix either, since a leader tha
 B and C have the same memory, disks, clocks and input in the third run as in the second, so they accept *y*. The argument names no protocol, and so covers any quorum and anything that nodes might remember.
 On a longer list, A and C are the two largest minorities, and B is the one node between them, or the two on an even list.
 What is left is word from outside the machine, which the relay takes where there is any, or a cluster that stops for its operator at a loss that it is promised to outlast. On three nodes that is any loss.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof holds against P2 and D2, but is a trade-off against the brief, which prefers refusing to forking.

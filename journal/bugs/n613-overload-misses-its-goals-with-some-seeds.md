@@ -21,4 +21,4 @@ A later build had 84% at a load of 3, and 2.66 s beside the flood.
 **Tests.** `at_three_and_ten_times_what_the_links_carry_goodput_never_dips_whatever_the_seed` and `a_flood_waits_behind_a_heavier_load_whatever_the_seed` are expected to fail.
 
 With [the confirmation of each batch](../decisions/a-majority-confirms-each-batch.md), the least goodput was 74 to 89% over the seeds and settings that were tried. The setting that was kept is one with which the tests' seed passes, so that pass is no evidence.
-At `4559568e` that seed gives 79% at three times the capacity. So `at_three_times_what_the_links_carry_they_carry_little_but_new_messages`, which passed before that fix, is now an expected failure at the same limit.
+At `4559568e` that seed gives 79% at three times the capacity. So `at_three_times_what_the_links_carry_they_carry_little_but_new_messages`, which passed before that fix, became an expected failure at the same limit. It passes again since `e92f3131`, probably by chance.

@@ -68,3 +68,5 @@ A and B could agree that every quorum needs both, after which either could vouch
 
 - The survivor would have to change the voters without a quorum. That is a cold start which is not unanimous, like the one that caused GC3, and it leaves C without the new mark, which caused GC5.
 - C could not vote on its return until both had agreed to that, so it would need a second such rule, or losing A just then would stop a majority that goes on today.
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof holds only for an odd number of nodes.

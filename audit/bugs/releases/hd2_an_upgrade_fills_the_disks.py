@@ -1,0 +1,57 @@
+"""HD2 (Q155, P11): after an upgrade nothing expires for 31 days, so disks of the size that either release advised fill, and messages stop."""
+
+import time
+
+from kit import expect, main, note
+from shared.remote import NEW, OLD, PREVIOUS, reboot, start, stop, use, wait_for_operator, world_on
+
+wait_for_operator()
+SETTINGS = dict(
+    archive=dict(seal_age_s=1, seal_kib=512, backlog_mib=4),
+    disk=dict(reserve_mib=64),
+    cluster=dict(snapshot_kib=512, trim_delay_s=1),
+    limits=dict(request_kib_per_s=65536),
+)
+
+
+def story(make, program, is_upgraded):
+    world = world_on(make, program, shards=1, round_trip_ms=0, settings=SETTINGS, disk_mib=400)
+    (ana,) = world.enrol("ana")
+    group = ana.create("quay")
+    kept = lambda: sum(it.stat().st_size for it in (world.nodes[0].data / "archive").rglob("*") if it.is_file())
+    for day in 0, 8, 16, 24, 32, 40, 48, 56, 62:
+        world.skip_to(day, rest=2)
+        if day == 32 and is_upgraded:
+            stop(*world.nodes), reboot(), use(world, NEW, world.nodes, world.phones), start(*world.nodes)
+            world.order("resume", "--keep-invitations"), world.order("wait")
+            note(world.status())
+        answer = ana.run("send", group, lines=("x" * 100_000 + "\n") * (225 if day == 62 else 300), timeout=40)
+        time.sleep(3)
+        note(f"day {day}: exit {answer.code}, {kept() >> 20} MiB kept")
+        if day == 24:  # Both releases advise a disk of 1.54 times a node's share.
+            for node in world.nodes:
+                world.leave_free(node.data, (64 << 20) + kept() * 54 // 100)
+        if answer.code:
+            break
+    what = "after an upgrade on day 32" if is_upgraded else "control: with no upgrade"
+    expect("Q155, P11", f"{what}, steady traffic goes on", answer.code == 0 and "FULL" not in world.status(), f"day {day}: {answer.error} {world.status()}")
+    if answer.code:
+        for days in 30, 14:
+            world.order("retention", days, "--accept-loss")
+            world.skip_to(world.day + 0.2)
+            note(f"`retention {days} --accept-loss` leaves {kept() >> 20} MiB")
+
+
+def from_previous(make):
+    story(make, PREVIOUS, True)
+
+
+def from_old(make):
+    story(make, OLD, True)
+
+
+def control(make):
+    story(make, NEW, False)
+
+
+main(from_previous, from_old, control)
