@@ -8,6 +8,6 @@ Found by: the independent test of the fixes at `2cdb0b93`.
 
 **Cause.** DD1's fix let any group that is no request stand in for the renamed one.
 
-**Fix.** Only one that she has accepted does, as before that fix.
+**Fix.** None does, since VD1's second fix.
 
 **Test.** [`ed1_an_unaccepted_namesake_gets_the_message.py`](../../audit/bugs/carrying/ed1_an_unaccepted_namesake_gets_the_message.py).

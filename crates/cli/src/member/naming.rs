@@ -91,10 +91,8 @@ impl Which {
         let found = self.stored(session).await?;
         session.named.set(found.first().copied());
         let name = &self.group;
-        let (wanted, namesakes) = (fold(name), found.clone());
         if !found.iter().any(|it| self.is_id_of(*it))
-            && let Some(id) =
-                session.client.inspect(move |it| renamed_rival(it, &wanted, &namesakes)).await?
+            && let Some(id) = self.renamed_rival(session).await?
         {
             return Err(usage(format!(
                 "\"{name}\" may be group {id}, which has been renamed, and this device has yet to \
@@ -112,6 +110,20 @@ impl Which {
                 )))
             }
         }
+    }
+
+    /// A group whose new name is unknown, and which the user may mean: one of her own, as that may now
+    /// have any name, or another that had this one.
+    async fn renamed_rival(&self, session: &Session) -> Result<Option<GroupId>> {
+        let wanted = fold(&self.group);
+        let may_be_meant = move |it: &GroupView| {
+            (it.request().is_none() && it.status() != Status::Removed)
+                || it.unverified_name().is_some_and(|it| fold(it) == wanted)
+        };
+        let find = move |me: &Device| {
+            me.groups().filter(GroupView::has_missed_rename).find(may_be_meant).map(|it| it.id())
+        };
+        Ok(session.client.inspect(find).await?)
     }
 
     fn is_id_of(&self, group: GroupId) -> bool {
@@ -163,20 +175,10 @@ impl Which {
             return Err(Stop::Behind(why).into());
         }
         // The name may be in a message, if the device could not read it in its commit.
-        Ok(!self.stored(session).await?.is_empty() || session.try_catch_up(CatchUp::All).await?)
+        let is_known =
+            !self.stored(session).await?.is_empty() && self.renamed_rival(session).await?.is_none();
+        Ok(is_known || session.try_catch_up(CatchUp::All).await?)
     }
-}
-
-/// A group whose new name is unknown, and which the user may mean: it had the wanted name, or it is
-/// no request and only groups that she has not accepted have that name.
-fn renamed_rival(device: &Device, wanted: &str, namesakes: &[GroupId]) -> Option<GroupId> {
-    let is_accepted = |id: &GroupId| device.group(*id).is_some_and(|it| it.is_accepted());
-    let fits_only_unaccepted = !namesakes.is_empty() && !namesakes.iter().any(is_accepted);
-    let may_be_meant = |it: &GroupView| {
-        it.unverified_name().is_some_and(|it| fold(it) == wanted)
-            || (fits_only_unaccepted && it.request().is_none() && it.status() != Status::Removed)
-    };
-    device.groups().filter(GroupView::has_missed_rename).find(may_be_meant).map(|it| it.id())
 }
 
 fn may_be_going(group: &GroupView, device: &Device) -> bool {

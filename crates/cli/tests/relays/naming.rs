@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
 
 fn create(member: &Member, args: &[&str]) -> String {
@@ -75,11 +75,21 @@ fn a_name_that_is_known_to_be_replaced_picks_no_group() {
     let accepted = create(&eve, &["Crew", "ben"]);
     ben.fails(&["send", "Crew", "secret"], 2, "has been renamed");
     ben.ok(&["accept", &accepted]);
-    create(&mal, &["Old crew", "ben"]);
+    let namesake = create(&mal, &["Old crew", "ben"]);
     for name in ["Crew", "Old crew"] {
         ben.fails(&["send", name, "secret"], 2, "has been renamed");
     }
+    ben.ok(&["accept", &namesake]);
+    ben.fails(&["send", "Old crew", "secret"], 2, "has been renamed");
+    ben.ok(&["send", &namesake, "by its id"]);
+    assert_eq!(said(&mal.timeline(&namesake)), ["ben: by its id"]);
     assert!(said(&ana.timeline(&group)).is_empty());
+
+    eventually("Ana to repeat the name", || {
+        ana.ok(&["groups"]);
+        ben.command(&["send", "Crew", "by name"]).output().unwrap().status.success().then_some(())
+    });
+    assert_eq!(said(&eve.timeline(&accepted)), ["ben: by name"]);
 }
 
 /// Bug VC2.
