@@ -6,7 +6,7 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cause.** CD6's fix split a heading into words only at what is not a letter.
 
-**Fix.** A capital after a small letter begins a word too, so such a list is refused.
+**Fix.** A capital after a small letter begins a word too, so such a list is refused. So is one with a word that ends in "handle", as `nighthandle` still got through at `2cdb0b93`.
 
 **Test.** A case among the refused lists in `people_list.rs`.
 

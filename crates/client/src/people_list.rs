@@ -176,15 +176,17 @@ fn heading(records: &[Record]) -> Result<Option<(usize, usize)>, BadList> {
     if !above.is_empty() && headings.filled().count() == 1 {
         return Ok(None);
     }
-    // A repeated heading is numbered or qualified, as in `Handle2`, `HandleB` or `Night handle`.
+    // A repeated heading is numbered or qualified, as in `Handle2`, `HandleB` or `nighthandle`.
     let has_word = |cell: &&String| {
         let letters = Vec::from_iter(cell.chars());
-        let mut words = letters.chunk_by(|one, two| {
+        let words = letters.chunk_by(|one, two| {
             one.is_alphabetic()
                 && two.is_alphabetic()
                 && !(one.is_lowercase() && two.is_uppercase())
         });
-        words.any(|word| is_heading(&String::from_iter(word)))
+        words
+            .map(String::from_iter)
+            .any(|it| is_heading(&it) || fold_handle(&it).ends_with("handle"))
     };
     if headings.cells.iter().filter(|it| is_heading(it) || has_word(it)).count() > 1 {
         return Err(BadList::TwoColumns(headings.number));
@@ -281,6 +283,7 @@ mod tests {
             ("Handle,Shift,Handle.1\nbram,day,cho\n", BadList::TwoColumns(1)),
             ("Handle,Handle B\nbram,cho\n", BadList::TwoColumns(1)),
             ("handle,nightHandle\nbram,cho\n", BadList::TwoColumns(1)),
+            ("handle,NIGHTHANDLE\nbram,cho\n", BadList::TwoColumns(1)),
             ("Handle,Handle (night)\nbram,cho\n", BadList::TwoColumns(1)),
             ("Night handles,Handle\nbram,cho\n", BadList::TwoColumns(1)),
             ("ana\nbram,cho\n", BadList::Columns(2)),

@@ -204,7 +204,7 @@ impl Mentions {
         let first = self.starts.partition_point(|at| sort_key(&text[*at..]) < key);
         let ends_word = |rest: &str| {
             !rest.starts_with(is_combining_mark)
-                && !rest.strip_prefix('.').unwrap_or(rest).starts_with(is_in_word)
+                && !rest.strip_prefix(['.', '-']).unwrap_or(rest).starts_with(is_in_word)
         };
         (self.starts[first..].iter().copied())
             .take_while(move |at| text.as_bytes()[*at..].starts_with(key))

@@ -70,6 +70,7 @@ fn a_code_is_read_in_any_digits() {
 fn a_mention_needs_neither_the_case_nor_spaces() {
     for (text, handle) in [
         ("@Bot, go", "bot"),
+        ("@ben- come", "ben"),
         ("请@李明看一下", "李明"),
         ("＠adaさん", "ada"),
         ("@민수님", "민수"),
@@ -78,9 +79,13 @@ fn a_mention_needs_neither_the_case_nor_spaces() {
     ] {
         assert!(mentions(text, handle), "{text}");
     }
-    for (text, handle) in
-        [("@rene\u{301}", "rene"), ("@muller", "Müller"), ("@राम्या", "राम"), ("é@ada", "ada")]
-    {
+    for (text, handle) in [
+        ("@rene\u{301}", "rene"),
+        ("@muller", "Müller"),
+        ("@राम्या", "राम"),
+        ("é@ada", "ada"),
+        ("@ben-jamin", "ben"),
+    ] {
         assert!(!mentions(text, handle), "{text}");
     }
 }
