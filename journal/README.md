@@ -331,7 +331,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
-- [VD1: A namesake got a message that was meant for a renamed group](bugs/vd1-a-namesake-still-gets-the-message.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 
 ### Fixed
@@ -551,6 +550,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [LD2: A part that ended its overtime early made a run look forked](bugs/ld2-a-part-that-left-early-was-called-a-fork.md)
 - [LD3: The checker called a second gap in expired history a loss](bugs/ld3-a-second-gap-was-called-a-loss.md)
 - [LD4: A test waited for a trim that was not due](bugs/ld4-a-test-waited-for-a-trim-that-was-not-due.md)
+- [LE1: Three of the four mutants no longer applied](bugs/le1-three-mutants-no-longer-applied.md)
+- [LE2: `@ben- come` mentioned nobody](bugs/le2-a-hyphen-after-a-handle-hid-a-mention.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -949,6 +950,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VC5: The earlier of one person's two edits won](bugs/vc5-the-earlier-of-two-edits-won.md)
 - [VC6: The web app erased disappearing messages that could not be read](bugs/vc6-the-web-app-erased-what-could-not-be-read.md)
 - [VC7: A second device left a contact's group](bugs/vc7-a-second-device-left-a-contacts-group.md)
+- [VD1: A namesake got a message that was meant for a renamed group](bugs/vd1-a-namesake-still-gets-the-message.md)
 - [VD2: One relay that fell silent in a QUIC handshake kept a device from the others](bugs/vd2-one-silent-dial-held-all-others.md)
 - [VD3: A silent IPv6 address hid IPv4 from QUIC](bugs/vd3-a-silent-ipv6-address-hid-ipv4-from-quic.md)
 - [VD4: The web app skipped rows of a list in silence](bugs/vd4-the-web-app-skipped-rows-in-silence.md)

@@ -12,4 +12,4 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cost.** A new device shows an unanswered request by that person, until she blocks him again.
 
-**Tests.** [`dd5_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_a_signed_old_block_costs_a_shared_group.py), [`ed2_dd5_remains_while_the_signer_is_valid.py`](../../audit/bugs/carrying/ed2_dd5_remains_while_the_signer_is_valid.py) and [`ed3_an_old_block_ends_with_its_phone.py`](../../audit/bugs/carrying/ed3_an_old_block_ends_with_its_phone.py).
+**Tests.** [`dd5_ed2_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_ed2_a_signed_old_block_costs_a_shared_group.py) and [`ed3_an_old_block_ends_with_its_phone.py`](../../audit/bugs/carrying/ed3_an_old_block_ends_with_its_phone.py).

@@ -11,6 +11,6 @@ A clerk came back after 35 days, and removed a worker. The command said that the
 **Fix.** A Removal is signed over no tree and only takes access away, so it goes as it does from a device that has yet to rejoin, and another member commits it. A leave follows the removals.
 With no other member online, `remove` returns once the log has the request, as the group then takes no message.
 
-A roster reports such a group as a problem of its rows, and waits for nothing that is queued there. A script checked that, until keeping commits for two years took its premise away.
+A roster reports such a group as a problem of its rows, and waits for nothing that is queued there.
 
-**Test.** `a_removal_does_not_wait_for_a_group_to_be_confirmed`.
+**Tests.** `a_removal_does_not_wait_for_a_group_to_be_confirmed`, and [`g7_unconfirmed_group_holds_a_removal.py`](../../audit/bugs/membership/g7_unconfirmed_group_holds_a_removal.py). Commits are now kept for two years, so that script's absence passes on relays of `414cbc76`.

@@ -8,4 +8,4 @@ Open: A stampede on thin links takes twice as long over QUIC as over WebSocket.
 
 **Not reached.** No fix has been tried.
 
-**Test.** None yet.
+**Test.** None, as it is a matter of speed alone. [The measurement](../decisions/a-queued-dial-is-silent.md) gives its workload.

@@ -4,7 +4,7 @@ Bug: N613
 
 Found by: restoring tests that had been cut to one seed, or to a lighter load.
 
-Open: On overloaded links, goodput can dip just under the goal of 85% for two seconds, and beside one person's flood 1% of others' messages can wait nearly 3 s, where the goal is 2; nothing is lost.
+Open: On overloaded links, goodput can dip to 74% for two seconds, where the goal is 85%, and beside one person's flood 1% of others' messages can wait nearly 3 s, where the goal is 2; nothing is lost.
 
 These are seeds 1 to 19 of `hawser-sim overload links LOAD --seconds 5`, at `414cbc76`.
 

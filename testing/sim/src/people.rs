@@ -236,6 +236,10 @@ pub(crate) fn attend(world: &mut World) {
     for phone in 0..world.phones.len() {
         let is_rejected = world.phones[phone].device.rejection().is_some();
         world.phones[phone].diary.revoked = is_rejected;
+        if is_rejected {
+            let now_ms = world.true_ms();
+            world.phones[phone].diary.revoked_ms.get_or_insert(now_ms);
+        }
         if !is_rejected && world.phones[phone].device.push_status() == PushStatus::Off {
             let subscription = PushSubscription {
                 endpoint: format!("https://push.invalid/{phone}"),

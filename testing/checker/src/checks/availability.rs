@@ -10,7 +10,7 @@ use super::seat::Seat;
 use crate::histogram::Wait;
 use crate::observations::Struck;
 
-/// The longest that the relays kept a member waiting, from the first fault on, for what it was to do
+/// How long the relays kept a member waiting, from the first fault on, for what it was to do
 /// at `at`. That is nothing unless it stayed online, on a good link. A device that had no seat
 /// was waiting for another member.
 pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, at: Time, wait: Range<Time>) -> Wait {
@@ -27,7 +27,7 @@ pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, at: Time, wait: Range<Ti
     let parts = seated_parts(seat, wait).map(|part| part.start.max(from)..part.end);
     let waits =
         parts.filter(|it| !it.is_empty()).map(|it| longest_with_majority(it, faults, nodes));
-    waits.max().unwrap_or(Wait(0))
+    Wait(waits.fold(0, |sum, it| it.0.saturating_add(sum)))
 }
 
 /// The parts of a wait in which a device had a seat, given that it began with one.

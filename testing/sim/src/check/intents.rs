@@ -224,7 +224,7 @@ fn would_strand(epochs: &Epochs, diaries: &[&Diary], phone: usize, life: Life) -
             vacating.retain(|it, _| owner(diaries, *it) != owner(diaries, seated.device));
         }
         let had_ended =
-            |it: &Diary| it.revoked && it.revoked_ms.or(it.expired_ms) <= Some(life.ended_ms);
+            |it: &Diary| it.revoked_ms.or(it.expired_ms).is_some_and(|ms| ms <= life.ended_ms);
         for it in diaries.iter().filter(|it| had_ended(it) && after.has(it.device)) {
             vacating.entry(it.device).or_insert(None);
         }

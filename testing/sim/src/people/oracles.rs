@@ -132,14 +132,18 @@ impl People {
         due
     }
 
-    /// Those pushes have been sent, and none for a group that its phone has been offered and does not show.
+    /// Those pushes have been sent.
     pub(crate) fn check_pushes(world: &World, due: &BTreeSet<(DeviceId, GroupId)>) -> Verdict {
         let missing = due.difference(&world.pushes).next();
         ensure!(missing.is_none(), Drains, "there was no push for {missing:?}");
+        Ok(())
+    }
+
+    /// No phone was woken for a group that it does not show, now that all have caught up.
+    pub(crate) fn check_woken(world: &World) -> Verdict {
         for (index, phone) in world.phones.iter().enumerate() {
             for (_, group) in world.pushes.iter().filter(|it| it.0 == phone.device.id()) {
-                let is_shown = phone.device.groups().any(|it| it.id() == *group)
-                    || phone.diary.offers.iter().all(|it| it.0 != *group);
+                let is_shown = phone.device.groups().any(|it| it.id() == *group);
                 ensure!(
                     is_shown,
                     Unstoppable,

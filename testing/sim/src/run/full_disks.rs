@@ -115,6 +115,7 @@ fn files_stop_and_then_messages_but_not_removals_and_expiry_lets_all_resume() {
         let [stolen, dismissed] = [1, 3].map(|phone| world.phones[phone].device.id());
         request_change(world, group, Intent::Remove(vec![dismissed]));
         world.phones[1].diary.revoked = true;
+        world.phones[1].diary.revoked_ms = Some(world.true_ms());
         world.with_device(0, |phone, now_ms| phone.device.revoke(stolen, now_ms));
         run_for(world, 5000);
         let members = world.phones[2].device.group(group).unwrap().members().len();

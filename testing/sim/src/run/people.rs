@@ -58,6 +58,7 @@ pub(super) fn play(world: &mut World) -> Verdict {
         world.run_until(world.now() + ms(5000))?;
         wake_all(world);
         settle(world, &mut operator, |world, operator| is_quiet(world, operator))?;
+        People::check_woken(world)?;
     }
     settle(world, &mut operator, |world, _| people.check_messages(world))?;
     people.check_exits(world)

@@ -4,4 +4,5 @@ mod crates;
 mod documents;
 mod imports;
 mod modules;
+mod mutants;
 mod tree;

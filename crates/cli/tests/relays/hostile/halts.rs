@@ -172,14 +172,14 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
     let mut packages = Vec::new();
     for victim in [&ana, &ben] {
         let device = text(&victim.ok(&["status"])[0]["device"]).parse().unwrap();
-        let claimed = loop {
+        let claimed = eventually("a key package", || {
             line.send(vec![Claim { id: 1, device }.into()]);
             match std::iter::from_fn(|| line.wait()).find(|it| !matches!(it, Kind::Busy(_))) {
-                Some(Kind::Claimed(claimed)) => break claimed,
-                Some(Kind::Retry(_)) => {}
+                Some(Kind::Claimed(claimed)) => Some(claimed),
+                Some(Kind::Retry(_)) => None,
                 other => panic!("no key package: {other:?}"),
             }
-        };
+        });
         packages.push(KeyPackage::from_bytes(&claimed.key_package).unwrap());
     }
     let spares: Vec<_> = (0..32)

@@ -1,4 +1,4 @@
-"""ED2: DD5 remains if the phone that signed the old block is still valid. Needs HAWSER_PREVIOUS."""
+"""DD5, ED2: an earlier release's block, signed at the upgrade, has her next phone leave a group that she had accepted. Needs HAWSER_PREVIOUS."""
 
 import time
 
@@ -9,7 +9,7 @@ from shared.remote import NEW, PREVIOUS, stop, use, world_on
 
 def replaced(make):
     world = world_on(make, PREVIOUS, round_trip_ms=0, shards=2)
-    cases = {"ana": "her laptop is lost, revoked and replaced", "eve": "she keeps the laptop, and is invited for a tablet", "dot": "control, as the first with no block"}
+    cases = {"ana": "her laptop is lost, revoked and replaced", "eve": "she keeps the laptop, and is invited for a tablet", "ida": "she recovers, which ends both", "dot": "control, as the first with no block"}
     sam, ben, *phones = world.enrol("sam", "ben", *cases)
     gather(ben, "home", *phones)
     laptops = [link(it, f"{it.name}-laptop") for it in phones]
@@ -23,9 +23,9 @@ def replaced(make):
     for phone, laptop in zip(phones, laptops):
         phone.must("status")
         assert phone.name in sam.members(group)
-        if phone.name != "eve":
+        if phone.name in ("ana", "dot"):
             world.order("revoke", laptop.device)
-        new = Phone(world, f"{phone.name}-new").enrol(world.invite(phone.name, "--another-device").out.strip())
+        new = Phone(world, f"{phone.name}-new").enrol(world.invite(phone.name, "--recovery" if phone.name == "ida" else "--another-device").out.strip())
         new.online(), time.sleep(5)
         sam.say(group, text := f"shift at six, {phone.name}")
         arrives = within(8, lambda: text in new.run("read", group, "--all").out)
