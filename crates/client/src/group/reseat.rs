@@ -155,13 +155,8 @@ impl Group {
                 self.evidence = Some(Evidence::new(roster.epoch(), cx));
                 authors.extend(roster.peer(verdict.change.committer));
             }
-            return self.watch(
-                roster,
-                record.number,
-                unopened(record.time_ms, shelf, cx),
-                authors,
-                cx,
-            );
+            let cause = unopened(record.time_ms, &roster, shelf, cx);
+            return self.watch(roster, record.number, cause, authors, cx);
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         self.name.learn_from_welcome(&info.extensions, cx.group, &roster);

@@ -4,7 +4,7 @@ use hawser_client::Intent;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Reason, Subject};
 
-use crate::epoch_recovery::say;
+use crate::epoch_recovery::{come_back, say, spoiling};
 use crate::rejoining::assert_whole;
 use crate::world::{Crash, World};
 
@@ -54,6 +54,20 @@ fn a_welcome_is_opened_although_it_has_outlasted_its_key_package() {
     pass(&mut world, group, 2, 50);
     world.relay.fail_over();
     assert_has_read_all(&mut world, group);
+}
+
+/// Bug JE1.
+#[test]
+fn a_spoilt_welcome_loses_nothing_that_is_kept_however_old_it_is() {
+    let (mut world, group) = away(1);
+    let epoch = world.view(0, group).epoch().unwrap();
+    spoiling(&mut world).borrow_mut().insert(epoch + 1, [READER].into());
+    world.grant(0, group, Intent::Add(vec![world.id(READER)]));
+    say(&mut world, 0, group, "expires");
+    pass(&mut world, group, 0, 20);
+    pass(&mut world, group, 0, 13);
+    come_back(&mut world, [READER]);
+    assert_eq!(world.phones[READER].heard(group), ["young", "young"]);
 }
 
 #[test]
