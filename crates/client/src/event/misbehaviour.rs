@@ -51,7 +51,7 @@ pub enum RelayMisbehaviour {
     /// By the device's own clock. If the relay's clock agrees, the device keeps its keys and asks
     /// again. If not, one of the two is wrong, and it rejoins as after any gap.
     #[error(
-        "messages have expired that are recent by this device's clock: either that clock is slow, or the relay is at fault"
+        "messages have expired that are recent by this device's clock: either that clock is slow or has been fast, or the relay is at fault"
     )]
     EarlyGap,
     /// As after a restore of every relay from a backup. The device keeps its keys, and neither reads

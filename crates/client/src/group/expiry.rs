@@ -168,7 +168,9 @@ impl Group {
 
     /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
     pub(super) fn was_current(&self, cx: &Scope) -> bool {
-        is_recent(cx.device.now_ms, self.current_ms, &cx.device.retention.presented)
+        let (now_ms, retention) = (cx.device.now_ms, &cx.device.retention.presented);
+        // A time far in the future shows that the clock has been wrong.
+        is_recent(now_ms, now_ms.saturating_sub(now_ms.abs_diff(self.current_ms)), retention)
     }
 
     /// The records before this one have expired unread.

@@ -462,6 +462,36 @@ fn a_device_whose_clock_stood_still_accuses_no_honest_relay() {
     assert_eq!(early_gaps(&world, 1, group), 0);
 }
 
+/// The device's clock is so many days fast when it leaves, and right when it returns after 33.
+fn return_with_a_corrected_clock(fast_days: u64) {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(1);
+    world.phones[1].device.handle_timeout(world.now_ms + fast_days * DAY_MS);
+    world.go_online(1);
+    world.run(5000);
+    world.go_offline(1);
+    world.send(0, group, "this expires");
+    world.skip_days(33);
+    world.crash(1);
+    world.go_online(1);
+    world.run(120_000);
+    assert!(world.phones[1].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
+    assert_eq!(early_gaps(&world, 1, group), 0, "it accuses the relays");
+}
+
+/// Bug JE2.
+#[test]
+fn a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay() {
+    return_with_a_corrected_clock(365);
+}
+
+/// What is left of bug JE2.
+#[test]
+#[should_panic = "it accuses the relays"]
+fn a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay() {
+    return_with_a_corrected_clock(20);
+}
+
 #[test]
 fn a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart() {
     for restarts in [false, true] {
