@@ -100,6 +100,12 @@ impl Which {
             )));
         }
         match found[..] {
+            [group] if !self.is_id_of(group) && may_stand_in(group, session).await? => {
+                Err(usage(format!(
+                    "\"{name}\" fits a stranger's request, but may also be a group whose name this \
+                     device has yet to learn; if you mean the request, use its id: {group}"
+                )))
+            }
             [group] => Ok(group),
             [] => Err(usage(format!("you have no group \"{name}\"; `hawser groups` lists them"))),
             _ => {
@@ -179,6 +185,20 @@ impl Which {
             !self.stored(session).await?.is_empty() && self.renamed_rival(session).await?.is_none();
         Ok(is_known || session.try_catch_up(CatchUp::All).await?)
     }
+}
+
+/// Whether this is a request, and the user is in another group whose name the device lacks.
+async fn may_stand_in(group: GroupId, session: &Session) -> Result<bool> {
+    let is_nameless = |it: GroupView| match it.status() {
+        Status::Removed => false,
+        status => status == Status::Joining || it.has_missed_rename(),
+    };
+    let judge = move |me: &Device| {
+        me.group(group).is_some_and(|it| it.request().is_some())
+            && (me.groups().filter(|it| it.id() != group).any(is_nameless)
+                || me.accepted_groups().any(|it| me.group(it).is_none()))
+    };
+    Ok(session.client.inspect(judge).await?)
 }
 
 fn may_be_going(group: &GroupView, device: &Device) -> bool {

@@ -92,6 +92,22 @@ fn a_name_that_is_known_to_be_replaced_picks_no_group() {
     assert_eq!(said(&eve.timeline(&accepted)), ["ben: by name"]);
 }
 
+/// Bug VE3. Nobody is online to give her new phone its seat in Ana's group.
+#[test]
+fn a_request_does_not_stand_in_for_a_group_that_a_new_phone_has_yet_to_join() {
+    let fleet = Fleet::start(1, "");
+    let [ana, ben, mal] = ["ana", "ben", "mal"].map(|it| Member::enrol(&fleet, it, 0));
+    create(&ana, &["Crew", "ben"]);
+    ben.ok(&["accept", "Crew"]);
+    let new = Member::at(&fleet, "ben-new");
+    let code = fleet.hawser(&["invite", "ben", "--recovery"]).stdout;
+    new.ok(&["enrol", str::from_utf8(&code).unwrap().trim()]);
+    let request = create(&mal, &["Crew", "ben"]);
+    new.fails(&["send", "Crew", "secret"], 2, "fits a stranger's request");
+    new.ok(&["send", &request, "by its id"]);
+    assert_eq!(said(&mal.timeline(&request)), ["ben: by its id"]);
+}
+
 /// Bug VC2.
 #[test]
 fn accepting_by_an_id_accepts_the_latest_seat_or_fails() {

@@ -99,8 +99,8 @@ impl Device {
         }
     }
 
-    /// The groups that the list calls accepted, whether or not this device has them.
-    fn accepted_groups(&self) -> impl Iterator<Item = GroupId> {
+    /// The groups that the user has accepted on any device, whether or not this one has them.
+    pub fn accepted_groups(&self) -> impl Iterator<Item = GroupId> {
         let answers = self.blocks.list().answers.iter();
         answers.filter(|it| it.standing() == Standing::Accepted).map(|it| it.group)
     }
