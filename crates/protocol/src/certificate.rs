@@ -44,6 +44,11 @@ impl From<BadCredential> for Denial {
 }
 
 impl Grant {
+    /// When it was made, by its maker's clock.
+    pub fn issued_ms(&self) -> u64 {
+        self.valid_until_ms.saturating_sub(self.term_ms)
+    }
+
     /// The last time at which a group seats its device unasked. It bounds how long an invitation that
     /// was never used is worth anything to a captured relay.
     pub fn seat_by_ms(&self) -> u64 {

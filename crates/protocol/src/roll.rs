@@ -81,7 +81,7 @@ impl<'a> Roll<'a> {
     /// Whether this grant's account has a reserved place that has never had a device, so that none can
     /// have been removed from it, and a device with this grant can have outlasted its key packages.
     pub fn is_reserved_for(self, grant: &Grant, time_ms: u64) -> bool {
-        let issued_ms = grant.valid_until_ms.saturating_sub(grant.term_ms);
+        let issued_ms = grant.issued_ms();
         issued_ms.saturating_add(LEAST_ABSENCE_MS) <= time_ms
             && self.place(grant.account).is_some_and(|place| {
                 place.adder.is_some() && place.devices.is_empty() && place.handle == grant.handle

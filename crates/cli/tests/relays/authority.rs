@@ -19,6 +19,18 @@ fn shell(fleet: &Fleet, script: &str) {
     assert!(status.unwrap().success());
 }
 
+/// Makes the first of three stopped nodes the whole cluster, without the authority's key.
+fn run_alone(fleet: &mut Fleet) {
+    rename(fleet, "authority", "offline");
+    fleet.launch(0);
+    eventually("n0", || fleet.get(0, "/healthz"));
+    eventually("n0 to run alone", || {
+        fleet.hawser(&["admin", "resume", "--keep-invitations", "--timeout=1s"]);
+        let order = ["admin", "declare-dead", "n1", "n2", "--accept-loss", "--timeout=3s"];
+        fleet.hawser(&order).status.success().then_some(())
+    });
+}
+
 /// Bug A25. The node runs alone, on a disk from before the revocation.
 #[test]
 fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_it_is_the_last() {
@@ -38,14 +50,7 @@ fn one_node_of_three_gets_no_revoked_phone_added_unless_the_authority_says_that_
     (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
     rename(&fleet, "nodes/n0/data", "nodes/n0/true");
     rename(&fleet, "nodes/n0/backup", "nodes/n0/data");
-    rename(&fleet, "authority", "offline");
-    fleet.launch(0);
-    eventually("n0", || fleet.get(0, "/healthz"));
-    eventually("n0 to run alone", || {
-        fleet.hawser(&["admin", "resume", "--keep-invitations", "--timeout=1s"]);
-        let order = ["admin", "declare-dead", "n1", "n2", "--accept-loss", "--timeout=3s"];
-        fleet.hawser(&order).status.success().then_some(())
-    });
+    run_alone(&mut fleet);
     let warnings = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
     assert!(warnings.contains("the word of 2 nodes"), "{warnings}");
     ada.ok(&["send", "Quay", "the node works"]);
@@ -68,6 +73,36 @@ fn a_device_that_slept_while_five_nodes_became_two_still_adds_people() {
     fleet.admin(&["remove", "n2", "n3", "n4"]);
     (2..5).for_each(|node| _ = fleet.end(node, "KILL"));
     ada.ok(&["create", "Quay", "bram"]);
+}
+
+/// Bug TE2.
+#[test]
+fn status_fails_until_the_authority_has_counted_the_survivors_of_a_lost_majority() {
+    let mut fleet = Fleet::init(3, "").with_movable_clock().launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    // A node may answer before its own disk has the entry. One that has restarted has caught up.
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    run_alone(&mut fleet);
+    fleet.skip_to(2.0);
+    ada.fails(&["--timeout=3s", "send", "Quay", "hello"], 4, "");
+    eventually("status to say that sends stop", || {
+        let status = fleet.hawser(&["admin", "status"]);
+        assert!(!status.status.success(), "{status:?}");
+        let is_named = String::from_utf8_lossy(&status.stdout).contains("the word of 2 nodes");
+        (is_named && status.status.code() == Some(9)).then_some(())
+    });
+
+    rename(&fleet, "offline", "authority");
+    fleet.admin(&["resume"]);
+    eventually("status to pass", || {
+        fleet.hawser(&["admin", "status"]).status.success().then_some(())
+    });
+    ada.ok(&["send", "Quay", "again"]);
+    bram.expect("Quay", &["ada: hello", "ada: again"]);
 }
 
 /// The number of nodes that a device goes by once it has connected, as its links show.
@@ -243,6 +278,34 @@ fn a_device_that_slept_through_an_earlier_releases_shrink_adds_people_without_th
     let ada = Member::at(&fleet, "ada");
     ada.command(&["--timeout=5s", "enrol", &invitation.to_code()]).output().unwrap();
     ada.ok(&["--timeout=5s", "create", "Quay", "bram"]);
+}
+
+/// The mirror image of FD5, to which Ada's device is sent the same bytes. The node's disk and the
+/// operator's key are from before both that key and Bram's phone were revoked.
+#[test]
+fn a_revoked_operator_with_one_node_of_three_fools_no_device_that_has_no_count_yet() {
+    let mut fleet = Fleet::start(3, "");
+    let enrolled = Member::at(&fleet, "stolen").ok(&["enrol", &fleet.invite(&["bram"]).to_code()]);
+    let mut invitation = fleet.invite(&["ada"]);
+    invitation.federation.node_count = None;
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    fleet.end(0, "KILL");
+    shell(&fleet, "mkdir loot && cp -a federation.toml operator nodes/n0 loot");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    fleet.admin(&["revoke", text(&enrolled[0]["device"])]);
+    fleet.admin(&["revoke-operators"]);
+
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    shell(&fleet, "rm -r nodes/n0 operator && mv loot/n0 nodes && mv loot/* .");
+    run_alone(&mut fleet);
+    fleet.admin(&["resume"]);
+    let ada = Member::at(&fleet, "ada");
+    ada.ok(&["enrol", &invitation.to_code()]);
+    ada.ok(&["create", "Quay"]);
+    ada.fails(&["--timeout=5s", "add", "Quay", "bram"], 4, "not confirmed");
 }
 
 /// Bug FD5.

@@ -137,7 +137,7 @@ impl Group {
             || self.name.deadline().is_some()
             || self.intents.renames().next().is_some();
         member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor, cx);
-        self.recheck.advance(&member.roster, is_writing, cx);
+        self.recheck.advance(&member.roster, is_writing, self.read_ms, cx);
         if let Some(passed) =
             self.provenance.take_if(|it| it.advance(&member.roster, is_writing, cx))
         {

@@ -8,17 +8,23 @@ use hawser_protocol::limits::{DAY_MS, LOOKUP_DEVICES};
 use hawser_protocol::wire::{Found, Lookup};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Scope;
+use crate::context::{Context, Scope};
 use crate::event::LookupId;
 use crate::roster::Roster;
 use crate::store::{Part, encode};
 
-/// Its times are by the device's own clock, which no relay can hold back.
+/// Its saved times are by the device's own clock, which no relay can hold back.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Recheck {
     /// When the last whole pass over the members began, or else when the device joined.
     checked_ms: Option<u64>,
     pass: Option<Box<Pass>>,
+    /// The relays' time when that pass ended or the device joined, unless that was in an earlier run.
+    #[serde(skip)]
+    ended_log_ms: Option<u64>,
+    /// Whether a pass that has yet to begin is due, however recent the last.
+    #[serde(skip)]
+    pub(super) is_demanded: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -58,21 +64,46 @@ impl Recheck {
     }
 
     /// Begins a pass if one is due and there is something to write, and takes it a step further.
-    pub(super) fn advance(&mut self, roster: &Roster, is_writing: bool, cx: &mut Scope) {
+    /// The last record that the device has read is of `read_ms`.
+    pub(super) fn advance(
+        &mut self,
+        roster: &Roster,
+        is_writing: bool,
+        read_ms: u64,
+        cx: &mut Scope,
+    ) {
         let now_ms = cx.device.now_ms;
         let checked_ms = *self.checked_ms.get_or_insert_with(|| {
             cx.touch(Part::Recheck);
+            self.ended_log_ms = Some(cx.device.log_ms());
             now_ms
         });
-        if is_writing && now_ms.abs_diff(checked_ms) >= DAY_MS {
-            self.pass.get_or_insert_with(|| Pass { began_ms: now_ms, ..Pass::default() }.into());
+        if is_writing && self.pass.is_none() && self.is_due(checked_ms, read_ms, cx.device) {
+            self.pass = Some(Pass { began_ms: now_ms, ..Pass::default() }.into());
+            self.is_demanded = false;
         }
         if let Some(pass) = self.pass.take_if(|it| it.advance(roster, cx)) {
             self.checked_ms = Some(pass.began_ms);
+            self.ended_log_ms = Some(cx.device.log_ms());
             cx.touch(Part::Recheck);
             // The device may have been away for days in the middle of that pass.
-            self.advance(roster, is_writing, cx);
+            self.advance(roster, is_writing, read_ms, cx);
         }
+    }
+
+    /// A clock that is wrong may have stood still, or been reset, while the device was off. It then
+    /// says nothing of the age of an earlier run's pass.
+    fn is_due(&self, checked_ms: u64, read_ms: u64, device: &Context) -> bool {
+        let (now_ms, log_ms) = (device.now_ms, device.log_ms());
+        let may_be_old = match self.ended_log_ms {
+            Some(ended_ms) => log_ms.abs_diff(ended_ms) >= DAY_MS,
+            None => {
+                let invited_ms = device.identity.certificate().grant.issued_ms();
+                let passed_ms = log_ms.max(read_ms).max(invited_ms);
+                now_ms < checked_ms || passed_ms.abs_diff(checked_ms) >= DAY_MS
+            }
+        };
+        self.is_demanded || may_be_old || now_ms.abs_diff(checked_ms) >= DAY_MS
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {

@@ -347,6 +347,46 @@ fn a_captured_relay_cannot_hide_a_members_revocation_for_days() {
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
 }
 
+/// Bug TE1. Each run begins a little later by the phone's clock than the one before.
+#[test]
+fn nor_from_a_phone_that_always_boots_into_the_same_date() {
+    let (mut world, group, stolen) = with_revived_phone();
+    let truth = std::mem::take(&mut world.attesters.true_lists);
+    world.grant(0, group, add("ana"));
+    world.attesters.true_lists = truth;
+    world.go_offline(0);
+    world.skip_days(2);
+    world.phones[0].behind_ms = 2 * DAY_MS;
+    world.crash(0);
+    world.go_online(0);
+    world.send(0, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}
+
+/// Bug TE1.
+#[test]
+fn a_sender_whose_clock_is_slow_asks_about_the_members_once_in_each_run() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(0);
+    world.skip_days(2);
+    world.phones[0].behind_ms = 2 * DAY_MS;
+    world.requests.clear();
+    for run in 1..=2 {
+        world.crash(0);
+        world.go_online(0);
+        for text in ["one", "two"] {
+            world.send(0, group, text);
+            world.run(1000);
+        }
+        assert_eq!(
+            [lookups(&world, 0).count(), world.phones[1].heard(group).len()],
+            [run, 2 * run]
+        );
+        world.go_offline(0);
+    }
+}
+
 fn lookups(world: &World, phone: usize) -> impl Iterator<Item = &Lookup> {
     world.requests.iter().filter_map(move |(from, request)| match &request.kind {
         Some(request::Kind::Lookup(lookup)) if *from == phone => Some(lookup),

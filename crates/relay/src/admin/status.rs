@@ -64,6 +64,9 @@ pub struct Status {
     /// The most nodes whose word devices are known to want for a device list.
     #[serde(default)]
     pub attestations_wanted: u32,
+    /// The same by the logged counts alone, without any device's own claim.
+    #[serde(default)]
+    pub signed_quorum: u32,
     /// The earliest generation of operators' certificates that this node obeys.
     #[serde(default)]
     pub operator_generation: u64,
@@ -286,6 +289,14 @@ impl Status {
                  the backlog is full"
                     .into(),
             )
+        } else if self.signed_quorum as usize
+            > self.nodes.iter().filter(|it| it.standing.is_member()).count()
+        {
+            Some(format!(
+                "a sender wants the word of {} nodes once a day, and fewer are left. Run `hawser admin \
+                 resume` in a folder that has the authority's key",
+                self.signed_quorum
+            ))
         } else {
             None
         }

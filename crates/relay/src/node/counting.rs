@@ -36,6 +36,11 @@ impl Node {
         self.sequencer.attestations_wanted() as u32
     }
 
+    /// How many they want by the logged counts alone, which no device can make up.
+    pub fn signed_quorum(&self) -> u32 {
+        self.sequencer.signed_quorum() as u32
+    }
+
     fn nodes_that(&self, is_counted: impl Fn(NodeState) -> bool) -> u32 {
         let standings = self.cluster.members().filter_map(|it| self.cluster.standing(it.id));
         standings.filter(|it| is_counted(*it)).count() as u32

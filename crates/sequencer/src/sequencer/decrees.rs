@@ -13,10 +13,15 @@ impl Sequencer {
         self.state.decrees(0)
     }
 
+    /// How many attestations a device wants that has been sent every count.
+    pub fn signed_quorum(&self) -> usize {
+        self.decrees().node_counts.quorum_after(None)
+    }
+
     /// The most attestations that devices are known to want, once they have been sent the counts.
     pub fn attestations_wanted(&self) -> usize {
         let counts = &self.decrees().node_counts;
-        counts.quorum_after(None).max(counts.quorum_after(self.highest_count.as_ref()))
+        self.signed_quorum().max(counts.quorum_after(self.highest_count.as_ref()))
     }
 
     /// After a restore from backups, only devices know that there have been more nodes.

@@ -181,9 +181,8 @@ fn check_not_forgotten(
     restored_ms: u64,
     voided_ms: u64,
 ) -> Result<(), Denial> {
-    let issued_ms = |grant: &Grant| grant.valid_until_ms.saturating_sub(grant.term_ms);
     let is_grant_forgotten = |grant: &Grant| {
-        issued_ms(grant) < restored_ms
+        grant.issued_ms() < restored_ms
             && account.invitations(restored_ms).all(|(listed, _)| listed.key != grant.key)
     };
     let is_forgotten = match &request.event {
@@ -193,7 +192,7 @@ fn check_not_forgotten(
         Event::Enrolled(Enrolment { link: Some(link), .. }) => link.issued_ms < restored_ms,
         Event::Enrolled(Enrolment { certificate, link: None }) => {
             let grant = Certificate::parse(certificate.clone())?.grant;
-            issued_ms(&grant) < voided_ms || is_grant_forgotten(&grant)
+            grant.issued_ms() < voided_ms || is_grant_forgotten(&grant)
         }
         Event::Amended(_) | Event::Expired(_) => false,
     };

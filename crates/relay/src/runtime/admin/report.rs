@@ -50,6 +50,7 @@ struct Inside {
     retention: Retention,
     counted_nodes: u32,
     attestations_wanted: u32,
+    signed_quorum: u32,
     /// For each shard.
     retention_serials: Vec<u64>,
     archiving_stalled: Vec<bool>,
@@ -138,6 +139,7 @@ impl Report {
             operator_generation: 0,
             counted_nodes: inside.counted_nodes,
             attestations_wanted: inside.attestations_wanted,
+            signed_quorum: inside.signed_quorum,
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
@@ -200,6 +202,7 @@ impl Inside {
             retention: node.retention().clone(),
             counted_nodes: node.counted_nodes(),
             attestations_wanted: node.attestations_wanted(),
+            signed_quorum: node.signed_quorum(),
             retention_serials: Vec::from_iter(
                 cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
             ),
