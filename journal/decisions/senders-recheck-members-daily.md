@@ -2,7 +2,7 @@
 
 **The problem.** A device [is attested](a-majority-attests-device-lists.md) when it is added. If it was revoked later, a captured relay could leave the departure out of the log that it showed, and its devices wrote to the thief for good ([A25](../bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md)).
 
-**The design.** A device that has something to write, and has not asked for a day by its own clock, sends the members' ids in Lookups of 512. A majority of the nodes signs which of them are revoked.
+**The design.** A device that has something to write, and has not asked for a day by its own clock [or the relays'](../bugs/te1-a-clock-that-boots-into-one-date.md), sends the members' ids in Lookups of 512. A majority of the nodes signs which of them are revoked.
 It encrypts nothing until all are answered and those members are gone. It fetches their owners' lists too, which gives it the evidence to tell the group. Its progress is saved.
 
 | Other option, not built | Why not |
