@@ -893,6 +893,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [T15: Just after an outage, a short connection left another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md)
+- [TE1: A phone that always boots into the same date never asked about revocations](bugs/te1-a-clock-that-boots-into-one-date.md)
+- [TE2: `status` exited with 0 while no device could send](bugs/te2-status-passed-while-sends-stopped.md)
 - [U1, O2: A limit on a nearly full disk stopped the device](bugs/u1-a-limit-on-a-full-disk-stopped-the-device.md)
 - [U2, O10, F14: A device stays on UDP that is cut or barely works](bugs/u2-a-device-stays-on-udp-that-is.md)
 - [U4: Where TCP is dropped, one silent relay costs ten minutes offline](bugs/u4-where-tcp-is-dropped-one-silent-relay.md)
