@@ -73,6 +73,21 @@ tests:
           - { value: 1, labels: '{alertname="HawserShardLeaderless", severity="page"}' }
           - { value: 1, labels: '{alertname="HawserColdStartWaiting", severity="page"}' }
 
+  - name: a cold start waits for the operator
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 0x10 }
+      - { series: 'hawser_shard_has_leader{job="hawser", instance="a", shard="0"}', values: 0x10 }
+      - { series: 'hawser_awaited_nodes{job="hawser", instance="a"}', values: 0x10 }
+      - { series: 'hawser_awaiting_resume{job="hawser", instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserOutage", severity="page"}' }
+          - { value: 1, labels: '{alertname="HawserShardLeaderless", severity="page"}' }
+          - { value: 1, labels: '{alertname="HawserColdStartWaiting", severity="page"}' }
+
   - name: one of five has restarted, and reaches none of the others
     interval: 1m
     input_series:

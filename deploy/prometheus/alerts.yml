@@ -31,11 +31,11 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so its groups cannot send"
       - alert: HawserColdStartWaiting
-        expr: max(hawser_awaited_nodes) > 0 and min(max by (shard) (hawser_shard_has_leader)) == 0
+        expr: (max(hawser_awaited_nodes) > 0 or max(hawser_awaiting_resume) > 0) and min(max by (shard) (hawser_shard_has_leader)) == 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The cluster is waiting for every node before it resumes"
+          summary: "The cluster is waiting for a node, or for `hawser admin resume`"
       - alert: HawserNoSpareNodes
         expr: max(hawser_spare_nodes) == 0 and max(hawser_member_nodes) > 2
         for: 2m

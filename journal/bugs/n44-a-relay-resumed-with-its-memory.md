@@ -4,7 +4,7 @@ Bug: N44
 
 Found by: the simulator, during the fix of R21; by whom is not recorded.
 
-Open: If a relay's machine is resumed from a snapshot with its memory, neither `/dev/vmclock0` nor its clock shows that, and its vote is needed by relays that have not heard it since, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
+Open: If a relay's machine is resumed from a snapshot with its memory and has no `/dev/vmclock0`, acknowledged messages can be lost and a group can fork, above all with an odd number of relays while the largest minority is down; boot from the snapshot's disk instead.
 
 **How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back
 with the disk and the memory that it had before them. It then elects the third node, which lacks them.
@@ -69,3 +69,16 @@ On a longer list, A and C are the two largest minorities, and B is the one node 
 What is left is word from outside the machine, which the relay takes where there is any, or a cluster that stops for its operator at a loss that it is promised to outlast. On three nodes that is any loss.
 
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof holds against P2 and D2, but is a trade-off against the brief, which prefers refusing to forking.
+
+**Even lists.** That review expected one resumed machine to be safe on an even list, as any two quorums share another node. The earlier tests put back only a restart marker.
+[These](../../crates/cluster/tests/cluster/scenarios/resumed.rs) put back a running process, taken from a second run of the same seed. They try 4, 6 and 40 nodes, a clock that stood or leapt, and the largest minority cut off or killed.
+A follower was safe (`an_even_list_outlasts_a_follower_that_is_put_back_with_its_memory`). **A leader was not,** since it needs no quorum to fork its own term. That is [FE1](fe1-a-resumed-leader-forked-its-own-term.md), and with its fix
+`an_even_list_outlasts_a_leader_that_is_put_back_with_its_memory` passes.
+
+**What is left** on an even list is two machines that are put back, or a leader whose clock shows no leap of 4.8 s, and one of these. Only the first has a test, and the others are by reasoning.
+
+- A peer that has not heard it since the snapshot still has the old connection, which closes after 2.4 s of silence. `an_even_list_outlasts_a_leader_that_is_put_back_before_its_connections_have_closed` is expected to fail.
+- No sign shows: the original ran for under two seconds after the snapshot, and no peer that it reaches has kept running since.
+- It is killed, its disk is full, or it follows a leader that has restarted, between logging an entry and being found out.
+
+On an odd list the proof's case is left too. A quorum's confirmation of each entry's content before it is logged would end those three, at a round trip for every entry. That was not built.

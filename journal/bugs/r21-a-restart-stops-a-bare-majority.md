@@ -70,3 +70,12 @@ A and B could agree that every quorum needs both, after which either could vouch
 - C could not vote on its return until both had agreed to that, so it would need a second such rule, or losing A just then would stop a majority that goes on today.
 
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof holds only for an odd number of nodes.
+
+**Where each case stands.**
+
+| Case | State |
+|---|---|
+| An odd list: a reboot just as the last spare node is lost, or a power cut to all | Proved to have no fix, unless a counter outside the disk is trusted. None was built |
+| An even list | Not proved. One fix was built, forked groups (GC3, GC5), and was undone. No second was tried |
+| A clean stop | Not proved. One fix was built, lost messages or forked groups (GC1, GC7), and was undone. No second was tried |
+| A reboot while the minority has long been down | Not proved, and nothing was built |

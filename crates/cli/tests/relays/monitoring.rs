@@ -67,3 +67,29 @@ fn the_metrics_tell_a_change_that_waits_its_day_from_one_that_is_stuck() {
     fleet.end(2, "KILL");
     eventually("it to be stuck", || (figures(&fleet) == [2, 0]).then_some(()));
 }
+
+/// Bug FE2.
+#[test]
+fn a_metric_shows_that_a_cold_start_waits_for_the_operator() {
+    let mut fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 86400");
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    eventually("it to answer", || fleet.get(0, "/metrics"));
+    eventually("it to wait", || (fleet.metric(0, "awaiting_resume") == 1).then_some(()));
+    fleet.await_resumed(0);
+    assert_eq!(fleet.metric(0, "awaiting_resume"), 0);
+}
+
+/// `HawserHistoryAtRisk` takes the best view, so such a relay could otherwise hide it.
+#[test]
+fn a_relay_that_is_no_member_calls_no_history_settled() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.spare();
+    eventually("it to answer", || fleet.get(1, "/metrics"));
+    let is_settled = |node| fleet.metric(node, "archive_unsettled_shards") == 0;
+    let only = |node| (is_settled(node) && !is_settled(1 - node)).then_some(());
+    eventually("only the member to call it settled", || only(0));
+    fleet.admin(&["add", "--skip-wait", "n1"]);
+    fleet.admin(&["remove", "n0"]);
+    eventually("only the new member to", || only(1));
+}

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use super::beat::DISK_TIMEOUT;
 use super::{Cluster, Frame};
 use crate::codec::Malformed;
 use crate::context::Context;
@@ -29,10 +30,19 @@ impl Cluster {
         4 * self.context.config.timing.election_timeout
     }
 
+    fn set_time(&mut self, now: Instant) {
+        // A loaded machine may stall for about one link timeout, and an election would add to that.
+        let has_paused = now > self.context.now + 2 * self.link_timeout();
+        self.context.set_time(now);
+        if has_paused {
+            self.shards.iter_mut().for_each(|shard| shard.handle_long_pause(&mut self.context));
+        }
+    }
+
     /// Reports the state of a connection. Every link begins down, and no frame is made for one that
     /// is not ready. Ignored for a node that is not among [`links`](Self::links).
     pub fn handle_link(&mut self, now: Instant, node: NodeId, lane: Lane, state: LinkState) {
-        self.context.set_time(now);
+        self.set_time(now);
         let Some(peer) = self.context.peers.get_mut(&node) else { return };
         let was_down = peer.outbox(lane).state() == LinkState::Down;
         if (lane, peer.outbox(lane).state(), state)
@@ -46,6 +56,8 @@ impl Cluster {
                 self.context.events.push_back(Event::PeerChanged { node, live: false });
             }
             self.shards.iter_mut().for_each(|shard| shard.lose_link(node, &mut self.context));
+        } else if lane == Lane::Log && state != LinkState::Down && was_down {
+            self.shards.iter_mut().for_each(|shard| shard.gain_link(node, &mut self.context));
         }
     }
 
@@ -58,8 +70,8 @@ impl Cluster {
         frame: Bytes,
     ) -> Result<(), Malformed> {
         let route = Route { from, to: self.id() };
+        self.set_time(now);
         let context = &mut self.context;
-        context.set_time(now);
         let Some(peer) = context.peers.get_mut(&from) else { return Ok(()) };
         let (mut news, mut items) = (false, peer.open(lane, frame, route)?);
         // A heartbeat may show that this node must act on nothing more.
@@ -102,13 +114,14 @@ impl Cluster {
 
     /// Takes the disk's answer to a job.
     pub fn handle_done(&mut self, now: Instant, done: Done) {
+        self.set_time(now);
         let context = &mut self.context;
-        context.set_time(now);
         if matches!(done, Done::Full | Done::SnapshotWaits | Done::SnapshotSaved { .. }) {
             self.saving_since = None;
         }
         match done {
             Done::SnapshotWaits => {}
+            Done::Written if context.failure.is_some() => self.writing_since = None,
             _ if context.failure.is_some() => {}
             Done::Written => {
                 let since = self.writing_since.take().unwrap_or(context.awake);
@@ -154,7 +167,7 @@ impl Cluster {
 
     /// Runs whatever timers are due. It does no harm to call this early.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.context.set_time(now);
+        self.set_time(now);
         if let Some(error) = self.context.failure.clone() {
             return self.halt(error);
         }
@@ -210,10 +223,10 @@ impl Cluster {
 
     /// The next job for the disk. One write carries all that every shard has gathered.
     pub fn poll_job(&mut self, now: Instant) -> Option<Job> {
-        self.context.set_time(now);
+        self.set_time(now);
         self.advance();
         if self.context.failure.is_some() {
-            return None;
+            return self.take_last_write().map(Job::Write);
         }
         if self.write_due().is_some_and(|due| due <= now) {
             let shards = self.shards.iter_mut().zip((0..).map(ShardId));
@@ -242,6 +255,25 @@ impl Cluster {
         })
     }
 
+    /// Whether a node that was resumed has yet to cut off the entries that it could have made twice.
+    pub(super) fn awaits_last_write(&self) -> bool {
+        self.context.failure == Some(DiskError::Resumed)
+            && match self.writing_since {
+                Some(since) => self.context.awake < since + DISK_TIMEOUT,
+                None => self.shards.iter().any(|it| it.start_of_own_tail().is_some()),
+            }
+    }
+
+    fn take_last_write(&mut self) -> Option<Write> {
+        if self.writing_since.is_some() || !self.awaits_last_write() {
+            return None;
+        }
+        self.writing_since = Some(self.context.awake);
+        let shards = self.shards.iter_mut().zip((0..).map(ShardId));
+        let parts = shards.filter_map(|(it, id)| Some((id, it.take_last_write()?))).collect();
+        Some(Write { parts, votes: Votes::default() })
+    }
+
     fn write_due(&self) -> Option<Instant> {
         let due = self.shards.iter().filter_map(|shard| shard.write_due(&self.context)).min();
         Some(due.filter(|_| self.writing_since.is_none())?.max(self.next_write))
@@ -249,7 +281,7 @@ impl Cluster {
 
     /// The next frame to send. If the link cannot then take another, say so before polling again.
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.context.set_time(now);
+        self.set_time(now);
         self.advance();
         loop {
             if self.due.is_empty() {

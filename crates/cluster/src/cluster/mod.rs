@@ -488,7 +488,7 @@ impl Cluster {
 
     /// Why this node has taken itself out, if it has. It then sends and applies nothing more.
     pub fn failure(&self) -> Option<&DiskError> {
-        self.context.failure.as_ref()
+        self.context.failure.as_ref().filter(|_| !self.awaits_last_write())
     }
 
     /// How the cluster looks from here.

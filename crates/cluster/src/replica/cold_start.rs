@@ -40,6 +40,8 @@ use crate::wire::{Envelope, Item, Report, ShardItem};
 const TIMEOUT: u32 = 12;
 /// How many timeouts a ballot is given.
 const BALLOT_TIMEOUTS: u32 = 4;
+/// How many timeouts a replica waits for each better placed one with an equal log to begin a ballot.
+const TURN_TIMEOUTS: u32 = 4;
 
 /// A cold start that this replica has pledged to. It is void once the term has passed.
 pub(super) struct Ballot {
@@ -88,6 +90,7 @@ impl Replica {
     }
 
     pub(super) fn start_cold(&mut self, context: &mut Context) {
+        let since = self.ballot_possible_since.take().unwrap_or(context.awake);
         if self.leader.is_some() || !self.is_at_rest() {
             return;
         }
@@ -108,11 +111,13 @@ impl Replica {
         if reports.values().any(|report| report.syncing) {
             return;
         }
-        let rank = |node| context.placement.ahead_of(self.shard, node).len();
-        let best = reports.values().max_by_key(|report| {
-            (report.end, std::cmp::Reverse((rank(report.id.node()), report.id)))
-        });
-        if best.is_some_and(|report| report.id == self.id()) {
+        self.ballot_possible_since = Some(since);
+        // Equal logs take turns, as the best placed may not hear every node.
+        let rank = |id: ReplicaId| (context.placement.ahead_of(self.shard, id.node()).len(), id);
+        let is_ahead = |it: &&Report| it.end == self.end() && rank(it.id) < rank(self.id());
+        let turn = reports.values().filter(is_ahead).count() as u32;
+        let due = since + turn * TURN_TIMEOUTS * context.config.timing.election_timeout;
+        if context.awake >= due && reports.values().all(|it| it.end <= self.end()) {
             let term = reports.values().map(|report| report.term).max().unwrap_or(0) + 1;
             let others = reports.values().map(|report| report.id).filter(|id| *id != self.id());
             let asked_to_vote = others.collect();

@@ -122,6 +122,7 @@ impl Replica {
             && let Some(follower) = self.follower_mut(answer.from)
         {
             follower.round = follower.round.max(number);
+            self.review_new_links();
         }
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use super::confirmation::Rounds;
+use super::confirmation::{Round, Rounds};
 use super::dissemination::Dissemination;
 use super::replication::{Follower, LAG_BEATS};
 use crate::context::Context;
@@ -42,6 +42,8 @@ pub(super) struct Leadership {
     /// On the context's waking clock.
     pub(super) elected: Duration,
     pub(super) rounds: Rounds,
+    /// The nodes that have connected anew, and get no entries until these rounds are confirmed.
+    pub(super) new_links: BTreeMap<NodeId, Round>,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
@@ -90,10 +92,13 @@ impl Replica {
             _ => return Err(ProposeError::TooLarge),
         }
         let index = self.append(Entry { data: data.clone(), ..Entry::default() });
-        if let Some(Leadership { term, followers, dissemination, .. }) = &mut self.leadership {
+        if let Some(Leadership { term, followers, dissemination, new_links, .. }) =
+            &mut self.leadership
+        {
             let id = PayloadId { leader: Leader { id: self.node.id(), term: *term }, index };
             let keeps_up = |node, context: &Context| {
                 followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
+                    && !new_links.contains_key(&node)
             };
             dissemination.send(self.shard, id, &data, keeps_up, context);
         }
@@ -144,10 +149,19 @@ impl Replica {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
         let elected = context.awake;
-        let (rounds, followers, dissemination) = Default::default();
+        self.led_term = Some(term);
+        let (rounds, new_links, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
-        self.leadership =
-            Some(Leadership { term, phase, elected, rounds, followers, dissemination, ends });
+        self.leadership = Some(Leadership {
+            term,
+            phase,
+            elected,
+            rounds,
+            new_links,
+            followers,
+            dissemination,
+            ends,
+        });
         self.enlist_voters(context);
         self.skip_probes(context);
     }

@@ -13,6 +13,7 @@
 //! - `dissemination`: how large entries reach a region through one of its nodes;
 //! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
 //! - `confirmation`: how a leader rules out a successor;
+//! - `equivocation`: what keeps a leader that is put back with its memory from forking its term;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
@@ -25,6 +26,7 @@ mod delayed_ack;
 mod dissemination;
 mod divergence;
 mod election;
+mod equivocation;
 mod feed;
 mod following;
 mod health;
@@ -41,6 +43,7 @@ mod snapshot_transfer;
 mod tests;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -95,8 +98,12 @@ pub(crate) struct Replica {
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
+    /// Since when, on the context's waking clock, a cold start has lacked only a candidate.
+    ballot_possible_since: Option<Duration>,
     dissents: Dissents,
     leadership: Option<Leadership>,
+    /// The last term in which this process has led.
+    led_term: Option<u64>,
     /// How many `Leading` events the application has yet to poll.
     unpolled_leadings: usize,
     /// The leader that the application was last told of.
@@ -147,8 +154,10 @@ impl Replica {
             snapshots: Snapshots::new(shard, snapshot, context),
             election: Election::default(),
             ballot: None,
+            ballot_possible_since: None,
             dissents: Dissents::default(),
             leadership: None,
+            led_term: None,
             unpolled_leadings: 0,
             leader: None,
             freshness: Freshness::default(),

@@ -109,13 +109,25 @@ impl World {
 
     /// A cluster that has been founded, and has taken writes for a while.
     pub(crate) fn serving(seed: u64, nodes: u16, shards: u16) -> Self {
-        let mut world = Self::new(seed, nodes, shards);
-        (0..nodes).for_each(|id| world.start(NodeId(id)));
-        world.run_until("all serve", secs(3), Self::all_serve);
-        let phase = ms(world.rng.u64(0..100));
-        world.run(secs(1) + phase);
-        world.longest_stall();
-        world
+        Self::new(seed, nodes, shards).founded()
+    }
+
+    /// Two of those, with one clock. A process of the one is a snapshot of the other's memory.
+    pub(crate) fn twins(seed: u64, nodes: u16, shards: u16) -> [Self; 2] {
+        let [mut first, second] = [(); 2].map(|()| Self::new(seed, nodes, shards));
+        first.hardware.next(second.started);
+        (first.started, first.next_load) = (second.started, second.next_load);
+        first.stalls.clone_from(&second.stalls);
+        [first, second].map(Self::founded)
+    }
+
+    fn founded(mut self) -> Self {
+        (0..self.config.nodes.len() as u16).for_each(|id| self.start(NodeId(id)));
+        self.run_until("all serve", secs(3), Self::all_serve);
+        let phase = ms(self.rng.u64(0..100));
+        self.run(secs(1) + phase);
+        self.longest_stall();
+        self
     }
 
     /// Does nothing if the node is running, or its disk is broken.

@@ -17,6 +17,8 @@ const ASK_AGAIN: (Duration, u8) = (Duration::from_secs(2), 7);
 const TURNED_AWAY: f64 = 0.75;
 /// A gateway looks at every session in the time of this many pieces of advice.
 const SWEEP_REVIEWS: f64 = 4.0;
+/// Room elsewhere is out of reach if no device has taken any this long after one was turned away.
+const OUT_OF_REACH: Duration = Duration::from_secs(15);
 /// A delay below this is within the timeouts that devices have anyway.
 const NEGLIGIBLE_MS: u32 = 250;
 
@@ -44,6 +46,8 @@ pub(super) struct Referrer {
     returns: Vec<Returns>,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
+    /// When a newcomer was first left to find room elsewhere, since a device last arrived there.
+    unheeded_since: Option<Instant>,
 }
 
 /// The quota for the devices of one region.
@@ -58,12 +62,20 @@ struct Returns {
 impl Referrer {
     pub(super) fn new(seed: [u8; 32]) -> Self {
         let (advice, referrals, returns, redirects) = Default::default();
-        Self { rng: ChaCha12Rng::from_seed(seed), advice, referrals, returns, redirects }
+        Self {
+            rng: ChaCha12Rng::from_seed(seed),
+            advice,
+            referrals,
+            returns,
+            redirects,
+            unheeded_since: None,
+        }
     }
 
     /// What is left of the last advice lapses, except that a region's quota is kept for about as long
     /// as a sweep takes to find its devices. While those wait to return, no others are sent there.
     pub(super) fn follow(&mut self, advice: Arc<Advice>) {
+        self.unheeded_since.take_if(|_| advice.devices_elsewhere > self.advice.devices_elsewhere);
         self.advice = advice;
         let earlier = std::mem::take(&mut self.returns);
         let reserved = |to: &Destination| {
@@ -125,6 +137,11 @@ impl Referrer {
 
     pub(super) fn has_room_elsewhere(&self) -> bool {
         self.advice.has_room_elsewhere
+    }
+
+    /// Whether a newcomer for which this relay has no room should be left to find some elsewhere.
+    pub(super) fn sends_elsewhere(&mut self, now: Instant) -> bool {
+        self.has_room_elsewhere() && now < *self.unheeded_since.get_or_insert(now) + OUT_OF_REACH
     }
 
     /// Somewhere with room, for a device that cannot be served here.

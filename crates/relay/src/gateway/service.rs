@@ -81,7 +81,7 @@ impl Gateway {
     pub(super) fn has_place(&mut self, now: Now) -> bool {
         (self.proven + self.others.proven).checked_sub(self.settings.connections).is_none_or(
             |over| {
-                !self.referrer.has_room_elsewhere()
+                !self.referrer.sends_elsewhere(now.instant)
                     && over < self.evictor.available(now.instant, &mut self.sessions)
             },
         )

@@ -42,15 +42,20 @@ impl Space {
     }
 
     /// Takes the levels of the voters that are up, out of `voters` in all.
-    fn judge(&mut self, mut live: Vec<SpaceLevel>, voters: usize) {
-        live.sort_unstable();
-        let level = live.get(voters / 2).or(live.last()).copied().unwrap_or_default();
+    fn judge(&mut self, live: Vec<SpaceLevel>, voters: usize) {
+        let level = of_majority(live, voters);
         match (std::mem::replace(&mut self.level, level), level) {
             (before, now) if before == now => {}
             (_, SpaceLevel::Ample) => tracing::info!("the cluster's disks have room again"),
             (_, level) => tracing::warn!(?level, "the cluster's disks are short of room"),
         }
     }
+}
+
+/// The least value that a majority of `voters` does not exceed, given those of the ones that are up.
+fn of_majority<T: Ord + Copy + Default>(mut live: Vec<T>, voters: usize) -> T {
+    live.sort_unstable();
+    live.get(voters / 2).or(live.last()).copied().unwrap_or_default()
 }
 
 impl Node {
@@ -79,6 +84,9 @@ impl Node {
             self.space.refused_commits_at = Some(self.now.instant);
         }
         self.sequencer.set_short_of_room(self.space.level > SpaceLevel::Ample);
+        let is_filling = |node| self.disk_space(node).is_some_and(|it| it.is_filling());
+        let filling = live.iter().copied().filter(votes).map(is_filling).collect();
+        self.sequencer.set_disks_are_filling(of_majority(filling, voters));
         // Unarchived records count in full, and their fragments are smaller, so sealing makes room.
         if self.space.level > before {
             shards.for_each(|shard| self.archive.seal_soon(shard));

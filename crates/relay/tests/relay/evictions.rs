@@ -81,3 +81,23 @@ fn evictions_are_paced_and_their_devices_are_told_to_return_one_after_another() 
     rig.wait(Duration::from_secs(1));
     greeted(&mut rig);
 }
+
+/// Bug HD4.
+#[test]
+fn another_relays_room_counts_only_while_devices_arrive_there() {
+    let mut rig = limited_to(1);
+    let idle = greeted(&mut rig);
+    let advise = |rig: &mut Rig, devices_elsewhere| {
+        let advice = Advice { has_room_elsewhere: true, devices_elsewhere, ..Advice::default() };
+        rig.gateway.handle_update(rig.now, Update::Advice(advice.into()));
+    };
+    for devices_elsewhere in [0, 1, 2, 3, 3] {
+        advise(&mut rig, devices_elsewhere);
+        assert_has_no_place(&mut rig);
+        rig.send(idle, Ping {});
+        rig.wait(TENURE);
+    }
+    advise(&mut rig, 3);
+    greeted(&mut rig);
+    assert_eq!(rig.refusals(idle), [(Subject::Connection, Reason::Unavailable)]);
+}

@@ -4,7 +4,8 @@
 //! whole one. History expires by shard, and the device may not know all its groups, so a hold covers
 //! every shard. It keeps nothing extra until its device has been away for nearly half a period.
 //!
-//! Earlier releases logged no holds, so an upgrade counts as one.
+//! Earlier releases logged no holds, so an upgrade counts as one. Their devices left records of any
+//! age, so it covers all that was kept, but no more than a device's once the disks are filling.
 
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -72,7 +73,12 @@ impl State {
     }
 
     /// The time from which this shard's history is held, if it is.
-    pub(crate) fn held_from_ms(&self, shard: ShardId, time_ms: u64) -> Option<u64> {
+    pub(crate) fn held_from_ms(
+        &self,
+        shard: ShardId,
+        time_ms: u64,
+        disks_are_filling: bool,
+    ) -> Option<u64> {
         let setting = &self.shard(shard).retention.setting;
         let cutoff_ms = setting.hold_cutoff_ms(time_ms);
         let oldest_ms = self.shards().filter_map(|it| it.holds.first_from(cutoff_ms)).min();
@@ -81,6 +87,8 @@ impl State {
             .filter_map(|it| Some(it.time_ms.min(*it.holds.by_device.get(&BEFORE_UPGRADE)?)))
             .filter(|it| *it >= cutoff_ms)
             .min();
-        oldest_ms.into_iter().chain(upgraded_ms).min().map(|it| setting.held_from_ms(it))
+        let all_ms = upgraded_ms.filter(|_| !disks_are_filling).map(|it| setting.cutoff_ms(it));
+        let held_ms = oldest_ms.into_iter().chain(upgraded_ms).min();
+        held_ms.map(|it| setting.held_from_ms(it)).into_iter().chain(all_ms).min()
     }
 }

@@ -119,17 +119,23 @@ fn a_large_commit_that_is_lost_after_its_checkpoint_leaves_one_tree_for_the_next
 /// Bug SD4.
 #[test]
 fn an_upgrade_holds_what_an_earlier_releases_devices_may_have_left() {
-    upgrade_and_wait(&[(11, 13.0), (FORMAT_VERSION, 13.0)]);
+    upgrade_and_wait(&[(11, 13.0), (FORMAT_VERSION, 13.0)], false);
+    upgrade_and_wait(&[(11, 13.0)], true);
 }
 
-/// What is left of bug SD4. To hold this too took room for 62 days, which was bug HD2.
+#[test]
+fn it_does_so_even_if_they_had_left_it_for_four_weeks() {
+    upgrade_and_wait(&[(11, 29.0)], false);
+}
+
+/// What is left of bug SD4. To hold this too would stop all messages, which was bug HD2.
 #[test]
 #[should_panic(expected = "upgraded on day 29")]
-fn it_does_so_even_if_they_had_left_it_for_four_weeks() {
-    upgrade_and_wait(&[(11, 29.0)]);
+fn it_holds_those_four_weeks_even_on_disks_that_are_filling() {
+    upgrade_and_wait(&[(11, 29.0)], true);
 }
 
-fn upgrade_and_wait(cases: &[(u8, f64)]) {
+fn upgrade_and_wait(cases: &[(u8, f64)], disks_are_filling: bool) {
     for &(version, upgrade_day) in cases {
         let mut dock = Dock::open(2);
         dock.node.host.version = version;
@@ -139,6 +145,7 @@ fn upgrade_and_wait(cases: &[(u8, f64)]) {
         dock.node.host.version = FORMAT_VERSION;
         for days in [20.0, 10.0] {
             dock.node.fail_over();
+            dock.node.host.sequencer.set_disks_are_filling(disks_are_filling);
             dock.node.skip_days(days);
         }
         assert_eq!(is_kept(&dock), version == 11, "upgraded on day {upgrade_day}");

@@ -243,6 +243,39 @@ fn two_nodes_that_cannot_reach_each_other_take_the_word_too() {
     world.drain(&ids(0..5), secs(10));
 }
 
+/// All five nodes lose power, and come back with the link between nodes 0 and 4 cut.
+fn resume_without_a_link(before: impl FnOnce(&mut World)) {
+    let mut world = found(false);
+    add(&mut world, 3..5);
+    world.drain(&ids(0..5), secs(10));
+    world.run(secs(5));
+    assert_eq!(world.leader(0), Some(NodeId(0)));
+    before(&mut world);
+    world.run(ms(500));
+    ids(0..5).into_iter().for_each(|id| world.cut_power(id));
+    world.hardware.heal();
+    [(0, 4), (4, 0)].into_iter().for_each(|(a, b)| world.hardware.cut(NodeId(a), NodeId(b)));
+    ids(0..5).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    ids(0..5).into_iter().for_each(|id| world.cluster(id).resume());
+    world.drain(&ids(1..4), secs(20));
+    world.hardware.heal();
+    world.drain(&ids(0..5), secs(10));
+}
+
+/// Bug ED4.
+#[test]
+fn a_node_with_as_good_a_log_stands_in_for_a_candidate_that_has_lost_a_link() {
+    resume_without_a_link(|world| world.load = None);
+}
+
+/// What is left of bug ED4.
+#[test]
+#[should_panic(expected = "that every shard takes writes")]
+fn a_cold_start_ends_although_the_only_node_with_the_best_log_has_lost_a_link() {
+    resume_without_a_link(|world| world.partition(&ids(0..1), true, false));
+}
+
 /// Bug SD3. The three founders know the other two only as removed.
 #[test]
 #[should_panic(expected = "the cluster stays stopped")]

@@ -21,6 +21,7 @@ const NODE: &[Metric<Report>] = &[
         |it| (it.status.completion_delay_s > 0
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
+    ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
     ("nodes_per_leader", "The setting of that name, which should be the same on every node.",
