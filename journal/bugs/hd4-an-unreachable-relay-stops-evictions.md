@@ -12,4 +12,4 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cost.** Newcomers still wait those 15 s. If one that was turned away never dials again, the next may evict an idle device needlessly, which then moves.
 
-**Test.** `another_relays_room_counts_only_while_devices_arrive_there`.
+**Test.** `another_relays_room_counts_only_while_devices_arrive_there`. [`hd4_an_unreachable_relay_stops_evictions.py`](../../audit/bugs/core/hd4_an_unreachable_relay_stops_evictions.py) now holds on real relays.

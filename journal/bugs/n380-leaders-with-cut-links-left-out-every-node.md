@@ -42,7 +42,8 @@ and most of those do not serve, it passes its shards towards shard 0's leader. A
 **A fourth fix.** The long wait was for overload, which makes echoes late. A cut link brings none. So the wait is now three election timeouts, or 1.8 s, if no lost link has brought an echo for as long.
 With twenty seeds, all the other nodes served within 5 s of a leader's losing its own region. The cost is that links which are cut for only three seconds now move shards. This was not run on real relays.
 
-**What is left.** If no node is better connected than another, the shards gather only after 8 s. A node then served after 9.8 s. No shorter wait was tried for that.
+**What is left.** If no node is better connected than another, the shards gather only after 8 s. A node then served after 9.8 s. No shorter wait was built for that, and nothing is proved.
+The fourth fix's sign would not do: dead nodes are silent too, so an overload after a region's loss could then put every shard on one node.
 
 **Tests.** `scenarios::cut_links::`, where `some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links` is expected to fail.
 `two_regions_cut_from_each_other_leave_the_serving_to_the_third` demanded that those two stay out for eight seconds. It now demands that they do so while either leads a shard, and that all serve by the end.

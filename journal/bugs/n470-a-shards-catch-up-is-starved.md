@@ -37,4 +37,7 @@ With both, none of the seeds from 81 to 399 failed. With the equal targets alone
 
 The slowing let one thin link cap the whole cluster ([HD1](hd1-one-thin-link-capped-the-cluster.md)), which is worse, so it was undone. The equal targets stay.
 
+**Proof,** for a link that is slower than the log. The region's backlog then grows without bound, unless writes are slowed to that link's rate, which was HD1. Once a second region is lost, every majority needs this one, and a node acknowledges an entry only when it has all earlier ones, or a snapshot and its share of history.
+So the choice is between slower writes at all times and a wait after the second loss. For a link that is only about as fast as the log, as in the test, nothing is proved, and the attempts above are all that were made.
+
 **Tests.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load`. `a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed` is expected to fail.

@@ -50,8 +50,8 @@ Each bug's entry has its own. These are the largest, and none has been benchmark
 - A device of this release may not ask about revocations if it always boots into the same date.
 - A backdated block may count at once after its signer is revoked.
 - IPv6 that dies after one packet may still hide IPv4 from QUIC.
-- `HawserColdStartWaiting` stays silent while relays await `resume`. A relay that is no member may mask `HawserHistoryAtRisk`.
-- Two interrupted cold starts and one old disk could leave a cluster waiting. A change of nodes can complete just as its joiners become unwritable.
+- `HawserColdStartWaiting` stayed silent while relays awaited `resume` (FE2). A relay that is no member does not mask `HawserHistoryAtRisk`, as it gets no verdict (`a_relay_that_is_no_member_calls_no_history_settled`).
+- Two interrupted cold starts and one old disk can leave a cluster waiting (FE3). A change of nodes can complete just as its joiners become unwritable.
 - Two days after `--accept-loss` without the authority's key, sends stop, and `status` warns but exits with 0.
 - Rosters also part groups' names at `|`, which the guide does not say. `@ben- come` mentions nobody. A second column headed `nighthandle` is ignored.
 - `hawser-load run` panics if another device joins one of its groups.
