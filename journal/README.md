@@ -965,6 +965,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VD6: A browser that resists fingerprinting sent noise in place of a photo](bugs/vd6-firefox-sent-noise-for-a-photo.md)
 - [VD7: A mention beyond the 64th device woke nobody in a muted group](bugs/vd7-a-mention-beyond-64-devices-woke-nobody.md)
 - [VE3: A stranger's request stood in for a group that the device had yet to join](bugs/ve3-a-request-stood-in-for-an-unjoined-group.md)
+- [VE4: On a disk that was really full, the web app gave no way to delete messages](bugs/ve4-a-full-disk-left-only-erase.md)
 - [WA1: Rebuilding a damaged index changed the lifetimes of disappearing messages](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md)
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)

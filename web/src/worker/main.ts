@@ -35,12 +35,13 @@ async function load() {
 
 async function start(how: Start) {
   try {
+    // On a full disk, even the check of fitness needs this room.
+    if (how === "erase" || how === "offline") await releaseReserve();
     await checkFitness();
     const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
     const loading = load();
     await navigator.locks.request(DEVICE_LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
-      if (how === "erase" || how === "offline") await releaseReserve();
       const store = new Store(await Vault.open(how === "erase"));
       const [saved, module] = await Promise.all([store.load(), loading]);
       // Nothing is received without the reserve, or that would take its room.
@@ -54,7 +55,8 @@ async function start(how: Start) {
     const taken = async () =>
       (await navigator.locks.query()).held?.some((it) => it.name === DEVICE_LOCK);
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
-    const full = name === "QuotaExceededError";
+    // Chromium gives the second for a long value that its disk has no room for.
+    const full = name === "QuotaExceededError" || /write blobs \(IOError\)/.test(message);
     const why = full ? "this device is out of room, so free some" : message || name;
     if (error instanceof Unfit) stand({ is: "unfit", advice: message });
     else stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full });
