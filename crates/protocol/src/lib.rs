@@ -44,6 +44,7 @@ pub mod roll;
 pub mod rules;
 mod seat_query;
 mod statement;
+pub mod succession;
 pub mod text;
 mod trust;
 mod window;

@@ -7,6 +7,7 @@ use hawser_mls::{Extensions, PublicGroup};
 use crate::limits::ADMINS;
 use crate::refusal::Denial;
 use crate::roll::Roll;
+use crate::succession;
 use crate::wire::{AccountId, Certificate, DeviceId, Message, Policy, Reason, Who};
 
 /// The type of the group context extension that holds a [`Policy`].
@@ -127,10 +128,14 @@ impl Policy {
         struck: &[AccountId],
         successors: &[AccountId],
     ) -> Option<Self> {
-        // Earlier releases refuse a commit that replaces the rule, so only a succession does that.
+        // Earlier releases refuse a commit that replaces the rule, so only a succession does that,
+        // and only if no member runs one.
         let roll = Roll::of(group);
         let stays = |it: &AccountId| struck.binary_search(it).is_err() && roll.contains(*it);
-        let policy = if self.admins.iter().any(stays) { self } else { &self.sparing_admins() };
+        let replaces_rule = self.remove() == Who::Anyone
+            && !(self.admins.is_empty() || self.admins.iter().any(stays))
+            && succession::is_accepted_in(group, removed);
+        let policy = if replaces_rule { &self.sparing_admins() } else { self };
         policy.without(group, removed, struck, successors, roll)
     }
 
@@ -152,11 +157,7 @@ impl Policy {
         next.admins.retain(stays);
         let has_admin = next.admins.iter().any(|admin| remaining.contains(*admin));
         if !has_admin && self.remove() != Who::Anyone {
-            let roll = Roll::of(group);
-            let mut places = successors.iter().filter_map(|it| roll.place(*it));
-            let named =
-                places.find(|it| it.devices.iter().any(|it| removed.binary_search(it).is_err()));
-            next.admins.extend(named.map(|it| it.account).or_else(|| roll.most_senior(removed)));
+            next.admins.extend(Roll::of(group).successor(successors, removed));
         } else if !has_admin {
             next.set_post(Who::Anyone);
         }

@@ -15,7 +15,7 @@ use crate::limits::{GROUP_MEMBERS, ROLL_ENTRIES_PER_LEAF, SPARE_ROLL_ENTRIES};
 use crate::wire::{AccountId, Certificate, DeviceId, Grant, Reservation, RollNote};
 
 /// No release's last resort has expired this soon after it was made.
-const LEAST_ABSENCE_MS: u64 = 300 * 24 * 60 * 60 * 1000;
+pub const LEAST_ABSENCE_MS: u64 = 300 * 24 * 60 * 60 * 1000;
 
 /// The roll of a group in one epoch.
 #[derive(Debug, Clone, Copy)]
@@ -78,13 +78,19 @@ impl<'a> Roll<'a> {
             })
     }
 
-    /// Whether this grant's account has a reserved place that has never had a device, so that none can
-    /// have been removed from it, and a device with this grant can have outlasted its key packages.
-    pub fn is_reserved_for(self, grant: &Grant, time_ms: u64) -> bool {
+    /// Whether a device that has no seat can have outlasted its key packages, and its owner's place was
+    /// reserved. No device may have been removed from that place, as this could be the one.
+    pub fn is_reserved_for(self, certificate: &Certificate, time_ms: u64) -> bool {
+        let grant = &certificate.grant;
         let issued_ms = grant.valid_until_ms.saturating_sub(grant.term_ms);
         issued_ms.saturating_add(LEAST_ABSENCE_MS) <= time_ms
-            && self.place(grant.account).is_some_and(|place| {
-                place.adder.is_some() && place.devices.is_empty() && place.handle == grant.handle
+            && self.0.member_by_id(certificate.device().into()).is_none()
+            && self.entry(grant.account).is_some_and(|entry| {
+                // Once it is filled, a place waits only for the devices that its reserver knew of.
+                let is_awaited =
+                    grant.serial < entry.next_serial || self.leaves(grant.account).next().is_none();
+                // Any removal rewrites the entry, without its adder.
+                entry.adder.is_some() && is_awaited && entry.handle == grant.handle
             })
     }
 
@@ -108,8 +114,15 @@ impl<'a> Roll<'a> {
         RollNote { roll_hash: self.0.app_data().hash().to_vec().into(), reservations }
     }
 
-    /// The account of longest standing that has a member besides these, which must be sorted.
-    pub(crate) fn most_senior(self, besides: &[DeviceId]) -> Option<AccountId> {
+    /// Of the accounts that have a member besides these, which must be sorted: the first that is
+    /// named, or else that of longest standing.
+    pub(crate) fn successor(self, named: &[AccountId], besides: &[DeviceId]) -> Option<AccountId> {
+        let stays = |it: &Member| besides.binary_search(&it.id().into()).is_err();
+        let named = named.iter().copied().find(|account| self.leaves(*account).any(stays));
+        named.or_else(|| self.most_senior(besides))
+    }
+
+    fn most_senior(self, besides: &[DeviceId]) -> Option<AccountId> {
         let staying = self.0.members().filter(|it| besides.binary_search(&it.id().into()).is_err());
         let rank = |member: &Member| {
             let account = Certificate::of(member).account();

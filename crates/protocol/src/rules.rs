@@ -17,6 +17,7 @@ use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::roll::Roll;
 use crate::statement::Statement;
+use crate::succession::{self, Succession};
 use crate::trust::Trust;
 use crate::wire::{
     AccountId, Addition, Certificate, DeviceId, GroupId, LabelDigests, Policy, Reason, Removal,
@@ -56,9 +57,8 @@ pub struct Change {
     pub policy: Option<Policy>,
     /// Whether it sets a name, a topic or a policy by choice, and not just [what its removals require](Policy::after_removing).
     pub chooses_policy: bool,
-    /// Whether it leaves the last admin without a successor, as earlier releases did where anyone could
-    /// remove her. Old logs hold such commits, but a relay takes no more.
-    pub leaves_no_admin: bool,
+    /// Set if it leaves the last admin without a successor, or names one afterwards.
+    pub succession: Option<Succession>,
     /// Whether it shuts every earlier epoch out of the [`Window`](crate::Window).
     pub closes_window: bool,
     /// It would be refused at any later time than this.
@@ -209,11 +209,17 @@ fn judge_change(
         return Err(Reason::Invalid.because("a rejoin or a reseat may not change the roll"));
     }
     let only_renames = only_renames(group, &policy, commit);
-    let chooses_policy = check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
+    let is_late = names_late_successor(trust, group, &policy, commit);
+    let chooses_policy =
+        is_late || check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
     let sets_policy = commit.extension_change().is_some() && !only_renames;
-    let has_place = |admin: &AccountId| Roll::of(commit.next()).contains(*admin);
-    let leaves_no_admin =
-        sets_policy && !chooses_policy && !next_policy.admins.iter().any(has_place);
+    let succession = if !sets_policy || chooses_policy || next_policy.has_admin_in(commit.next()) {
+        is_late.then_some(Succession::Late)
+    } else if succession::is_accepted_in(group, &removed) {
+        Some(Succession::Omitted)
+    } else {
+        (policy.remove() == Who::Anyone).then_some(Succession::Deferred)
+    };
 
     let updaters = commit.updated().iter().map(|update| &update.after);
     let entering = commit.added().iter().map(|added| &added.member);
@@ -239,7 +245,7 @@ fn judge_change(
         expired: grounds.expired,
         policy: sets_policy.then_some(next_policy),
         chooses_policy,
-        leaves_no_admin,
+        succession,
         closes_window: !commit.removed().is_empty() || sets_policy,
         valid_until_ms: entering
             .map(|member| valid_until_ms(member.node()))
@@ -254,6 +260,26 @@ fn only_renames(group: &PublicGroup, policy: &Policy, commit: &ValidatedCommit) 
         next != LabelDigests::of(group.extensions())
             && change.extensions == next.to_extensions(policy)
     })
+}
+
+/// Whether a commit sets the policy of a [late](Succession::Late) succession. The last revocation in
+/// its warrants may be the closure that names the successor.
+fn names_late_successor(
+    trust: &Trust,
+    group: &PublicGroup,
+    policy: &Policy,
+    commit: &ValidatedCommit,
+) -> bool {
+    let Some(change) = commit.extension_change() else { return false };
+    let closure = Warrants::carried_by(commit).revocations.pop();
+    let is_set = |closure| {
+        policy.with_late_successor(group, closure).is_some_and(|next| {
+            change.extensions == LabelDigests::of(group.extensions()).to_extensions(&next)
+                && next.has_admin_in(commit.next())
+        })
+    };
+    is_set(None)
+        || closure.as_ref().is_some_and(|it| is_set(Some(it)) && trust.verify_closure(it).is_ok())
 }
 
 /// Admins choose the policy, and their rights end with their membership. Returns whether the

@@ -81,6 +81,12 @@ impl Places {
         self.0.iter().filter(|(_, place)| place.devices.is_empty()).map(|(account, _)| *account)
     }
 
+    /// Those, and the accounts whose places may have been reserved for more devices than have come.
+    pub(crate) fn may_await_devices(&self) -> impl Iterator<Item = AccountId> {
+        let may_await = |it: &Place| it.devices.is_empty() || it.adder.device().is_some();
+        self.0.iter().filter(move |(_, place)| may_await(place)).map(|(account, _)| *account)
+    }
+
     /// What to log with a commit. `committers` has, by epoch, who began those that are known.
     pub(crate) fn updates(
         &self,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::KeyPackage;
 use hawser_protocol::limits::DEVICE_PROPOSALS;
-use hawser_protocol::wire::{LabelTexts, Need, Policy};
+use hawser_protocol::wire::{LabelTexts, Need, Policy, Revocation};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::claims::Claims;
@@ -15,7 +15,7 @@ use crate::intent::IntentId;
 #[derive(Debug, Default)]
 pub(super) struct Agenda<'a> {
     pub(super) rotate: bool,
-    /// It takes a commit by this device, to take back an Addition or to settle a Reservation.
+    /// It takes a commit by this device, to take back an Addition, settle a Reservation or show an upgrade.
     pub(super) must_commit: bool,
     pub(super) add: BTreeMap<DeviceId, &'a KeyPackage>,
     /// A device that is leaving names itself.
@@ -24,6 +24,8 @@ pub(super) struct Agenda<'a> {
     pub(super) strike: BTreeSet<AccountId>,
     pub(super) reserve: BTreeMap<AccountId, &'a [u8]>,
     pub(super) policy: Option<&'a Policy>,
+    /// What names the successor in that policy.
+    pub(super) closure: Option<Revocation>,
     pub(super) rename: Option<&'a LabelTexts>,
     /// The intents behind all this, and those behind the removals alone.
     pub(super) intents: Vec<IntentId>,
@@ -90,7 +92,9 @@ impl<'a> Agenda<'a> {
             Aim::Leave => self.remove.extend([me]),
             Aim::Rotate => self.rotate = true,
             Aim::Policy(Edit::Label(texts)) => self.rename = Some(texts),
-            Aim::Policy(_) => self.policy = intent.draft.as_ref(),
+            Aim::Policy(edit) => {
+                (self.policy, self.closure) = (intent.draft.as_ref(), edit.closure())
+            }
         }
         if matches!(intent.aim, Aim::Remove(_) | Aim::Leave) {
             self.removals.push(intent.id);

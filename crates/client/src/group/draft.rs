@@ -13,6 +13,7 @@ use hawser_mls::{
 };
 use hawser_protocol::roll::Settlement;
 use hawser_protocol::rules::{judge_proposal, unix_time};
+use hawser_protocol::succession::CAPABILITY;
 use hawser_protocol::wire::{
     Certificate, Commit, CommitBody, Message, Need, Policy, Propose, Reservation, Turn, Warrants,
 };
@@ -64,7 +65,8 @@ impl Member {
             let additions = agenda.add.values().map(|package| self.keys.propose(add(package), &[]));
             let mut proposals: Vec<Bytes> = additions.map(Bytes::from).collect();
             if agenda.rotate {
-                let (update, secret) = self.keys.propose_update(None, &[], cx.device.rng.rng());
+                let (update, secret) =
+                    self.keys.propose_update_supporting(CAPABILITY, cx.device.rng.rng());
                 pending_commits.hold_update(secret, cx);
                 proposals.push(update.into());
             }
@@ -189,6 +191,7 @@ impl Member {
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &data,
             skip_invalid_proposals: true,
+            also_supports: Some(CAPABILITY),
             welcome_extensions: name.add_to_welcome(welcome.clone(), rename, &self.roster, cx),
             ..CommitRequest::default()
         };
@@ -222,6 +225,7 @@ impl Member {
         cx: &Scope,
     ) -> (Warrants, Vec<AccountId>) {
         let (mut warrants, roll) = (turn.warrants.clone(), self.roster.roll());
+        warrants.revocations.extend(agenda.closure.clone());
         let Settlement { mut struck, vacating, .. } = roll.settle(removed, &warrants);
         // A device that only an old request names would look as if removed on the relay's word.
         let named = warrants.removals.iter().flat_map(|removal| &removal.targets);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_protocol::handle::selects;
-use hawser_protocol::wire::{LabelTexts, Policy, Reason, Who};
+use hawser_protocol::wire::{LabelTexts, Message, Policy, Reason, Revocation, Who};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,15 @@ pub(super) enum Edit {
     /// Spares admins where anyone may remove them, so that devices of earlier releases accept a successor.
     /// The user asked only to leave, and is told nothing of this.
     Succession,
+    /// Ends a deferred [succession](hawser_protocol::succession). No user asks for this either.
+    Successor(Deferred),
+}
+
+/// What a member remembers of a deferred succession.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Deferred {
+    /// The last admin's encoded closure, if it names successors.
+    pub(super) closure: Option<Vec<u8>>,
 }
 
 impl From<PolicyEdit> for Edit {
@@ -40,12 +49,19 @@ impl From<PolicyEdit> for Edit {
 }
 
 impl Edit {
+    /// The closure that its commit must carry.
+    pub(super) fn closure(&self) -> Option<Revocation> {
+        let Self::Successor(Deferred { closure }) = self else { return None };
+        Revocation::decode(closure.as_deref()?).ok()
+    }
+
     /// Whether the group is as requested.
     pub(super) fn holds_in(&self, roster: &Roster) -> bool {
         match self {
             Self::Whole(policy) => policy == roster.policy(),
             Self::Label(texts) => roster.label_digests().with(texts) == roster.label_digests(),
             Self::Succession => roster.policy().remove() != Who::Anyone,
+            Self::Successor(_) => roster.policy().has_admin_in(roster.public()),
             Self::Parts { rules: requested, promote, demote } => {
                 let admins = HandleSet::from_iter(admins(roster));
                 let mut rules = requested.iter().zip(rules(roster));
@@ -69,6 +85,11 @@ impl Edit {
             Self::Succession => {
                 let remove = Who::AnyoneSparingAdmins.into();
                 return Ok(Policy { remove, ..roster.policy().clone() });
+            }
+            Self::Successor(_) => {
+                let next =
+                    roster.policy().with_late_successor(roster.public(), self.closure().as_ref());
+                return next.ok_or_else(|| Reason::Forbidden.because("a member would refuse that"));
             }
             Self::Parts { rules, promote, demote } => (rules, promote, demote),
         };
@@ -119,7 +140,7 @@ impl Edit {
                     .any(|((text, old), new)| old != new && text.is_some_and(|it| !it.matches(new)))
             }
             Self::Whole(policy) => policy != after.policy(),
-            Self::Succession => self.holds_in(before) && !self.holds_in(after),
+            Self::Succession | Self::Successor(_) => self.holds_in(before) && !self.holds_in(after),
             Self::Parts { rules: requested, promote, demote } => {
                 let mut rules = requested.iter().zip(rules(before).into_iter().zip(rules(after)));
                 let (old, new) = (admins(before), admins(after));

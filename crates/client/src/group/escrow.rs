@@ -9,6 +9,7 @@
 //! A chain of masks runs through removals. What keeps an asker within its own membership is that
 //! this device has judged every commit since [`Escrow::since`], so all is wiped when the log breaks off.
 
+mod inherited;
 mod removed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use super::want::{ANSWER_BYTES, Answer, Share, Want};
 use crate::context::Scope;
 use crate::roster::{Roster, Verdict};
 use crate::store::{LoadError, Part, decode, encode};
+use inherited::Inherited;
 use removed::{Removed, Start};
 
 /// The most epochs that are kept, and the most seals, of which each member has an equal share.
@@ -90,6 +92,7 @@ pub(super) struct Escrow {
     debts: BTreeMap<DeviceId, Debt>,
     pending: BTreeMap<DeviceId, Pending>,
     starts: BTreeMap<u64, Start>,
+    inherited: Option<Inherited>,
     removed: BTreeMap<DeviceId, Removed>,
     /// Those of them that have a request open.
     asking: BTreeSet<DeviceId>,
@@ -166,6 +169,7 @@ impl Escrow {
             }
         }
         self.note_removals(verdict, cx);
+        self.inherited.iter_mut().for_each(|it| it.note_commit(verdict, cx));
         for device in [&change.added, &change.updated, &change.reseated].into_iter().flatten() {
             self.raise_floor(*device, epoch, cx);
         }
@@ -348,7 +352,8 @@ impl Escrow {
     }
 
     pub(super) fn clear(&mut self, cx: &mut Scope) {
-        let Self { epochs, debts, pending, starts, removed, .. } = std::mem::take(self);
+        let Self { epochs, debts, pending, starts, inherited, removed, .. } = std::mem::take(self);
+        inherited.inspect(|_| cx.touch(Part::Inherited));
         starts.into_keys().for_each(|epoch| cx.touch(Part::Start(epoch)));
         removed.into_keys().for_each(|device| cx.touch(Part::Removed(device)));
         epochs.into_keys().for_each(|epoch| cx.touch(Part::Epochs(epoch / PAGE_EPOCHS)));
@@ -394,6 +399,8 @@ impl Escrow {
     }
 
     fn drop_epochs(&mut self, range: Range<u64>, cx: &mut Scope) {
+        let has_first = self.since.is_some_and(|it| range.contains(&it));
+        self.inherited.take_if(|_| has_first).inspect(|_| cx.touch(Part::Inherited));
         for (epoch, _) in self.starts.extract_if(range.clone(), |_, _| true) {
             cx.touch(Part::Start(epoch));
         }
@@ -435,6 +442,7 @@ impl Escrow {
             }
             Part::Want(asker) => self.pending.get(&asker).map(encode),
             Part::Start(epoch) => self.starts.get(&epoch).map(encode),
+            Part::Inherited => self.inherited.as_ref().map(encode),
             Part::Removed(device) => self.removed.get(&device).map(encode),
             _ => None,
         }
@@ -446,6 +454,7 @@ impl Escrow {
             Part::Debts(_) => self.debts.extend(decode::<Vec<(DeviceId, Debt)>>(value)?),
             Part::Want(asker) => drop(self.pending.insert(asker, decode(value)?)),
             Part::Start(epoch) => drop(self.starts.insert(epoch, decode(value)?)),
+            Part::Inherited => self.inherited = Some(decode(value)?),
             Part::Removed(device) => {
                 let removed: Removed = decode(value)?;
                 self.asking.extend(removed.is_asking().then_some(device));

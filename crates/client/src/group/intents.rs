@@ -97,6 +97,8 @@ pub(super) struct Intents {
     pub(super) suspended: IntentId,
     /// The accounts whose places the log says are to end. The intents have been told of each.
     pub(super) striking: BTreeSet<AccountId>,
+    /// It becomes an intent whenever the last member that would refuse a successor has ceased to.
+    pub(super) succession: Option<super::edit::Deferred>,
 }
 
 /// What an intent is judged against.
@@ -534,7 +536,7 @@ impl Pending {
             aim if aim.is_rename() && !roster.may_rename(cx.device.id) => {
                 refused("only admins may rename the group")
             }
-            aim if !aim.is_rename() && !policy.is_admin(me) => {
+            aim if aim.is_for_admins() && !policy.is_admin(me) => {
                 refused("only admins may change the policy")
             }
             Aim::Policy(edit) => match edit.apply(roster, departing) {

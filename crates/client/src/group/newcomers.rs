@@ -137,6 +137,6 @@ pub(super) fn keep_owed(turn: &mut Turn, roster: &Roster, ousted: Option<&Ousted
         let Ok(package) = KeyPackage::from_bytes(package) else { return false };
         let owner = Certificate::in_leaf(&package.leaf_node);
         roll.is_due(&owner.grant, time_ms)
-            || (may_add && (roll.is_reserved_for(&owner.grant, time_ms) || is_passed_over(&owner)))
+            || (may_add && (roll.is_reserved_for(&owner, time_ms) || is_passed_over(&owner)))
     });
 }

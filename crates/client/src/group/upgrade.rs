@@ -1,10 +1,13 @@
 //! What a device does about the state in which an earlier release left a group.
 
-use hawser_protocol::wire::Who;
+use hawser_protocol::wire::{Message, Revocation, Warrants, Who};
+use hawser_protocol::{DeviceId, succession};
 
 use super::Group;
+use super::edit::{Deferred, Edit};
 use super::intents::Aim;
 use crate::context::Scope;
+use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 
 impl Group {
@@ -14,8 +17,8 @@ impl Group {
         self.replace_old_rule(cx);
     }
 
-    /// Has an admin replace the rule by which anyone may remove her. Until that is done, devices of
-    /// earlier releases refuse the commit that gives the last admin a successor.
+    /// Has an admin replace the rule by which anyone may remove her. Until that is done, the last
+    /// admin's [succession] may have to be deferred.
     pub(super) fn replace_old_rule(&mut self, cx: &mut Scope) {
         let Some(policy) = self.roster().map(|it| it.policy()) else { return };
         if policy.remove() == Who::Anyone
@@ -25,5 +28,48 @@ impl Group {
             let asked = self.position_of(false, cx);
             self.intents.push(Aim::SUCCESSION, asked, self.outbox.counters.last_id, cx);
         }
+    }
+
+    /// Must see every commit. It remembers one that defers the succession, and has the successor named
+    /// once every member would accept that.
+    pub(super) fn note_succession(&mut self, verdict: &Verdict, cx: &mut Scope) {
+        if verdict.change.policy.is_none() && self.intents.succession.is_none() {
+            return;
+        }
+        let (Some(before), after) = (self.roster().cloned(), &verdict.next) else { return };
+        if after.policy().has_admin_in(after.public()) {
+            self.intents.succession.take().inspect(|_| cx.touch(Part::Succession));
+            return;
+        }
+        let struck = verdict.change.struck.iter().map(|it| it.account);
+        let admins = Vec::from_iter(struck.filter(|it| before.policy().is_admin(*it)));
+        if !admins.is_empty() {
+            // Only the first closure of each has been verified.
+            let revocations = Warrants::carried_by(&verdict.commit).revocations;
+            let closure_of =
+                |admin| revocations.iter().find(|it| it.closed_account() == Some(admin));
+            let mut closures = admins.iter().copied().filter_map(closure_of);
+            let closure = closures.find(|it| it.successors().next().is_some());
+            self.intents.succession =
+                Some(Deferred { closure: closure.map(Revocation::encode_to_vec) });
+            cx.touch(Part::Succession);
+        }
+        let accepts = |it: &Roster| succession::is_accepted_in(it.public(), &[]);
+        if let Some(deferred) = self.intents.succession.clone()
+            && accepts(after)
+            && !accepts(&before)
+        {
+            let (aim, asked) =
+                (Aim::Policy(Edit::Successor(deferred)), self.position_of(false, cx));
+            self.intents.push(aim, asked, self.outbox.counters.last_id, cx);
+        }
+    }
+
+    /// Whether a deferred succession waits for this device's leaf to show that it has been upgraded.
+    pub(super) fn holds_up_succession(&self, me: DeviceId) -> bool {
+        let leaf = || self.roster().and_then(|it| it.member(me));
+        self.intents.succession.is_some()
+            && !self.is_leaving(me)
+            && leaf().is_some_and(|it| !succession::is_accepted_by(it))
     }
 }

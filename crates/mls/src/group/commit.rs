@@ -27,6 +27,8 @@ pub struct CommitRequest<'a> {
     pub omit_path: bool,
     /// A new credential for the same signing key. It needs a path.
     pub credential: Option<&'a [u8]>,
+    /// An extension type to add to the capabilities of the path's leaf.
+    pub also_supports: Option<u16>,
     /// The external pre-shared keys that the proposals name.
     pub psks: &'a [ExternalPsk],
     /// Makes the commit unusable, on purpose.
@@ -69,7 +71,9 @@ impl Group {
                 (Err(error), Some(cited_at)) => skipped.push((cited_at, error)),
             }
         }
-        let old = self.own_member().node().fields();
+        let mut old = self.own_member().node().fields();
+        let types = old.capabilities.extensions.with(request.also_supports);
+        old.capabilities.extensions.0 = &types;
         let author = Author {
             group: &self.public,
             signing_key: &self.signing_key,

@@ -32,13 +32,34 @@ impl Group {
         authenticated_data: &[u8],
         rng: &mut dyn CryptoRng,
     ) -> (Vec<u8>, UpdateSecret) {
-        let (private_key, public_key) = HpkePrivateKey::generate(rng);
         let old = self.own_member().node().fields();
+        let leaf = LeafFields { credential: credential.unwrap_or(old.credential), ..old };
+        self.propose_leaf(leaf, authenticated_data, rng)
+    }
+
+    /// Proposes a fresh key, in a leaf whose capabilities also list this extension type.
+    pub fn propose_update_supporting(
+        &self,
+        kind: u16,
+        rng: &mut dyn CryptoRng,
+    ) -> (Vec<u8>, UpdateSecret) {
+        let mut leaf = self.own_member().node().fields();
+        let types = leaf.capabilities.extensions.with(Some(kind));
+        leaf.capabilities.extensions.0 = &types;
+        self.propose_leaf(leaf, &[], rng)
+    }
+
+    fn propose_leaf(
+        &self,
+        leaf: LeafFields<'_>,
+        authenticated_data: &[u8],
+        rng: &mut dyn CryptoRng,
+    ) -> (Vec<u8>, UpdateSecret) {
+        let (private_key, public_key) = HpkePrivateKey::generate(rng);
         let node = LeafFields {
             encryption_key: public_key.as_bytes(),
-            credential: credential.unwrap_or(old.credential),
             source: LeafSource::Update,
-            ..old
+            ..leaf
         }
         .sign(&self.signing_key, self.public.group_id(), self.own_leaf());
         let proposal = self.propose(Proposal::Update(node), authenticated_data);

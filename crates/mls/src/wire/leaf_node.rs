@@ -67,6 +67,12 @@ impl<'a> CodePoints<'a> {
         wanted.all(|value| sorted.binary_search(&value).is_ok())
     }
 
+    /// The list, with this one at its end unless it is there already.
+    pub(crate) fn with(&self, another: Option<u16>) -> Vec<[u8; 2]> {
+        let new = another.map(u16::to_be_bytes).filter(|it| !self.0.contains(it));
+        self.0.iter().copied().chain(new).collect()
+    }
+
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         match reader.opaque()?.as_chunks() {
             (values, []) => Ok(Self(values)),

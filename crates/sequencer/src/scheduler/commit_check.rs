@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Reason, Who};
+use hawser_protocol::succession::Succession;
+use hawser_protocol::wire::{Policy, Reason, Who};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::removals::{Removals, voids_departure};
@@ -13,6 +14,17 @@ use crate::turn_terms::{ForeignAdd, TurnTerms};
 
 /// After so many turns, it may be that no member believes a logged Removal.
 const DOUBTED_TURNS: u32 = 3;
+
+/// The relays' copy of the policy that a commit sets. If the succession is deferred, it has the
+/// successor's rule already. That allows the same while there is no admin, and is all that tells the
+/// group from one that was meant to have none.
+pub(crate) fn logged_policy(change: &Change) -> Option<Policy> {
+    let mut policy = change.policy.clone()?;
+    if change.succession == Some(Succession::Deferred) {
+        policy.set_remove(Who::AnyoneSparingAdmins);
+    }
+    Some(policy)
+}
 
 pub(crate) struct CommitCheck<'a> {
     pub(super) tip: &'a Group,
@@ -95,8 +107,12 @@ impl CommitCheck<'_> {
         if policy.remove() != Who::Anyone {
             return Ok(());
         }
-        if change.leaves_no_admin {
+        if change.succession == Some(Succession::Omitted) {
             return Err(Reason::Invalid.because("the last admin needs a successor"));
+        }
+        // After a deferral, `logged_policy` has given the relays another rule.
+        if change.succession == Some(Succession::Late) {
+            return Err(Reason::Forbidden.because("this group awaits no successor"));
         }
         let is_admin = |it: &DeviceId| self.state.person(*it).is_some_and(|it| policy.is_admin(it));
         let is_unasked = |it: &DeviceId| !self.removals.is_going(*it, self.tip);

@@ -4,7 +4,7 @@ mod additions;
 mod attempts;
 mod backoff;
 mod bucket;
-mod commit_check;
+pub(crate) mod commit_check;
 mod cooldown;
 mod early_turns;
 mod fan_out;

@@ -41,7 +41,7 @@ pub(crate) struct Seating {
 pub(crate) enum Ground {
     /// The roll [says so](Roll::is_due).
     Due,
-    /// Its owner's place was reserved while it had no valid key package, and is still empty.
+    /// Its owner's place was reserved while it had no valid key package.
     Reserved,
     /// A later invitation of its owner's was used first.
     PassedOver,
@@ -183,7 +183,7 @@ fn is_still_due(
         && !state.has_ended(add.device)
         && match ground {
             Ground::Due => roll.is_due(grant, until_ms),
-            Ground::Reserved => roll.is_reserved_for(grant, now.wall_ms),
+            Ground::Reserved => roll.is_reserved_for(&add.certificate, now.wall_ms),
             Ground::PassedOver => roll.may_pass_over(&add.certificate, until_ms),
         }
 }

@@ -325,8 +325,8 @@ impl Sequencer {
                 self.charge(time_ms, device, entry.len());
                 let owner = self.state.person(device).filter(|_| has_last_resort);
                 owner.into_iter().for_each(|account| self.visit_places_of(account));
-                if let Some(account) = owner.filter(|_| is_first) {
-                    self.visit_for_newcomer(account, device);
+                if let Some(account) = owner {
+                    self.visit_for_latecomer(account, device, is_first);
                 }
             }
             Applied::Epoch(group, author, added, accounts) => {

@@ -36,7 +36,7 @@ impl Sequencer {
             let mut revoked = Vec::from_iter(group.members().filter(is_revoked));
             revoked.sort_by_cached_key(|device| (self.state.person(*device), *device));
             let superseded = group.members().filter_map(|it| self.state.superseded_owner(it));
-            leadership.visits.add(id, superseded.chain(group.places.vacancies()).collect());
+            leadership.visits.add(id, superseded.chain(group.places.may_await_devices()).collect());
             work += 1 + 2 * group.members().len() + group.places.len();
             if !revoked.is_empty() || group.has_departure() {
                 work += SCHEDULE_MEMBERS * (1 + revoked.len());

@@ -8,8 +8,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use hawser_mls::KeyPackage;
+use hawser_protocol::roll::LEAST_ABSENCE_MS;
 use hawser_protocol::wire::Warrants;
-use hawser_protocol::{Account, AccountId, DeviceId, GroupId};
+use hawser_protocol::{Account, AccountId, DeviceId, GroupId, ListedDevice};
 
 use super::Sequencer;
 use crate::layout::ShardId;
@@ -74,13 +75,21 @@ impl Sequencer {
         self.visit_groups_of(account, &Vec::from_iter(own.superseded_devices(account)));
     }
 
-    /// A device has stocked its first last-resort key package. If it was passed over it supersedes no
-    /// other, and is owed the groups of them all.
-    pub(super) fn visit_for_newcomer(&mut self, account: AccountId, device: DeviceId) {
+    /// A device has stocked a last-resort key package. If it was passed over, or its earlier ones had
+    /// expired, it may be owed the groups of devices that it does not supersede.
+    pub(super) fn visit_for_latecomer(&mut self, account: AccountId, id: DeviceId, is_first: bool) {
         let list = self.state.account(account);
-        if list.device(device).is_some_and(|it| list.is_passed_over(it)) {
-            self.visit_groups_of(account, &Vec::from_iter(list.valid_devices().map(|it| it.id)));
+        let is_late = |it| (is_first && list.is_passed_over(it)) || self.may_have_lapsed(it);
+        if list.device(id).is_some_and(is_late) {
+            let others = list.valid_devices().map(|it| it.id).filter(|it| *it != id);
+            self.visit_groups_of(account, &Vec::from_iter(others));
         }
+    }
+
+    /// Whether a device can have had only expired key packages before it last stocked.
+    fn may_have_lapsed(&self, device: &ListedDevice) -> bool {
+        let earliest_ms = device.enrolled_ms.saturating_add(LEAST_ABSENCE_MS);
+        self.state.device(device.id).is_some_and(|it| earliest_ms <= it.last_resort_ms)
     }
 
     /// Walks an account's vacant places, and the groups of these devices of it.
@@ -179,9 +188,12 @@ impl Sequencer {
                 return None;
             } else if place.is_some_and(|it| it.devices.is_empty() && it.adder.is_reserver()) {
                 Ground::Reserved
+            } else if is_fresh && account.is_passed_over(device) {
+                (!has_sat()).then_some(Ground::PassedOver)?
             } else {
-                (is_fresh && account.is_passed_over(device) && !has_sat())
-                    .then_some(Ground::PassedOver)?
+                // Only the roll itself shows whether a filled place was reserved for it.
+                (place.is_some() && self.may_have_lapsed(device) && !has_sat())
+                    .then_some(Ground::Reserved)?
             };
             let package = self.state.device(device.id)?.last_resort.clone();
             // It is its own author, as no member is to blame if it cannot be added after all.

@@ -21,11 +21,14 @@ use crate::store::{Part, decode, encode};
 /// An answer that the relays do not take is tried so often, at intervals that double.
 const TRIES: u32 = 14;
 
+/// A gap's epochs, and the public keys of its anchor.
+pub(super) type Anchor = (Range<u64>, Vec<[u8; 32]>);
+
 /// The public side of the anchors of gaps that begin with one epoch.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Start {
     /// The epoch before, if this device was in it: the key of its link, and its tree hash.
-    before: Option<([u8; 32], Vec<u8>)>,
+    pub(super) before: Option<([u8; 32], Vec<u8>)>,
     /// The keys to which the commit's Welcome had to be sealed. The first epoch in escrow also has those
     /// of earlier Welcomes, whose leaves were still there.
     init_keys: Vec<(DeviceId, [u8; 32])>,
@@ -41,8 +44,7 @@ pub(super) struct Removed {
 #[derive(Serialize, Deserialize)]
 struct Request {
     want: Want,
-    /// Each gap's epochs, and the public keys of its anchor.
-    gaps: Vec<(Range<u64>, Vec<[u8; 32]>)>,
+    gaps: Vec<Anchor>,
     /// By the device's clock.
     due_ms: u64,
     /// How often this process has answered, and when it may again.
@@ -160,16 +162,14 @@ impl Escrow {
 
     /// If the device may have been cut off by this epoch: the epochs from there to the end of the leaf
     /// that it had, and the keys that it would have needed to enter them.
-    fn anchor(
-        &self,
-        device: DeviceId,
-        debt: &Debt,
-        first: u64,
-        proof: &[u8],
-    ) -> Option<(Range<u64>, Vec<[u8; 32]>)> {
+    fn anchor(&self, device: DeviceId, debt: &Debt, first: u64, proof: &[u8]) -> Option<Anchor> {
         // Nothing is kept from before the escrow began.
         let first_kept = first.max(self.since?);
         let leaf = debt.former.iter().find(|it| it.epochs.contains(&first_kept))?;
+        let inherited = self.inherited.as_ref().filter(|_| Some(first) <= self.since);
+        if let Some(anchor) = inherited.and_then(|it| it.anchor(leaf, first, proof)) {
+            return Some(anchor);
+        }
         let start = self.starts.get(&first_kept)?;
         let mut keys = match start.init_keys.iter().find(|it| it.0 == device) {
             Some((_, init_key)) => vec![*init_key],

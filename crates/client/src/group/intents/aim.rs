@@ -35,7 +35,11 @@ impl Aim {
 
     /// Whether the user asked for it, and so knows its id.
     pub(in crate::group) fn is_users(&self) -> bool {
-        !matches!(self, Self::Policy(Edit::Succession))
+        !matches!(self, Self::Policy(Edit::Succession | Edit::Successor(_)))
+    }
+
+    pub(super) fn is_for_admins(&self) -> bool {
+        matches!(self, Self::Policy(Edit::Whole(_) | Edit::Parts { .. } | Edit::Succession))
     }
 
     pub(super) fn is_rename(&self) -> bool {

@@ -239,10 +239,47 @@ fn any_member_can_answer_the_removed_victim_of_a_spoilt_welcome() {
     }
 }
 
-/// Bug X3. A later member cannot tell which keys the victim held before the commit.
+/// Bug X3. A later member's adder has told it which keys the victim held before the commit.
 #[test]
-#[should_panic(expected = "nobody could check its anchor")]
 fn any_member_can_answer_the_removed_victim_of_a_spoilt_commit() {
     assert_eq!(heard_from_a_later_member(false, true).len(), 2, "the control has failed");
     assert_eq!(heard_from_a_later_member(false, false).len(), 2, "nobody could check its anchor");
+}
+
+/// The same, but the later member's adder leaves between two messages.
+fn heard_around_the_adders_leave(is_by_addition: bool) -> Vec<String> {
+    let (mut world, group) = World::with_group(2);
+    let later = world.enrol("later");
+    world.settle();
+    world.grant(1, group, Intent::Rotate);
+    world.go_offline(1);
+    let victims = spoiling(&mut world);
+    if is_by_addition {
+        victims.borrow_mut().insert(world.view(0, group).epoch().unwrap() + 1, [1].into());
+    } else {
+        cut_off(&mut world, &victims, 0, &[1], group);
+        world.grant(0, group, Intent::Rotate);
+    }
+    world.grant(0, group, Intent::Add(vec![world.id(later)]));
+    say(&mut world, later, group, "before");
+    world.grant(0, group, Intent::Leave);
+    say(&mut world, later, group, "after");
+    world.grant(later, group, Intent::Remove(vec![world.id(1)]));
+    world.crash(later);
+    come_back(&mut world, [1]);
+    world.phones[1].heard(group)
+}
+
+#[test]
+fn a_later_member_can_answer_after_its_adder_has_left() {
+    for is_by_addition in [false, true] {
+        assert_eq!(heard_around_the_adders_leave(is_by_addition)[..1], ["before"]);
+    }
+}
+
+/// What is left of bug X3. An adder's word must not open epochs that the adder has no right to.
+#[test]
+#[should_panic(expected = "nobody could check its anchor")]
+fn a_later_member_can_answer_for_the_epochs_after_its_adder_left() {
+    assert_eq!(heard_around_the_adders_leave(false).len(), 2, "nobody could check its anchor");
 }

@@ -165,6 +165,26 @@ fn nor_does_it_get_any_epoch_from_a_later_member() {
     assert!(opened.is_empty(), "the thief has opened {opened:?}");
 }
 
+/// The phone reads in silence. Whatever anchor a later member's adder has described, it opens
+/// nothing from that adder's removal on.
+#[test]
+fn an_adders_word_gives_a_thief_nothing_and_nobody_an_epoch_that_the_adder_was_not_in() {
+    let (mut world, group) = World::with_group(2);
+    let later = world.enrol("later");
+    world.settle();
+    world.grant(1, group, Intent::Rotate);
+    let erased = Held::by(&world, 1, group);
+    world.grant(0, group, Intent::Rotate);
+    world.grant(0, group, Intent::Add(vec![world.id(later)]));
+    let adders = Held::by(&world, 0, group);
+    world.grant(later, group, Intent::Remove(vec![world.id(0)]));
+    let stolen = Held::by(&world, 1, group);
+    world.grant(later, group, Intent::Remove(vec![world.id(1)]));
+    ask(&mut world, 1, group, &erased);
+    assert_eq!(opened(&world, group, &erased.keys()), [adders.epoch]);
+    assert!(opened(&world, group, &[adders.keys(), stolen.keys()].concat()).is_empty());
+}
+
 /// A crowd changes its packages' keys at once, so most of them do it by a proposal.
 #[test]
 fn the_epoch_in_which_another_member_changed_a_key_takes_both_the_old_keys_and_the_new() {

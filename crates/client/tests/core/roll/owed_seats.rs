@@ -188,7 +188,6 @@ fn so_can_one_whose_term_is_longer_than_the_default() {
 
 /// Bug GD4.
 #[test]
-#[should_panic(expected = "only the first is seated")]
 fn two_devices_whose_packages_had_expired_are_both_seated() {
     let (mut world, group) = closed_group();
     let laptop = world.enrol("away");
@@ -203,6 +202,47 @@ fn two_devices_whose_packages_had_expired_are_both_seated() {
     }
     assert!(is_in(&world, laptop, group));
     assert!(is_in(&world, devices[1], group), "only the first is seated");
+}
+
+/// Bug GD4. Once one of them has been removed, the roll cannot tell which.
+#[test]
+fn so_is_a_third_under_a_new_leader_but_no_relay_brings_back_one_that_was_removed() {
+    let (mut world, group) = closed_group();
+    let laptop = world.enrol("away");
+    let devices = [laptop, world.enrol_sibling(laptop), world.enrol_sibling(laptop)];
+    world.settle();
+    devices.into_iter().for_each(|it| world.go_offline(it));
+    [370, 370].into_iter().for_each(|days| world.skip_days_losing_commits(days));
+    world.grant(0, group, add("away"));
+    for device in devices {
+        world.go_offline(0);
+        world.go_online(device);
+        world.run(60_000);
+        world.relay.fail_over();
+        world.go_online(0);
+        world.run(60_000);
+        assert!(is_in(&world, device, group));
+    }
+    world.grant(0, group, Intent::Remove(vec![world.id(laptop)]));
+    offer_in_every_turn(&mut world, laptop);
+    assert!(matches!(world.grant(0, group, Intent::Rotate), Outcome::Done { .. }));
+    assert!(!is_in(&world, laptop, group));
+}
+
+/// Has the relay say that a phone is owed a seat, by its latest last resort.
+fn offer_in_every_turn(world: &mut World, phone: usize) {
+    let package = world.requests.iter().rev().find_map(|(by, it)| match &it.kind {
+        Some(request::Kind::Stock(it)) if *by == phone && !it.last_resort.is_empty() => {
+            Some(it.last_resort.clone())
+        }
+        _ => None,
+    });
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+            turn.seat.push(package.clone().unwrap());
+        }
+        vec![notice]
+    });
 }
 
 /// Bug Y4.
@@ -246,16 +286,7 @@ fn a_relay_cannot_bring_back_an_earlier_invitations_device_that_was_removed() {
         world.crash(0);
         [1, first].into_iter().for_each(|it| lose(&mut world, it));
         let admin = if is_admin_new { replace(&mut world, "p0", 1) } else { 0 };
-        let package = world.requests.iter().find_map(|(by, it)| match &it.kind {
-            Some(request::Kind::Stock(it)) if *by == second => Some(it.last_resort.clone()),
-            _ => None,
-        });
-        world.tamper = Box::new(move |_, mut notice| {
-            if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
-                turn.seat.push(package.clone().unwrap());
-            }
-            vec![notice]
-        });
+        offer_in_every_turn(&mut world, second);
         assert!(matches!(world.grant(admin, group, Intent::Rotate), Outcome::Done { .. }));
         assert!(!is_in(&world, second, group));
     }
