@@ -22,5 +22,5 @@ If she has another device in the group, `devices` there shows what the returned 
 **Cost.** In a group where only admins add, the returned device waits for an admin on this release to connect. The roll calls its invitation spent, so that seat rests on the nodes' attestation alone.
 An addition that names the device by its id still fails.
 
-**Tests.** `a_device_that_has_been_off_for_over_a_year_can_be_added`, `a_device_can_be_added_for_as_long_as_it_is_valid` and `a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_or_shown_as_lacking`.
+**Tests.** `a_device_that_has_been_off_for_over_a_year_can_be_added`, `a_device_can_be_added_for_as_long_as_it_is_valid` and `a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_when_it_returns`.
 `so_can_one_whose_term_is_longer_than_the_default` was the expected failure.

@@ -12,7 +12,7 @@ use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Addition, Certificate, Newcomer};
 
 use super::moves::{Move, Task};
-use super::search::Search;
+use super::search::{Found, Search};
 use crate::origin::Origin;
 use crate::room::Room;
 use crate::state::Group;
@@ -31,8 +31,7 @@ const KEPT: usize = 256;
 pub(crate) struct Additions {
     kept: Vec<Kept>,
     search: Search,
-    /// Members that the search has found, and that have not had a turn since.
-    present: Vec<Origin>,
+    present: Found,
     /// Whether a turn of this epoch has carried any.
     handed: bool,
 }
@@ -106,7 +105,7 @@ impl Additions {
 
     pub(crate) fn note_present(&mut self, present: &[Origin]) {
         if self.ready().next().is_some() {
-            self.present.extend_from_slice(present);
+            self.present.note(present);
         }
     }
 
@@ -120,8 +119,7 @@ impl Additions {
         if self.ready().next().is_none() {
             return Move::Wait(None);
         }
-        present.retain(|origin| self.ready().any(|it| can_make(origin.device, it)));
-        let holder = present.pop();
+        let holder = present.take(|origin| self.ready().any(|it| can_make(origin.device, it)));
         self.present = present;
         holder.map_or_else(|| self.search.next(now), |it| Move::Invite(it, Task::Add))
     }

@@ -12,7 +12,7 @@ use hawser_protocol::roll::Roll;
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::moves::{Move, Task};
-use super::search::Search;
+use super::search::{Found, Search};
 use crate::origin::{Now, Origin};
 use crate::places::{Place, PlaceUpdates};
 use crate::room::Room;
@@ -54,8 +54,7 @@ pub(crate) struct Seatings {
     /// to commit for their sake.
     unfit: Devices,
     search: Search,
-    /// Members that are known to be online, and have not had a turn since.
-    present: Vec<Origin>,
+    present: Found,
     /// Whether a turn of this epoch has carried any.
     handed: bool,
 }
@@ -81,8 +80,7 @@ impl Seatings {
 
     pub(crate) fn note_present(&mut self, present: &[Origin]) {
         if !self.is_empty() {
-            self.present.retain(|old| present.iter().all(|new| new.device != old.device));
-            self.present.extend_from_slice(present);
+            self.present.note(present);
         }
     }
 
@@ -104,12 +102,12 @@ impl Seatings {
             }
         }
         if self.is_empty() || Roll::of(&tree.public).room() == Some(0) {
-            self.present = Vec::new();
+            self.present = Found::default();
             return Move::Wait(None);
         }
         let suits_all = self.suit(false);
         let is_able = |it: &Origin| is_reliable(it.device) && (suits_all || may_add(it.device));
-        match std::iter::from_fn(|| self.present.pop()).find(is_able) {
+        match self.present.take(is_able) {
             Some(holder) => Move::Invite(holder, Task::Add),
             None => self.search.next_within(EAGER_GAP, EAGER_SPAN, now.instant),
         }

@@ -6,7 +6,6 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{Close, Commit, LabelDigests, Policy, Who};
 use hawser_protocol::{GroupId, POLICY_EXTENSION, Trust};
-use hawser_sequencer::Origin;
 
 use super::people;
 use crate::epoch_recovery::inject;
@@ -70,9 +69,8 @@ fn can_appoint(world: &mut World, phone: usize, group: GroupId, person: &str) ->
 
 fn off_board_the_admin(world: &mut World, action: Action) {
     let close = world.authority.amend(account("p0"), action);
-    let operator = Origin { node: 0, session: 998, device: <_>::default(), near: true };
-    let host = &mut world.relay.host;
-    host.sequencer.handle_request(host.now, operator, close.into());
+    world.go_offline(0);
+    crate::roll::inject(world, None, close);
     world.run(20_000);
 }
 
@@ -90,6 +88,7 @@ fn the_successor_is_named_only_once_no_member_would_refuse_that() {
                     let admin = world.id(0);
                     world.phones[0].device.revoke(admin, world.now_ms);
                     world.run(20_000);
+                    world.go_offline(0);
                 }
             }
             let policy = world.view(1, group).policy().cloned();

@@ -76,6 +76,18 @@ fn a_member_who_stays_only_until_it_is_settled_seats_a_new_phone() {
     assert!(is_in(&world, new, group));
 }
 
+/// Bug LC3. A node that has not noticed the end of the member's last link answers the leader first.
+#[test]
+fn a_members_dead_session_does_not_keep_its_live_one_from_seating_a_new_phone() {
+    let (mut world, group) = closed_group();
+    lose(&mut world, 3);
+    [0, 2].into_iter().for_each(|it| world.go_offline(it));
+    world.relay.dead_sessions = vec![world.id(1); 2];
+    let new = replace(&mut world, "p3", 1);
+    world.run(20_000);
+    assert!(is_in(&world, new, group));
+}
+
 /// Bug GA1.
 #[test]
 fn a_device_enters_its_seats_and_shares_them_before_it_revokes_itself() {
@@ -247,7 +259,7 @@ fn offer_in_every_turn(world: &mut World, phone: usize) {
 
 /// Bug Y4.
 #[test]
-fn a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_or_shown_as_lacking() {
+fn a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_when_it_returns() {
     for has_another in [false, true] {
         let (mut world, group) = closed_group();
         let laptop = world.enrol("away");
@@ -265,13 +277,13 @@ fn a_device_whose_packages_have_expired_fails_no_addition_and_is_seated_or_shown
         world.run(60_000);
         world.go_online(1);
         world.settle();
-        world.relay.fail_over();
-        world.go_online(0);
-        world.run(60_000);
-        assert_eq!(is_in(&world, laptop, group), !has_another);
         if let Some(phone) = phone {
             assert_eq!(world.phones[phone].device.groups_without(world.id(laptop)).count(), 1);
         }
+        world.relay.fail_over();
+        world.go_online(0);
+        world.run(60_000);
+        assert!(is_in(&world, laptop, group));
     }
 }
 

@@ -29,6 +29,8 @@ pub(crate) struct Relay {
     pub(super) outbound: BTreeMap<u64, Vec<Notice>>,
     /// The groups whose Heads say that their leader is looking for a member.
     pub(crate) wanting_committers: Vec<GroupId>,
+    /// Devices that other nodes name as online, over links that have gone silent.
+    pub(crate) dead_sessions: Vec<DeviceId>,
     sessions: BTreeMap<u64, Session>,
     trust: Trust,
     start: Now,
@@ -42,6 +44,7 @@ impl Relay {
             host,
             outbound,
             wanting_committers: Vec::new(),
+            dead_sessions: Vec::new(),
             sessions,
             trust: authority.trust(),
         }
@@ -252,6 +255,10 @@ impl Relay {
                 }
             }
             Operation::PresenceQuery(group) => {
+                for (session, &device) in (1 << 32..).zip(&self.dead_sessions) {
+                    let origin = Origin { node: 0, session, device, near: true };
+                    self.host.sequencer.handle_present(self.host.now, group, &[origin]);
+                }
                 let head = self.host.sequencer.head(group);
                 let present = |id: &u64| self.sessions[id].cursors.get(&group).copied() == head;
                 let present = self.ready_sessions().into_iter().filter(present);
