@@ -4,6 +4,8 @@ Bug: K19
 
 Found by: the review of the project's own records at `414cbc76`.
 
+Open: If a group that 0.1.0 opened to removals loses its last admin while some members run an earlier release, it gets no successor unless a member that read the change on this release stays.
+
 **How it showed.** A group in which release 0.1.0 let anyone remove, and only admins post, after the upgrade. HAWSER_OLD is the folder of that release's programs.
 
 **Cause.** Such a group still has the rule by which anyone may remove an admin, and under that rule nobody succeeds her.
@@ -11,7 +13,10 @@ Found by: the review of the project's own records at `414cbc76`.
 **Fix.** Devices and relays now judge every new request as if that rule spared admins, and the commit that ends an admin's place names her successor and replaces the rule.
 Members still accept a commit under the old rule, so no verdict on an old log changes, and no mark in the commit is needed. The relay takes no more of those, but for a removal that it had accepted before the upgrade.
 
-**Cost.** In such a group, a device of an earlier release cannot commit the last admin's departure, and stops reading at that commit until it is upgraded. [HC5](hc5-k19s-commit-stops-older-devices.md) has narrowed this.
-A member and a captured relay together can still use the old rule, until an admin sets it again.
+That commit stopped devices of earlier releases ([HC5](hc5-k19s-commit-stops-older-devices.md)), so while the group has any, the succession [is deferred](../decisions/a-succession-waits-for-every-upgrade.md).
+Only a member that saw the deferral can end it. The others cannot tell the group from one that was founded without admins, and would have to take a relay's word.
+
+**Cost.** A member and a captured relay together can still use the old rule, until an admin sets it again.
 
 **Tests.** `where_an_earlier_release_let_anyone_remove_the_last_admin_is_spared_and_succeeded`. `where_anyone_may_remove_nobody_becomes_an_admin_by_removing_the_last` now expects that removal to be refused.
+`the_successor_is_named_although_no_upgraded_member_that_saw_the_admin_go_is_left` is expected to fail.

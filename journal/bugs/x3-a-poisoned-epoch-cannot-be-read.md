@@ -154,21 +154,36 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 - **An epoch that only its poisoner entered** stays closed. Only the poisoner's own messages are in it.
 - **It costs forward secrecy,** as a supplier cannot tell a victim from its thief. [SECURITY.md](../../SECURITY.md#delayed-messages-and-forward-secrecy) states how much.
 
+## A supplier that came after the gap began
+
+A later member has only the asker's word for which keys it held before the gap. So each Welcome now [hands over](../../crates/client/src/group/escrow/inherited.rs) the public side of the anchors that its committer has seen:
+the link's key and the tree hash, for its last 128 epochs in escrow. The newcomer checks the victim's path against those, and seals its answer to the whole anchor.
+
+The newcomer cannot check that list. An adder could forge a tree in which a stolen phone's leaf key is the only key that it lacks, be removed, and then open the epochs after its own removal. That would weaken removal.
+So the list counts only for the epochs before its adder is removed, rejoins or is reseated, and is never passed on.
+
+**The cost.** A Welcome to a group of up to 256 devices grows by 66 bytes for each such epoch, to at most 8.5 KB, which the newcomer keeps as long as its first epoch is in escrow. Larger groups send none.
+Whoever controls an adder while it commits, and later steals a phone that is then removed, can open that phone's silent epochs for as long as the adder kept its seat. The device's format changed.
+
+**Tests.** `any_member_can_answer_the_removed_victim_of_a_spoilt_commit` was the expected failure. `a_later_member_can_answer_after_its_adder_has_left` and
+`an_adders_word_gives_a_thief_nothing_and_nobody_an_epoch_that_the_adder_was_not_in` are new.
+
 ## What is left
 
-A victim that a *commit* cut off, and that is then removed, can be answered only by a member that was in the epoch before the gap. A later member has only the asker's word for which keys it held then.
-The device shows those messages as delayed, and after 60 days as undecryptable.
+A victim that a *commit* cut off, and that is then removed, can be answered only by a member that was in the epoch before the gap, or by one that such a member added. The second covers only the epochs until its adder went,
+and needs that adder to be honest and on this release. The device shows the other messages as delayed, and after 60 days as undecryptable.
 
 **Tried.** We had a later member seal its answer to the asker's leaf alone, which is the one key that it can check. The victim then read everything, and the expected failure below passed.
 But so did the thief of a removed phone: in `nor_does_it_get_any_epoch_from_a_later_member` he opened an epoch that the phone had read and erased. That weakens removal, so it was undone.
 
-No answer can be safe with today's trees. The later member's keys and tree are the same whether or not the asker entered its epochs, and a thief has the asker's leaf and signature keys.
+No answer for those can be safe with today's trees. The later member's keys and tree are the same whether or not the asker entered its epochs, and a thief has the asker's leaf and signature keys.
 It would take new evidence: a forward-secure signature key in every leaf, which each member updates in every epoch, or the log from before the later member joined. Neither was built.
+The first changes every kind of leaf and the saved keys, and helps no leaf of an earlier release. The second can be of any size, and a request has 64 KiB.
 
 A device that was added by a package whose secret it had erased also gets nothing once it is removed. It holds just what the thief of a phone that had joined by that package would.
 The [limits](../../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty key change has delayed are lost if their reader is removed first, and no honest member from before that change is left.
+Open: Messages that a faulty key change has delayed can be lost if their reader is removed first, and no honest member from before that change is left.
 
 ## The cost
 
@@ -196,6 +211,6 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../../crates/client/tests/core/epoch_recovery.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/client/tests/core/escrow.rs) plays the attacks.
-`any_member_can_answer_the_removed_victim_of_a_spoilt_commit` is the expected failure.
+`a_later_member_can_answer_for_the_epochs_after_its_adder_left` is the expected failure.
 
 **Checked independently.** The limits hold, but the last only for today's trees. Two fixes that change the format have not been built.

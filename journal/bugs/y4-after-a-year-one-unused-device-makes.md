@@ -16,8 +16,8 @@ A device makes a new one when it renews. The default term is now 730 days, and n
 **A longer term, or an earlier release's package.** Only the device can sign a package, and members refuse one that lasts over 730 days. We took that for a proof that no fix exists.
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) saw that it rules out only seating that device at once.
 
-An addition by name now passes over a device whose packages have expired, and reserves its owner's place. If that place is still empty when the device next stocks, the relay has a member who may add people seat it.
-If she has another device in the group, `devices` there shows what the returned one lacks, and `devices share` adds it. Post-dated packages were rejected, as they would not help an earlier release's device.
+An addition by name now passes over a device whose packages have expired, and reserves its owner's place. When the device next stocks, the relay has a member who may add people seat it.
+If she had a device in the group already, or one has been removed since, `devices` there shows what the returned one lacks, and `devices share` adds it. Post-dated packages were rejected, as they would not help an earlier release's device.
 
 **Cost.** In a group where only admins add, the returned device waits for an admin on this release to connect. The roll calls its invitation spent, so that seat rests on the nodes' attestation alone.
 An addition that names the device by its id still fails.

@@ -209,7 +209,7 @@ fn judge_change(
         return Err(Reason::Invalid.because("a rejoin or a reseat may not change the roll"));
     }
     let only_renames = only_renames(group, &policy, commit);
-    let is_late = names_late_successor(trust, group, &policy, commit);
+    let is_late = names_late_successor(trust, group, (&policy, &next_policy), commit);
     let chooses_policy =
         is_late || check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
     let sets_policy = commit.extension_change().is_some() && !only_renames;
@@ -267,13 +267,13 @@ fn only_renames(group: &PublicGroup, policy: &Policy, commit: &ValidatedCommit) 
 fn names_late_successor(
     trust: &Trust,
     group: &PublicGroup,
-    policy: &Policy,
+    (policy, proposed): (&Policy, &Policy),
     commit: &ValidatedCommit,
 ) -> bool {
     let Some(change) = commit.extension_change() else { return false };
     let closure = Warrants::carried_by(commit).revocations.pop();
     let is_set = |closure| {
-        policy.with_late_successor(group, closure).is_some_and(|next| {
+        policy.with_late_successor(group, closure, proposed.post()).is_some_and(|next| {
             change.extensions == LabelDigests::of(group.extensions()).to_extensions(&next)
                 && next.has_admin_in(commit.next())
         })

@@ -40,17 +40,20 @@ impl Policy {
     }
 
     /// The policy of a [late](Succession::Late) succession, if the group can have one now. The last
-    /// admin's `closure` may name the successor. Its signature is not checked.
+    /// admin's `closure` may name the successor. Its signature is not checked. The deferral let
+    /// anyone post, and `post` is the rule from before.
     pub fn with_late_successor(
         &self,
         group: &PublicGroup,
         closure: Option<&Revocation>,
+        post: Who,
     ) -> Option<Self> {
         if self.remove() != Who::Anyone || self.has_admin_in(group) || !is_accepted_in(group, &[]) {
             return None;
         }
         let named = Vec::from_iter(closure.into_iter().flat_map(Revocation::successors));
         let mut next = Self { remove: Who::AnyoneSparingAdmins.into(), ..self.clone() };
+        next.set_post(post);
         next.admins.push(Roll::of(group).successor(&named, &[])?);
         Some(next)
     }

@@ -37,6 +37,8 @@ pub(super) enum Edit {
 pub(super) struct Deferred {
     /// The last admin's encoded closure, if it names successors.
     pub(super) closure: Option<Vec<u8>>,
+    /// Whether only admins could post until then.
+    pub(super) restricts_posts: bool,
 }
 
 impl From<PolicyEdit> for Edit {
@@ -51,7 +53,7 @@ impl From<PolicyEdit> for Edit {
 impl Edit {
     /// The closure that its commit must carry.
     pub(super) fn closure(&self) -> Option<Revocation> {
-        let Self::Successor(Deferred { closure }) = self else { return None };
+        let Self::Successor(Deferred { closure, .. }) = self else { return None };
         Revocation::decode(closure.as_deref()?).ok()
     }
 
@@ -86,9 +88,13 @@ impl Edit {
                 let remove = Who::AnyoneSparingAdmins.into();
                 return Ok(Policy { remove, ..roster.policy().clone() });
             }
-            Self::Successor(_) => {
-                let next =
-                    roster.policy().with_late_successor(roster.public(), self.closure().as_ref());
+            Self::Successor(deferred) => {
+                let post = if deferred.restricts_posts { Who::Admins } else { Who::Anyone };
+                let next = roster.policy().with_late_successor(
+                    roster.public(),
+                    self.closure().as_ref(),
+                    post,
+                );
                 return next.ok_or_else(|| Reason::Forbidden.because("a member would refuse that"));
             }
             Self::Parts { rules, promote, demote } => (rules, promote, demote),

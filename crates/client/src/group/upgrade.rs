@@ -50,8 +50,10 @@ impl Group {
                 |admin| revocations.iter().find(|it| it.closed_account() == Some(admin));
             let mut closures = admins.iter().copied().filter_map(closure_of);
             let closure = closures.find(|it| it.successors().next().is_some());
-            self.intents.succession =
-                Some(Deferred { closure: closure.map(Revocation::encode_to_vec) });
+            self.intents.succession = Some(Deferred {
+                closure: closure.map(Revocation::encode_to_vec),
+                restricts_posts: before.policy().post() == Who::Admins,
+            });
             cx.touch(Part::Succession);
         }
         let accepts = |it: &Roster| succession::is_accepted_in(it.public(), &[]);
@@ -71,5 +73,13 @@ impl Group {
         self.intents.succession.is_some()
             && !self.is_leaving(me)
             && leaf().is_some_and(|it| !succession::is_accepted_by(it))
+    }
+
+    /// Whether a commit that this device is about to make may end its right to post, which it has
+    /// only because the succession was deferred.
+    pub(super) fn is_restricting_posts(&self, me: DeviceId) -> bool {
+        let is_naming = || self.intents.begun().any(|it| !it.aim.is_users());
+        self.intents.succession.as_ref().is_some_and(|it| it.restricts_posts)
+            && (self.holds_up_succession(me) || is_naming())
     }
 }

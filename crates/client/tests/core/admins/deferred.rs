@@ -95,12 +95,17 @@ fn the_successor_is_named_only_once_no_member_would_refuse_that() {
             assert_eq!(policy, Some(Policy::open()), "earlier releases refuse that commit");
             [1, 2].into_iter().for_each(|phone| world.crash(phone));
             match is_upgraded {
-                true => world.go_online(3),
+                true => {
+                    world.send(3, group, "unauthorised");
+                    world.go_online(3);
+                }
                 false => _ = world.grant(1, group, Intent::Remove(vec![world.id(3)])),
             }
             world.run(60_000);
             for phone in [1, 2].into_iter().chain(is_upgraded.then_some(3)) {
                 assert_eq!(world.view(phone, group).admins(), people(heir));
+                assert_eq!(world.view(phone, group).policy().unwrap().post(), Who::Admins);
+                assert!(world.phones[phone].heard(group).is_empty());
                 assert!(matches!(world.grant(phone, group, Intent::Rotate), Outcome::Done { .. }));
             }
         }
