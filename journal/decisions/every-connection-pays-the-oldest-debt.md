@@ -4,6 +4,7 @@
 and left their queued messages unsent ([V15](../bugs/v15-send-left-other-groups-work-queued.md)). [N410](../bugs/n410-a-previewed-backlog-expires.md) was the same fault in the named group. Loopback hid it, since a backlog arrived while the command did its own work.
 
 **The rule.** A group is *overdue* if the device has yet to join it, or may lack a record that is over an hour old. `Client::close` and the command line's one exit stay while any group is overdue and something is arriving.
+After 2 s the relays are asked to hold the rest, and a backlog that they hold is not overdue ([VB5](../bugs/vb5-the-guide-says-that-send-waits-for.md)).
 A command names the groups that it has had to leave so. Within a connection, the commits that are nearest to expiring are fetched first.
 
 An unread record is no older than the last that was read, by the log's time. Until a relay has shown a backlog, it is also no older than the last catching up, by the device's clock. Both were saved already.

@@ -27,4 +27,8 @@ def old_backlog(make):
     send(make, "another group's backlog is a day old", 1)
 
 
-main(control, old_backlog)
+def older_backlog(make):
+    send(make, "another group's backlog is 16 days old", 16)
+
+
+main(control, old_backlog, older_backlog)

@@ -79,7 +79,7 @@ impl Client {
 #[uniffi::export]
 impl Client {
     /// Disconnects, and returns once the folder is free. What is queued goes out after the next open.
-    /// While connected, it first fetches unread messages that are over an hour old, which might expire.
+    /// While connected, it first fetches unread messages that are over an hour old, or has the relays hold them.
     pub async fn stop(&self) {
         let closing = async {
             self.0.clone().close().await;

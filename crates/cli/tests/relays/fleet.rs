@@ -141,7 +141,9 @@ impl Fleet {
         let flags = ["-shared", "-fPIC", "-U_FORTIFY_SOURCE", source, "-ldl", "-o"];
         assert!(Command::new("cc").args(flags).arg(&library).status().unwrap().success());
         fs::write(&clock, [0; 8]).unwrap();
-        self.environment = vec![("LD_PRELOAD", library), ("HAWSER_SHIM_CLOCK", clock)];
+        let earlier = self.environment.extract_if(.., |it| it.0 == "LD_PRELOAD").map(|it| it.1);
+        let libraries = std::env::join_paths(earlier.chain([library])).unwrap();
+        self.environment.extend([("LD_PRELOAD", libraries.into()), ("HAWSER_SHIM_CLOCK", clock)]);
         self
     }
 

@@ -7,6 +7,7 @@ use hawser_protocol::wire::Payload;
 use crate::backlogs::fill;
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
+use crate::networks::{enrol_as, named_with, thin_proxy};
 
 const UNLIMITED: &str = "[limits]\nrequests_per_s = 999999\nrequest_kib_per_s = 999999";
 /// Far more than a device reads while one message is saved.
@@ -55,6 +56,35 @@ fn whatever_connects_reads_other_groups_old_backlogs_or_warns_of_them() {
     for member in [bram, chidi, dana] {
         assert_eq!(said(&member.timeline("Busy")).len(), BACKLOG + 1);
     }
+}
+
+/// Bug VB5. The backlog would take minutes on that link.
+#[test]
+fn a_send_leaves_a_long_backlog_with_the_relays_which_keep_it_past_the_retention_period() {
+    let fleet = named_with(1, UNLIMITED).with_movable_clock().launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| enrol_as(&fleet, name));
+    ["Busy", "Quiet"].into_iter().for_each(|name| _ = create(&bram, &[name, "ada"]));
+    fill(&ada, "Busy", BACKLOG, 100);
+
+    let proxy = thin_proxy(&fleet);
+    for day in [10.0, 12.0] {
+        fleet.skip_to(day);
+        eventually("a send that leaves nothing at risk", || {
+            let mut send = bram.command(&["send", "Quiet", "all is well", "--timeout=1h"]);
+            let sent = send.env("HTTPS_PROXY", &proxy).output().unwrap();
+            assert!(sent.status.success(), "{sent:?}");
+            (!String::from_utf8_lossy(&sent.stderr).contains("yet to catch up")).then_some(())
+        });
+    }
+    fleet.signal(0, "STOP");
+    let read = bram.command(&["read", "Busy", "--all", "--timeout=1ms"]).output().unwrap();
+    fleet.signal(0, "CONT");
+    assert!(read.status.success(), "{:?}", String::from_utf8_lossy(&read.stderr));
+    assert!(String::from_utf8_lossy(&read.stdout).lines().count() < BACKLOG, "a send has stayed");
+
+    fleet.skip_to(40.0);
+    ada.ok(&["send", "Busy", "later"]);
+    assert_eq!(said(&bram.timeline("Busy")).len(), BACKLOG + 1);
 }
 
 /// Bugs V15 and F21.

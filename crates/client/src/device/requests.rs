@@ -317,21 +317,46 @@ impl Device {
     /// Makes, renews or ends the hold. The last two let the relays drop what is overdue, so they wait
     /// until that has been fetched.
     pub(super) fn advance_hold(&mut self) {
+        let (leaves_ms, now_ms) = (self.inbox.hold.leaves_ms, self.cx.now_ms);
+        self.wake_by(leaves_ms.filter(|it| *it > now_ms));
+        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        self.inbox.hold.is_leaving =
+            leaves_ms.is_some_and(|it| it <= now_ms) && unsettled.any(|it| it.is_behind());
         let Some(left_ms) = self.inbox.hold.left_ms(&self.cx) else { return };
         if left_ms > 0 {
             return self.wake_by(Some(self.cx.now_ms + left_ms));
         }
-        let is_fetching =
-            |it: &Group| !it.consent.blocks() && (it.is_behind() || it.is_fetching_tree());
+        let is_fetching = |it: &Group| {
+            let is_due = it.is_behind() && !self.inbox.hold.would_cover(it, &self.cx);
+            !it.consent.blocks() && (is_due || it.is_fetching_tree())
+        };
         let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let is_fetching = unsettled.any(|it| is_fetching(it));
         if !self.inbox.hold.exists() {
             self.inbox.hold.send(&mut self.cx);
         } else if self.inbox.hold.take_question() {
             self.inbox.backlog.await_all();
-        } else if !self.awaits_offers() && !unsettled.any(|it| is_fetching(it)) {
+        } else if !self.awaits_offers() && !is_fetching {
             self.inbox.hold.send(&mut self.cx);
         }
         self.repeat_by(self.inbox.hold.repeat.deadline());
+    }
+
+    /// Has the relays hold whatever backlogs are still unread at this time.
+    #[cfg(feature = "native")]
+    pub(crate) fn leave_backlogs_at(&mut self, time_ms: u64, now_ms: u64) {
+        self.inbox.hold.leaves_ms = Some(time_ms);
+        self.look_ahead(now_ms);
+    }
+
+    /// Whether they hold this group's, and nothing in it calls for a rejoin.
+    #[cfg(feature = "native")]
+    pub(crate) fn may_leave_backlog(&self, id: GroupId) -> bool {
+        let (hold, Some(group)) = (&self.inbox.hold, self.groups.get(&id)) else { return false };
+        hold.exists()
+            && !self.awaits_hold()
+            && hold.would_cover(group, &self.cx)
+            && !group.view(id).has_unproved_keys()
     }
 
     /// Whether the relays have yet to confirm a change to the hold.

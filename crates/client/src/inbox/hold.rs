@@ -1,4 +1,4 @@
-//! Having the relays keep what paused requests have left there.
+//! Having the relays keep what paused requests, and programs that are ending, have left there.
 //!
 //! A record may be nearly [overdue](super::overdue) when the device goes, and the device may then stay
 //! away for the whole retention period. So it asks for a hold, and renews or ends that once a day.
@@ -6,6 +6,7 @@
 use hawser_protocol::wire::{self, Refusal};
 
 use crate::context::Context;
+use crate::group::Group;
 use crate::retry_timer::RetryTimer;
 
 /// The hold, as far as this connection has shown it.
@@ -15,6 +16,9 @@ pub(crate) struct Hold {
     held_ms: Option<u64>,
     /// Whether any request is paused.
     pub(super) is_wanted: bool,
+    /// From when the program would rather end than read its backlogs, and whether it has any then.
+    pub(crate) leaves_ms: Option<u64>,
+    pub(crate) is_leaving: bool,
     /// Whether the offers have been asked for, among which any unopened request would be.
     has_asked: bool,
     is_sent: bool,
@@ -23,18 +27,25 @@ pub(crate) struct Hold {
 
 impl Hold {
     pub(crate) fn handle_ready(&mut self, held_ms: Option<u64>) {
-        *self = Self { held_ms, is_wanted: self.is_wanted, ..Self::default() };
+        let Self { is_wanted, leaves_ms, is_leaving, .. } = *self;
+        *self = Self { held_ms, is_wanted, leaves_ms, is_leaving, ..Self::default() };
     }
 
     /// How long it is until the hold is to be made, renewed or ended.
     pub(crate) fn left_ms(&self, cx: &Context) -> Option<u64> {
-        let held_ms = self.held_ms.filter(|_| self.is_wanted || self.exists())?;
+        let held_ms =
+            self.held_ms.filter(|_| self.is_wanted || self.is_leaving || self.exists())?;
         let step_ms = cx.retention.presented.hold_step_ms(cx.log_ms());
         Some(held_ms.saturating_add(step_ms).saturating_sub(cx.log_ms()).min(step_ms))
     }
 
     pub(crate) fn exists(&self) -> bool {
         self.held_ms > Some(0)
+    }
+
+    /// Whether the program is ending, and a hold from now would keep all of this group's backlog.
+    pub(crate) fn would_cover(&self, group: &Group, cx: &Context) -> bool {
+        self.is_leaving && super::overdue::left_ms(group, cx) > Some(0)
     }
 
     /// Whether the offers have yet to be asked for, which the caller then does.
@@ -44,7 +55,10 @@ impl Hold {
 
     pub(crate) fn send(&mut self, cx: &mut Context) {
         if !std::mem::replace(&mut self.is_sent, true) {
-            cx.request(wire::Hold { is_wanted: self.is_wanted }, &mut self.repeat);
+            cx.request(
+                wire::Hold { is_wanted: self.is_wanted || self.is_leaving },
+                &mut self.repeat,
+            );
         }
     }
 

@@ -47,7 +47,11 @@ impl Handle {
 
     pub(super) async fn catch_up_on_overdue(&self) -> Result<(), Error> {
         let wait = OverdueWait::default();
-        self.ask(move |_, reply| Question::Overdue(wait, reply)).await
+        self.ask(move |session, reply| {
+            let now_ms = session.now_ms();
+            Question::Overdue(wait.begin(&mut session.device, now_ms), reply)
+        })
+        .await
     }
 
     pub(super) async fn stop_at_once(&self) {

@@ -6,7 +6,8 @@ use super::catch_up::overdue_groups;
 use super::{Client, Error};
 
 impl Client {
-    /// The groups that the device has yet to join, or in which it may lack a record over an hour old.
+    /// The groups that the device has yet to join, or in which it may lack a record over an hour old
+    /// that the relays have not agreed to hold for it.
     pub async fn overdue(&self) -> Result<Vec<GroupId>, Error> {
         self.inspect(|device| overdue_groups(device).map(|it| it.id()).collect()).await
     }

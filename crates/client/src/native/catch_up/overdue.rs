@@ -10,6 +10,8 @@ use crate::{Device, GroupView, Status};
 
 /// Younger records may be left to the next connection.
 const OVERDUE_MS: u64 = 60 * 60 * 1000;
+/// Older ones are read for so long. Then the relays are asked to hold the rest, as far as they can.
+const READING_MS: u64 = 2000;
 /// How long catching up may stand still before it is left to the next connection too.
 const STALL: Duration = Duration::from_secs(5);
 
@@ -18,6 +20,13 @@ const STALL: Duration = Duration::from_secs(5);
 pub(in crate::native) struct OverdueWait(Arc<Mutex<Option<(u64, Instant)>>>);
 
 impl OverdueWait {
+    pub(in crate::native) fn begin(self, device: &mut Device, now_ms: u64) -> Self {
+        if overdue_groups(device).next().is_some() {
+            device.leave_backlogs_at(now_ms + READING_MS, now_ms);
+        }
+        self
+    }
+
     pub(in crate::native) fn is_over(&self, device: &Device) -> bool {
         let (mut last, now) =
             (self.0.lock().unwrap_or_else(PoisonError::into_inner), progress(device));
@@ -32,7 +41,9 @@ impl OverdueWait {
 
 pub(in crate::native) fn overdue_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
     let is_old = |it: &GroupView| {
-        it.status() == Status::Joining || device.unread_age_ms(it.id()) > Some(OVERDUE_MS)
+        it.status() == Status::Joining
+            || (device.unread_age_ms(it.id()) > Some(OVERDUE_MS)
+                && !device.may_leave_backlog(it.id()))
     };
     device.groups().filter(is_old).filter(|it| !is_caught_up(device, *it))
 }
