@@ -82,7 +82,7 @@ impl<'a> Roll<'a> {
     /// reserved. No device may have been removed from that place, as this could be the one.
     pub fn is_reserved_for(self, certificate: &Certificate, time_ms: u64) -> bool {
         let grant = &certificate.grant;
-        let issued_ms = grant.valid_until_ms.saturating_sub(grant.term_ms);
+        let issued_ms = grant.issued_ms();
         issued_ms.saturating_add(LEAST_ABSENCE_MS) <= time_ms
             && self.0.member_by_id(certificate.device().into()).is_none()
             && self.entry(grant.account).is_some_and(|entry| {
