@@ -3,8 +3,8 @@
 **The problem.** Release 0.1.0 wrote a rule by which anyone may remove an admin. When the last admin of such a group goes, `414cbc76` accepts one policy, which has no admin, and none after it.
 Naming a successor stopped those devices, which then lost what expired ([HC5](../bugs/hc5-k19s-commit-stops-older-devices.md)). Naming none was [K19](../bugs/k19-a-group-that-0-1-0-opened.md).
 
-**The rule.** A leaf of this release lists a capability, which an older leaf gains at its next change of key. If every leaf that stays has it, the successor is named at once. Otherwise the commit sets the policy that `414cbc76` expects.
-Each member that sees this remembers who could post, and the closure if that names successors. It commits at once if its own leaf lacks the capability. When the last older leaf has gone, it asks to name the successor and restore the rule on posts.
+**The rule.** A leaf of this release lists a capability, which an older leaf gains at its next change of key. In a group with no admin, an upgraded device makes that at once. If every leaf that stays has it, the successor is named at once. Otherwise the commit sets the policy that `414cbc76` expects.
+Each member that sees this remembers who could post, and the closure if that names successors. When the last older leaf has gone, it asks to name the successor and restore the rule on posts.
 
 Members accept that commit in any group that has no admin, as newcomers must reach the same verdict. The successor must be the person of longest standing, or one that a closure by the authority names.
 The relays take it only after a deferral. They note one by logging the successor's rule on removals in their own copy of the policy, so their format is as it was.

@@ -15,7 +15,7 @@ use crate::intent::IntentId;
 #[derive(Debug, Default)]
 pub(super) struct Agenda<'a> {
     pub(super) rotate: bool,
-    /// It takes a commit by this device, to take back an Addition, settle a Reservation or show an upgrade.
+    /// It takes a commit by this device, to take back an Addition or to settle a Reservation.
     pub(super) must_commit: bool,
     pub(super) add: BTreeMap<DeviceId, &'a KeyPackage>,
     /// A device that is leaving names itself.

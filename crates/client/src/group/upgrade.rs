@@ -67,12 +67,13 @@ impl Group {
         }
     }
 
-    /// Whether a deferred succession waits for this device's leaf to show that it has been upgraded.
+    /// Whether a deferred succession may be waiting for this device's leaf to show that it has been
+    /// upgraded. An earlier release remembers no deferral.
     pub(super) fn holds_up_succession(&self, me: DeviceId) -> bool {
-        let leaf = || self.roster().and_then(|it| it.member(me));
-        self.intents.succession.is_some()
+        let Some(roster) = self.roster() else { return false };
+        (self.intents.succession.is_some() || roster.policy().admins.is_empty())
+            && roster.member(me).is_some_and(|it| !succession::is_accepted_by(it))
             && !self.is_leaving(me)
-            && leaf().is_some_and(|it| !succession::is_accepted_by(it))
     }
 
     /// Whether a commit that this device is about to make may end its right to post, which it has
