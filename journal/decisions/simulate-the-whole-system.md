@@ -113,7 +113,7 @@ The usual checks assume two fixed phones for each person, and that every intent 
 Its first 1,500 seeds found [SP1](../bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md), and that the first fix of Y11 across a failover refused a device's reports for ten minutes if its idea of the log's time was behind.
 Later ones found that a group whose admins are all blocked could wake a phone that would then hide it.
 
-One of 3,000 seeds is unexplained: in 3402 at `a8b41e44`, a new device had no seat after 90 s. The group's only member had left a silent link, so its Turns may have gone to the dead session, which its relay keeps for 180 s.
+In one of 3,000 seeds a new device had no seat after 90 s, because [its Turns went to a member's dead session](../bugs/lc3-a-few-simulator-seeds-fail-untraced.md).
 
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.

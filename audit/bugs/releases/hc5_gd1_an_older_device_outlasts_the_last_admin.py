@@ -27,12 +27,13 @@ def scene(make, round_trip_ms):
         alarms = [it["reason"] for it in cy.troubles(group)]
         expect("P9", f"{label}: the older device reads on, with no alarm", "after" in cy.texts(group) and not alarms, alarms)
         cy.say(group, "from the older device")
-    cy.command[0] = NEW
-    cy.must("status")
+    for it in cy, ed:
+        it.command[0] = NEW
+        it.must("status")
+    heirs = {queued: [["bo"], ["cy"], ["di"]], handed: [["ed"]], named: [["cy"]]}
     for label, group in groups.items():
         admins = di.must("policy", group)[0]["admins"]
-        is_right = admins == ["cy"] or (group != named and admins == ["di"])
-        expect("D117", f"{label}: there is a successor once that device is upgraded", is_right and not cy.troubles(group), admins)
+        expect("D117", f"{label}: there is a successor once all are upgraded", admins in heirs[group] and not cy.troubles(group), admins)
 
 
 def near(make):
