@@ -89,16 +89,15 @@ impl Group {
         if exit.is_none() || has_rejoined {
             self.delayed.resume(cx);
         }
-        if has_rejoined && self.escrow.since.is_none() {
-            // It may be the only one to enter this epoch, so it supplies whatever its settings.
-            (self.escrow.since, exit) = (Some(roster.epoch()), None);
+        if has_rejoined {
+            // It may be the only one to enter this epoch, so it supplies whatever its settings. It
+            // seals afresh, as it may have dropped the seals with which its chain began.
+            self.escrow.since.get_or_insert(roster.epoch());
+            exit = None;
         }
         let Some(secret) = self.keys_mut().and_then(|it| it.keys.take_epoch_secret()) else {
             return;
         };
-        if self.is_replaying_without_messages() {
-            return;
-        }
         // The secret of a key package outlasts its leaf, and opens the Welcome. So the chain of masks
         // ends with that leaf, or this device's disk would open every epoch since.
         let is_packaged = |it: &hawser_mls::Member| {

@@ -361,6 +361,15 @@ impl Escrow {
         pending.into_keys().for_each(|device| cx.touch(Part::Want(device)));
     }
 
+    /// For a device that has missed the messages which show a seal to be needless. A stolen leaf would
+    /// then open a past epoch, whereas a mask serves only somebody who has the epoch before it.
+    pub(super) fn drop_seals(&mut self, cx: &mut Scope) {
+        for (device, debt) in self.debts.iter_mut().filter(|it| !it.1.seals.is_empty()) {
+            debt.seals.clear();
+            cx.touch(page_of(*device));
+        }
+    }
+
     fn debt(&mut self, device: DeviceId, cx: &mut Scope) -> &mut Debt {
         cx.touch(page_of(device));
         self.debts.entry(device).or_default()

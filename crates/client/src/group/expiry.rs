@@ -250,15 +250,10 @@ impl Group {
             self.give_up_left(u64::MAX, cx);
             self.handle_record(commit, shelf, cx);
         }
-        if self.is_replaying_without_messages() {
-            self.escrow.clear(cx);
+        if self.prefetch.replays_until.is_some() && self.is_blind() {
+            self.escrow.drop_seals(cx);
         }
         self.roster().map(Roster::epoch) > epoch
-    }
-
-    /// Messages limit what escrow hands over, so nothing is kept in escrow while this holds.
-    pub(super) fn is_replaying_without_messages(&self) -> bool {
-        self.prefetch.replays_until.is_some() && self.is_blind()
     }
 
     /// The page of saved commits that [`Self::replay`] or the lead is waiting for.

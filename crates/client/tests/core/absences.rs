@@ -6,7 +6,7 @@ use hawser_protocol::wire::{Reason, Subject};
 
 use crate::epoch_recovery::{come_back, say, spoiling};
 use crate::rejoining::assert_whole;
-use crate::world::{Crash, World};
+use crate::world::{Crash, DAY_MS, World};
 
 const READER: usize = 1;
 
@@ -68,6 +68,41 @@ fn a_spoilt_welcome_loses_nothing_that_is_kept_however_old_it_is() {
     pass(&mut world, group, 0, 13);
     come_back(&mut world, [READER]);
     assert_eq!(world.phones[READER].heard(group), ["young", "young"]);
+}
+
+/// The reader's commit or Welcome is spoilt. It rejoins and asks, but the other is away for 33 days.
+fn wait_for_late_suppliers(is_by_welcome: bool) {
+    let (mut world, group) = away(2 - usize::from(is_by_welcome));
+    world.grant(0, group, Intent::Rotate);
+    let epoch = world.view(0, group).epoch().unwrap();
+    spoiling(&mut world).borrow_mut().insert(epoch + 1, [READER].into());
+    let change = if is_by_welcome { Intent::Add(vec![world.id(READER)]) } else { Intent::Rotate };
+    world.grant(0, group, change);
+    say(&mut world, 0, group, "delayed");
+    world.go_offline(0);
+    world.witness = READER;
+    for _ in 0..3 {
+        come_back(&mut world, [READER]);
+        world.grant(READER, group, Intent::Rotate);
+        world.go_offline(READER);
+        world.skip_days(11);
+    }
+    come_back(&mut world, 0..2);
+    world.run(2 * DAY_MS);
+    assert_eq!(world.phones[READER].heard(group), ["delayed"], "it is lost");
+}
+
+/// Bug JE4.
+#[test]
+fn a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_commits_epoch() {
+    wait_for_late_suppliers(false);
+}
+
+/// What is left of bug JE4.
+#[test]
+#[should_panic = "it is lost"]
+fn a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_welcomes_epoch() {
+    wait_for_late_suppliers(true);
 }
 
 #[test]
