@@ -300,15 +300,15 @@ Each says whether a fix has been tried since `414cbc76`.
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
-- [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HC5, GD1: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md) (tried)
 - [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md) (tried)
+- [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md) (tried)
+- [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md) (not reached)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
+- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
-- [LC3: A few of the simulator's seeds fail, untraced](bugs/lc3-a-few-simulator-seeds-fail-untraced.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -332,7 +332,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
-- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (not reached)
+- [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 
 ### Fixed
@@ -464,6 +464,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GC8: One empty disk dated all to 1970](bugs/gc8-one-empty-disk-dated-all-to-1970.md)
 - [GD2: A phone that was switched off kept an earlier invitation's device out](bugs/gd2-a-phone-that-was-off-kept-another-out.md)
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
+- [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
 - [H3: Revoking one's own devices hung every relay](bugs/h3-revoking-ones-own-devices-hung-every-relay.md)
@@ -485,6 +486,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC2: `revoke-operators` goes by one machine's clock](bugs/hc2-revoke-operators-goes-by-one-clock.md)
 - [HC3: After a restore from before the cluster grew, devices add nobody](bugs/hc3-a-restore-from-before-growth.md)
 - [HC4: Devices can take a minority's word for a device list](bugs/hc4-devices-count-too-few-nodes.md)
+- [HC5, GD1: K19's commit makes older devices accuse the relay](bugs/hc5-k19s-commit-stops-older-devices.md)
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [HD1, HD3: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
@@ -540,7 +542,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K15: Members who connected only briefly never seated a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md)
 - [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
-- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md)
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
@@ -550,6 +551,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K28: Some figures and verdicts in the guides are out of date](bugs/k28-some-figures-and-verdicts-in-the-guides.md)
 - [LC1: `resume` took old disks for recent ones just after their start](bugs/lc1-resume-took-old-disks-just-after-their-start.md)
 - [LC2: The audit had fallen behind the fixes](bugs/lc2-the-audit-had-fallen-behind-the-fixes.md)
+- [LC3: A few of the simulator's seeds fail, untraced](bugs/lc3-a-few-simulator-seeds-fail-untraced.md)
 - [LC4: A backlog can fill a phone again after its group has been left](bugs/lc4-a-backlog-can-fill-a-phone-again-after-a-leave.md)
 - [LC5: A QUIC dial that fell silent held a device for two minutes](bugs/lc5-a-dial-that-fell-silent-held-a-device.md)
 - [LD1: The checker blamed the relays for the wait of a device that never had a seat](bugs/ld1-the-checker-blamed-the-relays-for-a-seatless-wait.md)
