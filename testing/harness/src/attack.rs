@@ -143,7 +143,12 @@ fn attack(
         return None;
     }
     let mut guesses = 0;
-    let affordable = commits.take_while(|commit| {
+    // A last resort's key package can give the device a new seat with the leaf key of its first.
+    let had_key = |key: &[u8]| copies.iter().any(|it| it.own_member().encryption_key() == key);
+    let reseats = |commit: &ValidatedCommit| {
+        commit.added().iter().any(|it| it.member.id() == me && had_key(it.member.encryption_key()))
+    };
+    let affordable = commits.take_while(|it| !reseats(it)).take_while(|commit| {
         let before = guesses;
         guesses += commit.path_encryptions() * loot.private_keys();
         before < GUESSES

@@ -349,8 +349,8 @@ impl Seat {
                     around.counters.finish_one();
                 }
             }
-            // A newcomer whose Welcome was poisoned may first enter by a reseat.
-            Via::Commit(change) if self.roster != Roster::default() => {
+            // A victim of poison enters by a reseat, and has missed the changes before that.
+            Via::Commit(change) if self.roster != Roster::default() && epoch == self.epoch + 1 => {
                 numbers(&change.removed).into_iter().for_each(|it| self.roster.remove(it));
                 numbers(&change.added).into_iter().for_each(|it| self.roster.add(it));
             }
