@@ -11,6 +11,6 @@ In twelve traced runs, the five that had filled at 23.5 MB or less ran out again
 
 **Fix.** Once a group is both empty and being left, in either order, while the app is offline to make room, the app stores no more messages of it. The test's quota, which had been raised to 27 MB, is 24 again.
 
-**Cost.** The backlog is still downloaded. If the leave is then refused, what came meanwhile is gone ([DD6](dd6-the-web-app-dropped-messages-for-a-refused-leave.md)).
+**Cost.** The backlog is still downloaded. Nothing is dropped until the relays have confirmed the leave ([DD6](dd6-the-web-app-dropped-messages-for-a-refused-leave.md)).
 
 **Test.** That test, which now also runs with 22 MB. It sends 80 more messages, as without those it passed once at 22 MB with no fix.

@@ -22,6 +22,13 @@ fn awaits_removal(device: &Device, group: GroupId) -> bool {
     device.group(group).is_some_and(|it| it.status() != Status::Removed && has_left(device, it))
 }
 
+/// Whether a leave can no longer be refused. The end of the seat does not show that while the leave is
+/// pending, as the user may have been added again.
+fn is_leave_final(device: &Device, group: GroupId) -> bool {
+    let is_done = |it: GroupView| it.status() == Status::Removed && !it.is_leaving(device.id());
+    device.group(group).is_some_and(|it| it.is_leave_confirmed() || is_done(it))
+}
+
 fn is_leaving(device: &Device, group: GroupId) -> bool {
     device
         .group(group)
@@ -41,14 +48,16 @@ impl AbandonedGroups {
         }
     }
 
-    /// Takes each new entry, and returns whether it belongs in the history.
-    pub(crate) fn admits(&mut self, entry: &Entry) -> bool {
+    /// Takes each new entry, and returns whether it belongs in the history. All do until the relays
+    /// have confirmed the leave, as it may yet be refused.
+    pub(crate) fn admits(&mut self, device: &Device, entry: &Entry) -> bool {
         if let Kind::Removed { .. } = entry.kind {
             self.0.remove(&entry.group.to_string());
         }
         self.0.is_empty()
             || entry.incoming().is_none()
             || !self.0.contains(&entry.group.to_string())
+            || !is_leave_final(device, entry.group)
     }
 
     /// Call this after each batch of entries, as a leave may have been refused.

@@ -164,7 +164,9 @@ impl Phone {
                     let name = self.device.group(entry.group).map_or("", |it| it.latest_name());
                     self.notes.undone.push(format!("{name}: {reason}"));
                 }
-                if self.notes.abandoned.admits(&entry) && self.notes.deleted.admits(&entry) {
+                if self.notes.abandoned.admits(&self.device, &entry)
+                    && self.notes.deleted.admits(&entry)
+                {
                     let position = self.history.push(entry.clone());
                     self.note_entry(position, &entry);
                     self.note_file(position, &entry);

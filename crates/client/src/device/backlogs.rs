@@ -4,6 +4,7 @@
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
 //! The commits that are nearest to expiring go first, since the connection may end at any moment.
 //! Long backlogs also wait while a group's newest messages are read ahead, or a reply is sent.
+//! A group's own waits for the answer to a leave, which tells the application whether to store it.
 //!
 //! The relays keep commits for years, so none of that is worth a user's wait. While something is queued
 //! behind a backlog, other groups fetch commits only for a lookahead.
@@ -90,7 +91,8 @@ impl Device {
                 else {
                     continue;
                 };
-                if fetching == 0 && !(is_lead_urgent && group.yields_to_leads()) {
+                let must_wait = (is_lead_urgent && group.yields_to_leads()) || group.awaits_leave();
+                if fetching == 0 && !must_wait {
                     group.resume_feed();
                     self.advance_group(id);
                 }

@@ -145,6 +145,10 @@ impl Group {
         self.intents.has_unconfirmed_removal()
     }
 
+    pub(crate) fn awaits_leave(&self) -> bool {
+        self.intents.awaits_leave()
+    }
+
     pub(crate) fn look_for_members(&mut self, people: Vec<String>) {
         self.intents.queries.look_for(people);
     }

@@ -23,6 +23,8 @@ use crate::store::Part;
 /// The wait before a query is repeated. It doubles with each repeat.
 const FIRST_WAIT_MS: u64 = 250;
 const MOST_DOUBLINGS: u32 = 5;
+/// A long backlog waits for so many queries about a leave, which take about 24 s.
+const AWAITED_QUERIES: u32 = 7;
 /// The most batches of intents in an Ask. Each has a Removal for each of two epochs.
 const BATCHES: usize = ASK_REMOVALS / 2;
 
@@ -56,6 +58,14 @@ pub(super) struct Early {
     pub(super) had_targets: bool,
     /// Set once the relay lists none of its targets: whether it may ever have listed any.
     confirmed: Option<bool>,
+    /// Whether an answer has shown that only the log can tell how it ends.
+    needs_log: bool,
+}
+
+impl Early {
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.confirmed.is_some()
+    }
 }
 
 impl SeatQueries {
@@ -273,11 +283,12 @@ impl Intents {
                         self.queries.rewind();
                     }
                     intent.early.had_targets = true;
+                    intent.early.needs_log |= intent.asked.precedes(newest);
                 }
                 None if is_whole && !follows_addition && intent.asked.precedes(list.next) => {
                     intent.early.confirmed.get_or_insert(first_query < list.id);
                 }
-                None => {}
+                None => intent.early.needs_log = true,
             }
             if is_whole {
                 intent.asked.fix();
@@ -289,6 +300,16 @@ impl Intents {
     /// See [`GroupView::confirmed_removal`](crate::GroupView::confirmed_removal).
     pub(in crate::group) fn confirmed_removal(&self, id: IntentId) -> Option<bool> {
         self.pending.iter().find(|it| it.id == id && it.snag.is_none())?.early.confirmed
+    }
+
+    /// Whether a leave has gone ahead of the backlog, and the relay can be expected to confirm it.
+    pub(in crate::group) fn awaits_leave(&self) -> bool {
+        let is_awaited = |Pending { aim, early, .. }: &Pending| {
+            matches!(aim, Aim::Leave)
+                && early.first_query.is_some()
+                && !(early.is_confirmed() || early.needs_log)
+        };
+        self.queries.repeats <= AWAITED_QUERIES && self.pending.iter().any(is_awaited)
     }
 
     pub(in crate::group) fn is_leave_confirmed(&self) -> bool {

@@ -423,6 +423,8 @@ impl Intents {
         self.end_if(
             |intent, _| {
                 older.contains(&intent.id).then(|| match intent.aim {
+                    // The relay had said that the device was out, so this seat came after the leave.
+                    Aim::Leave if intent.early.is_confirmed() => Outcome::Moot,
                     Aim::Leave => Outcome::Refused(overtaken()),
                     _ => intent.cut_short(unseated()),
                 })

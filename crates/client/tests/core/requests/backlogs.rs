@@ -69,6 +69,61 @@ fn a_leave_waits_for_no_backlog() {
     }
 }
 
+/// Phone 1 misses a backlog that the relay suspends, and queues a leave.
+fn leaving_a_flood() -> (World, GroupId, IntentId) {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    (0..20).for_each(|_| _ = world.send(0, group, &"word ".repeat(20_000)));
+    world.settle();
+    let id = world.request_change(1, group, Intent::Leave);
+    (world, group, id)
+}
+
+/// Bugs LC4 and DD6.
+#[test]
+fn a_long_backlog_is_read_only_once_a_leave_is_confirmed() {
+    let (mut world, group, id) = leaving_a_flood();
+    [0, 2, 3].into_iter().for_each(|it| world.go_offline(it));
+    world.go_online(1);
+    for _ in 0..1000 {
+        world.run(10);
+        let is_confirmed = world.view(1, group).is_leave_confirmed();
+        assert!(is_confirmed || world.phones[1].heard(group).is_empty());
+    }
+    assert_eq!(world.phones[1].heard(group).len(), 20);
+    world.go_online(0);
+    assert!(is_done(&come_back(&mut world, group, id)));
+}
+
+#[test]
+fn a_leave_that_is_overtaken_or_unanswered_keeps_no_backlog_from_being_read() {
+    for is_answered in [true, false] {
+        let (mut world, group, id) = leaving_a_flood();
+        add_again(&mut world, group, "p1");
+        world.tamper = Box::new(move |_, notice| match notice.kind {
+            Some(notice::Kind::SeatList(_)) if !is_answered => vec![],
+            _ => vec![notice],
+        });
+        world.go_online(1);
+        world.run(if is_answered { 3000 } else { 40_000 });
+        assert_eq!(world.phones[1].heard(group).len(), 20);
+        assert!(matches!(come_back(&mut world, group, id), Outcome::Refused(_)));
+    }
+}
+
+#[test]
+fn a_leave_that_has_been_confirmed_is_not_refused() {
+    let (mut world, group, id) = leaving_a_flood();
+    world.grant(0, group, remove("p1"));
+    world.transfer_ms = |it| if let Some(notice::Kind::Record(_)) = it.kind { 300 } else { 0 };
+    world.go_online(1);
+    world.run(1500);
+    assert!(world.view(1, group).is_leave_confirmed());
+    world.grant(0, group, add("p1"));
+    assert_eq!(come_back(&mut world, group, id), Outcome::Moot);
+    assert!(is_in(&world, group, 1));
+}
+
 #[test]
 fn a_removal_waits_for_no_backlog_in_which_its_target_joined() {
     for is_alone in [false, true] {
