@@ -4,15 +4,20 @@ Bug: CD1, DD10
 
 Found by: following a lead of the independent tests after `e8b29c23`.
 
-Open: A device that slept through a decline and a new addition can leave that group, which your other devices keep; `devices share` brings it back.
-
 **How it showed.** Ana's phone left a blocked person's group while her laptop slept. She unblocked him, and he added her again, which seated only the phone. The laptop woke and left, without his message.
 
-**Cause.** The laptop still had the first seat, which the phone had recorded as declined. That seat also held her place open, so the decline covered the phone's record of the new request.
+It did the same if he was still blocked and another stranger had added her, whichever device connected first (DD10).
 
-**Fix.** Such a request is recorded at its own seat's epoch, and a later request outdates a decline.
+**Cause.** The laptop judged its seat by who had given it. But that seat had kept the second addition from reaching it, and nothing in the list need tell it of that.
 
-**Not reached.** If the laptop connects first, nothing in the list tells it of the second addition. It would have to ask the relays for her other seats before it leaves.
+**Fix.** A seat is judged by her latest addition. A device that has a sibling leaves on the list's word only when the group's leader has just answered whether one was added again during this seat, and by whom.
+If the relays no longer know by whom, as she has since been removed, it shows the group until another of her devices has judged it.
 
-**Tests.** `a_device_that_slept_through_a_decline_stays_if_she_has_been_asked_again`, and `a_device_that_slept_through_a_decline_stays_although_it_is_the_first_to_wake`, which is expected to fail.
-The independent test of the fixes at `e6414bd8` found that it also leaves when it connects second, if the first adder is still blocked and another stranger has added her: [`dd10_cd1_remains_for_another_adder.py`](../../audit/bugs/carrying/dd10_cd1_remains_for_another_adder.py).
+The test for this found two more cases of one seat being taken for another. A new seat that followed a request was taken for the same person's without its Entry, and left. And leaving a blocked person's seat erased another's earlier request.
+
+**Cost.** A round trip before each such leave. The device that stays also shows what was written before the second addition.
+An addition that is committed in the moment between the answer and the leave still misses the device, and `devices share` brings it back.
+
+**Tests.** `a_device_that_slept_through_a_decline_stays_if_she_has_been_asked_again`, `a_device_that_slept_through_a_decline_stays_although_it_is_the_first_to_wake`,
+`a_seat_that_a_blocked_person_gave_is_kept_if_another_has_added_her_since`, `a_request_that_was_declined_elsewhere_is_kept_if_a_contact_has_added_her_since`, `a_blocked_persons_addition_erases_no_earlier_request_of_anothers`
+and [`dd10_cd1_remains_for_another_adder.py`](../../audit/bugs/carrying/dd10_cd1_remains_for_another_adder.py).

@@ -4,12 +4,10 @@ Bug: DD11
 
 Found by: the independent test of the fixes at `e6414bd8`.
 
-Open: If you block somebody on each of two devices, and he then adds you a second time, one of them can show his group and its messages.
-
 **How it showed.** Her laptop blocked Sam before it had heard of her phone's block. He added her again, and the phone connected first. The laptop listed his group as an ordinary one.
 
-**Cause.** Not traced. It came with FC3's fix. The seat may pass for a replacement's once the phone has left, as the laptop's own block is not one that was made elsewhere.
+**Cause.** The phone held her place while the laptop was added again, and then left. So the laptop was alone in a place that was older than its seat, and the relays offered that as a replacement's, which takes a group over.
 
-**Not reached.** No fix has been tried.
+**Fix.** A device that has had a seat in the same place is no replacement.
 
-**Test.** [`dd11_a_blocked_persons_group_becomes_ordinary.py`](../../audit/bugs/carrying/dd11_a_blocked_persons_group_becomes_ordinary.py), expected to fail.
+**Tests.** `a_blocked_person_gains_nothing_by_adding_her_twice` and [`dd11_a_blocked_persons_group_becomes_ordinary.py`](../../audit/bugs/carrying/dd11_a_blocked_persons_group_becomes_ordinary.py).

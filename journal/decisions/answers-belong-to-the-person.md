@@ -27,6 +27,9 @@ An acceptance is signed, and does make contacts on every device. Without that, [
 
 Leaving takes the [signature](../bugs/k13-the-block-list-is-unsigned-so-a.md) of one of her devices. A device that may lack some of her contacts shows what it would leave only as a stranger's.
 
+**The list cannot tell of an addition that no device has seen.** So a device with a sibling [asks the group's leader](../bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md) just before it leaves, and judges by her latest addition.
+Reading the log would prove the adder, but costs a blocked person's whole backlog. The relay's word can only make the device stay, which a forged keep does too.
+
 **Hiding failed.** Wherever proof was lacking, a device used to keep its seat and hide the group. Nobody can add a member again, so whatever others wrote there was never shown, and they could not tell.
 That was patched four times before [the state was removed](../bugs/fc3-an-old-decline-kept-her-in-a-group-unseen.md). Each doubtful case is now left or shown, and [can be wrong](../bugs/cd2-a-block-that-cannot-be-verified.md), but somebody sees it.
 

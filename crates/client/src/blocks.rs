@@ -24,9 +24,10 @@ struct Saved {
     pending: BlockList,
     /// The ids of this device's new blocks that the relays have never had.
     unconfirmed: Vec<u64>,
-    /// Its answers are the places that were left unseen. They are offered only with an unblock, or if
-    /// another device shows one, as otherwise the block says as much. So a blocked person causes no
-    /// requests. Its entries are those that an earlier release stored here, which have yet to be signed.
+    /// Its answers are the places that were left unseen. They are offered only with an unblock, with a
+    /// later place, or if another device shows one, as otherwise the block says as much. So a blocked
+    /// person causes no change to the list.
+    /// Its entries are those that an earlier release stored here, which have yet to be signed.
     unsent: BlockList,
     /// The bytes of the trees that were fetched only to judge offers, by whose allowance they took.
     examined: BTreeMap<Option<AccountId>, usize>,
@@ -81,9 +82,15 @@ impl Blocks {
     }
 
     /// Blocks a person, or declines their request. It has a new id, so no earlier unblock lifts it.
-    pub(crate) fn add(&mut self, person: Person, group: Option<GroupId>, cx: &mut Context) {
+    pub(crate) fn add(
+        &mut self,
+        person: Person,
+        group: Option<GroupId>,
+        time_ms: u64,
+        cx: &mut Context,
+    ) {
         let Person { account, person: handle } = person;
-        let mut id = cx.log_ms().max(Block::FIRST_ID + 1);
+        let mut id = time_ms.max(Block::FIRST_ID + 1);
         while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
             id += 1;
         }
@@ -103,7 +110,8 @@ impl Blocks {
     pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
         let lifted =
             self.list.entries.iter().filter(|it| it.account == person).map(Block::lift).collect();
-        let answers = std::mem::take(&mut self.saved.unsent.answers);
+        let is_decline = |it: &mut Answer| it.standing() == Standing::Declined;
+        let answers = self.saved.unsent.answers.extract_if(.., is_decline).collect();
         self.saved.examined.retain(|payer, _| payer.is_some_and(|it| it != person));
         self.saved.still_blocked.retain(|it| it.account != person);
         self.edit(&BlockList { lifted, answers, ..BlockList::default() }, cx);
@@ -133,14 +141,33 @@ impl Blocks {
         }
     }
 
-    /// A place has been left because of the list.
-    pub(crate) fn note_left(&mut self, group: GroupId, epoch: u64, cx: &mut Context) {
+    /// A place that began at `since` has been left because of the list.
+    pub(crate) fn note_left(
+        &mut self,
+        group: GroupId,
+        (since, epoch): (u64, u64),
+        cx: &mut Context,
+    ) {
+        self.saved.unsent.merge(&only(Answer::new(group, since, Standing::Skipped)));
+        cx.output.touch(Key::Blocks);
         let answer = Answer::new(group, epoch, Standing::Declined);
         if self.asker(group, 0).is_some() {
             return self.note(answer, cx);
         }
         self.saved.unsent.merge(&only(cx.identity.sign_answer(answer)));
-        cx.output.touch(Key::Blocks);
+    }
+
+    /// The device has entered a place that began at `since`. An answer that keeps it would cover the
+    /// earlier ones too, so it first names those that it left, and that no other device has kept.
+    pub(crate) fn offer_skipped(&mut self, group: GroupId, since: u64, cx: &mut Context) {
+        let is_earlier = |it: &mut Answer| {
+            (it.group, it.standing()) == (group, Standing::Skipped) && it.epoch < since
+        };
+        let mut answers = Vec::from_iter(self.saved.unsent.answers.extract_if(.., is_earlier));
+        if !answers.is_empty() {
+            answers.retain(|it| !self.list.keeps(group, it.epoch));
+            self.edit(&BlockList { answers, ..BlockList::default() }, cx);
+        }
     }
 
     /// Whose request a place is, if one of the user's devices has shown it as one.
@@ -245,12 +272,14 @@ impl Blocks {
                 }
                 Some(_) => {
                     let person = Person { account: stored.account, person: stored.handle };
-                    self.add(person, stored.group, cx);
+                    self.add(person, stored.group, cx.log_ms(), cx);
                 }
             }
         }
-        let is_shown =
-            |it: &mut Answer| self.list.answer(it.group, 0, Standing::Unanswered).is_some();
+        let is_shown = |it: &mut Answer| {
+            it.standing() == Standing::Declined
+                && self.list.answer(it.group, 0, Standing::Unanswered).is_some()
+        };
         let answers = self.saved.unsent.answers.extract_if(.., is_shown).collect();
         self.edit(&BlockList { answers, ..BlockList::default() }, cx);
     }

@@ -363,6 +363,9 @@ impl Device {
         if self.inbox.hold.repeat.expire(now_ms) {
             self.inbox.hold.rewind();
         }
+        if self.inbox.checks.repeat.expire(now_ms) {
+            self.inbox.checks.rewind();
+        }
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
@@ -438,6 +441,8 @@ impl Device {
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.wake_by(self.inbox.review_ms);
             self.advance_hold();
+            self.inbox.checks.advance(&mut self.cx);
+            self.repeat_by(self.inbox.checks.repeat.deadline());
             self.ask_for_offers();
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.

@@ -5,6 +5,7 @@
 
 mod hold;
 mod overdue;
+mod place_checks;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
 use hawser_protocol::{AccountId, GroupId};
 
 use self::hold::Hold;
+pub(crate) use self::place_checks::{PlaceChecks, Readdition};
 use self::waiting::Waiting;
 use crate::consent::{Consent, Limit, Visibility};
 use crate::context::Context;
@@ -49,6 +51,7 @@ pub(crate) struct Inbox {
     pub(crate) left: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
     pub(crate) hold: Hold,
+    pub(crate) checks: PlaceChecks,
     /// When the next person or request will have waited long enough.
     pub(crate) review_ms: Option<u64>,
     pub(crate) backlog: Backlog,
@@ -260,6 +263,7 @@ impl Inbox {
             groups.remove(&id);
             self.requests.remove(&id);
             self.provisional.remove(&id);
+            self.checks.forget(id);
             self.backlog.exists = true;
         }
     }

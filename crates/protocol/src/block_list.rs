@@ -11,8 +11,13 @@ use crate::statement::Statement;
 use crate::wire::{AccountId, Answer, Block, BlockList, Certificate, GroupId, Standing};
 
 const SIGNATURE_BYTES: usize = 64;
-const STANDINGS: [Standing; 4] =
-    [Standing::Accepted, Standing::Kept, Standing::Declined, Standing::Unanswered];
+const STANDINGS: [Standing; 5] = [
+    Standing::Accepted,
+    Standing::Kept,
+    Standing::Declined,
+    Standing::Unanswered,
+    Standing::Skipped,
+];
 
 impl Standing {
     /// How many Answers of this kind a list holds.
@@ -67,21 +72,29 @@ impl Answer {
     }
 }
 
-/// The latest epoch of each standing of some groups.
+/// What some groups' answers cover.
 #[derive(Default)]
-struct Epochs(BTreeMap<(GroupId, Standing), u64>);
+struct Epochs {
+    latest: BTreeMap<(GroupId, Standing), u64>,
+    skipped: BTreeSet<(GroupId, u64)>,
+}
 
 impl Epochs {
     fn insert(&mut self, answer: &Answer) {
-        let epoch = self.0.entry(answer.key()).or_default();
-        *epoch = answer.epoch.max(*epoch);
+        if answer.standing() == Standing::Skipped {
+            self.skipped.insert((answer.group, answer.epoch));
+        } else {
+            let epoch = self.latest.entry(answer.key()).or_default();
+            *epoch = answer.epoch.max(*epoch);
+        }
     }
 
     /// Whether this would add nothing.
     fn cover(&self, answer: &Answer) -> bool {
         let (group, own) = answer.key();
-        let covers = |it| self.0.get(&(group, it)).is_some_and(|epoch| *epoch >= answer.epoch);
+        let covers = |it| self.latest.get(&(group, it)).is_some_and(|epoch| *epoch >= answer.epoch);
         covers(own)
+            || (own == Standing::Skipped && self.skipped.contains(&(group, answer.epoch)))
             || (own == Standing::Kept && covers(Standing::Accepted))
             || (own == Standing::Unanswered && STANDINGS.into_iter().any(covers))
     }
@@ -131,9 +144,10 @@ impl BlockList {
 
     /// Whether the person keeps a place that began at this epoch.
     pub fn keeps(&self, group: GroupId, since: u64) -> bool {
-        self.answers
-            .iter()
-            .any(|it| it.group == group && it.epoch >= since && it.standing().is_kept())
+        let answers = || self.answers.iter().filter(|it| it.group == group && it.epoch >= since);
+        let is_skipped =
+            || answers().any(|it| (it.epoch, it.standing()) == (since, Standing::Skipped));
+        answers().any(|it| it.standing().is_kept() && (it.epoch == since || !is_skipped()))
     }
 
     /// What another list would add to this one.

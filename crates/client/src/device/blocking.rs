@@ -5,17 +5,18 @@
 //! Entry is fetched, the user's contacts are brought up to date, or the relays confirm a block.
 //!
 //! Leaving takes an entry that [counts](Device::counts), and a place that none of her devices has kept.
+//! If she has been added again since the seat began, it is judged by that addition.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
-use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Standing};
-use hawser_protocol::{AccountId, DeviceId, GroupId};
+use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Entry, Reason, Seat, Standing};
+use hawser_protocol::{AccountId, DeviceId, GroupId, ListedDevice};
 
 use super::Device;
 use super::commands::check_length;
 use crate::consent::{Consent, Visibility};
 use crate::error::CommandError;
 use crate::group::Group;
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Readdition};
 use crate::peer::{Peer, Person};
 use crate::roster::Roster;
 
@@ -41,6 +42,8 @@ enum Verdict {
     Leave,
     /// It waits for an answer from the relays, and never for another device or for the user.
     Undecided,
+    /// Likewise, as they must first be asked which groups she is still in.
+    Unchecked,
 }
 
 impl Device {
@@ -62,10 +65,17 @@ impl Device {
         if others.count() >= BLOCKS {
             return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
         }
-        self.blocks.add(Person { account, person: handle.into() }, None, &mut self.cx);
+        self.add_entry(Person { account, person: handle.into() }, None);
         self.stirred.extend(self.groups.keys());
         self.hurry();
         Ok(())
+    }
+
+    /// Dates a block or a decline after every enrolment, whatever the clock says: see [`Self::counts`].
+    pub(super) fn add_entry(&mut self, person: Person, group: Option<GroupId>) {
+        let enrolments = self.account.list().devices().iter().map(|it| it.enrolled_ms);
+        let time_ms = enrolments.map(|it| it.saturating_add(1)).fold(self.cx.log_ms(), u64::max);
+        self.blocks.add(person, group, time_ms, &mut self.cx);
     }
 
     /// Lets this person add the user again, even to a group that the user has declined. It does not
@@ -120,13 +130,15 @@ impl Device {
 
     /// Whether the user may have contacts in a group whose members this device does not know.
     fn may_lack_contacts(&self, besides: GroupId) -> bool {
+        let is_former = |answer: &Answer| self.inbox.checks.former_groups.contains(&answer.group);
         let is_known = |answer: &Answer| match self.groups.get(&answer.group) {
+            None => is_former(answer),
             Some(group) if group.is_over() => {
                 let may_go_on =
                     self.inbox.left.contains(&answer.group) || answer.epoch > group.open_epochs().1;
-                !may_go_on || self.siblings().next().is_none()
+                !may_go_on || self.siblings().next().is_none() || is_former(answer)
             }
-            group => group.is_some_and(|it| it.has_member(self.id())),
+            Some(group) => group.has_member(self.id()),
         };
         let mut answers = self.blocks.list().answers.iter();
         answers
@@ -178,9 +190,42 @@ impl Device {
                 let consent = self.kept_consent();
                 self.tell(id, |group, cx| group.set_consent(consent, cx));
             }
-            Verdict::Leave => self.leave_unseen(id),
+            Verdict::Leave if self.siblings().next().is_none() => self.leave_unseen(id),
+            Verdict::Leave | Verdict::Unchecked => {
+                self.inbox.checks.ask(id, self.groups[&id].seat_epoch(self.id()));
+            }
             Verdict::Ask | Verdict::Undecided => self.note_unanswered(id),
         }
+    }
+
+    /// Judges a request by what the group's leader has just said of her place.
+    pub(super) fn end_place_check(&mut self, id: GroupId, later: Option<&Seat>) {
+        let Some(epoch) = self.inbox.checks.asked_epoch(id) else { return };
+        let later = later.map(|seat| {
+            let shown = self.blocks.list().answer(id, seat.epoch, Standing::Unanswered);
+            let shown = shown.filter(|it| it.epoch == seat.epoch).and(self.blocks.asker(id, 0));
+            let adder = Some(Peer::adder(seat)).filter(|it| !it.is_absent()).or(shown);
+            Readdition { epoch: seat.epoch, adder }
+        });
+        let is_news = self.inbox.checks.readdition(id, epoch) != later.as_ref();
+        self.inbox.checks.note_answer(id, later);
+        self.stirred.push(id);
+        let is_open =
+            |it: &Group| it.consent.request().is_some() && it.seat_epoch(self.id()) == epoch;
+        let Some(group) = self.groups.get(&id).filter(|it| is_open(it)) else { return };
+        if let Some(adder) = self.later_adder(id, epoch).filter(|_| is_news) {
+            let consent = self.classify(id, (group.place_since(self.account()), epoch), adder);
+            self.inbox.provisional.insert(id);
+            self.tell(id, |group, cx| group.credit_to_later_adder(consent, cx));
+        }
+        if self.judge_request(id) == Some(Verdict::Leave) {
+            self.leave_unseen(id);
+        }
+    }
+
+    /// Who has added her again during the seat that the device had in this epoch.
+    pub(super) fn later_adder(&self, id: GroupId, epoch: u64) -> Option<Peer> {
+        self.inbox.checks.readdition(id, epoch)?.adder.clone()
     }
 
     /// Hides or shows a request. `None` for any other group.
@@ -192,7 +237,7 @@ impl Device {
         // Who runs the group tells whose request it is only when the place begins.
         let (epoch, admins) = (group.seat_epoch(self.id()), &pending.admins[..]);
         let bytes = self.cx.config.unaccepted.unwrap_or_default().bytes;
-        let awaits_entry = !was_shown
+        let awaits_entry = (!was_shown || group.is_between_seats())
             && group.awaits_examination()
             && self.blocks.may_examine(adder.account, bytes);
         let may_be_contact = awaits_entry || self.inbox.provisional.contains(&id);
@@ -204,8 +249,8 @@ impl Device {
         self.groups.get_mut(&id)?.set_visibility(match verdict {
             Verdict::Keep | Verdict::Ask => Visibility::Shown,
             Verdict::Undecided if awaits_entry => Visibility::Examining,
-            Verdict::Undecided if is_standing => Visibility::Shown,
-            Verdict::Undecided | Verdict::Leave => Visibility::Hidden,
+            Verdict::Undecided | Verdict::Unchecked if is_standing => Visibility::Shown,
+            Verdict::Undecided | Verdict::Unchecked | Verdict::Leave => Visibility::Hidden,
         });
         Some(verdict)
     }
@@ -232,11 +277,14 @@ impl Device {
     /// it. If that one has ended it may have been stolen, so its entry turns no contact away until she
     /// enrols another device, which takes the list over as it stands.
     fn counts(&self, entry: &Block, is_stranger: impl Fn() -> bool) -> bool {
-        let is_taken_over =
-            self.account.list().valid_devices().any(|it| it.enrolled_ms >= entry.id);
-        self.is_by_valid_device(|it| entry.is_signed_by(it))
-            || (self.is_by_any_device(|it| entry.is_signed_by(it))
-                && (is_taken_over || is_stranger()))
+        let list = self.account.list();
+        let mut signers = list.devices().iter().filter(|it| entry.is_signed_by(&it.certificate));
+        signers.any(|signer| {
+            // The signer chooses the id, so that alone does not show which came first.
+            let takes_over =
+                |it: &ListedDevice| it.position > signer.position && it.enrolled_ms >= entry.id;
+            list.valid_devices().any(|it| it.id == signer.id || takes_over(it)) || is_stranger()
+        })
     }
 
     /// Whether another device has blocked this person, and so had recorded the groups that she keeps. A
@@ -247,8 +295,9 @@ impl Device {
             .any(|it| it.id >= Block::FIRST_ID && !it.is_signed_by(self.cx.identity.certificate()))
     }
 
-    /// The answer that declines a seat, unless one of her devices has been asked again since.
+    /// The answer that declines a seat, unless one of her devices has been added again since.
     pub(super) fn decline_of(&self, group: GroupId, epoch: u64) -> Option<&Answer> {
+        let epoch = self.inbox.checks.readdition(group, epoch).map_or(epoch, |it| it.epoch);
         let declined = self.blocks.list().answer(group, epoch, Standing::Declined)?;
         self.blocks.asker(group, declined.epoch.saturating_add(1)).is_none().then_some(declined)
     }
@@ -272,6 +321,9 @@ impl Device {
         let declined = self.decline_of(group, request.epoch);
         if declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device))) {
             return Verdict::Leave;
+        }
+        if self.inbox.checks.readdition(group, request.epoch).is_some_and(|it| it.adder.is_none()) {
+            return Verdict::Ask;
         }
         // The list has no say in this, as a thief may have written it.
         let is_stranger =
@@ -302,6 +354,7 @@ impl Device {
             Some(bars) if !self.may_lack_contacts(group) => {
                 leave_if(bars.into_iter().all(is_confirmed))
             }
+            Some(_) if !self.inbox.checks.is_checked(group, request.epoch) => Verdict::Unchecked,
             _ => Verdict::Ask,
         }
     }
@@ -321,7 +374,12 @@ impl Device {
         }
         if let Some(offered) = self.groups[&id].consent.request() {
             let bytes = entry.tree.len() + entry.welcome.len() + entry.group_info.len();
-            self.blocks.charge(offered.adder.account, bytes, &mut self.cx);
+            let (earlier, list) = (offered.adder.account, self.blocks.list());
+            let is_unanswered = !list.blocks(earlier) && !list.has_declined(id);
+            if self.groups[&id].is_between_seats() && is_unanswered {
+                self.tell(id, |group, cx| group.keep_history(cx));
+            }
+            self.blocks.charge(earlier, bytes, &mut self.cx);
         }
         self.tell(id, |group, _| group.turn_down_entry(request, admins, since));
         self.apply_answers(id);
@@ -344,7 +402,7 @@ impl Device {
             _ => None,
         };
         let origin = proven.or(asker).or(offered.filter(|_| signer.account != me));
-        let adder = match origin {
+        let adder = match self.later_adder(id, entry.epoch).or(origin) {
             None if self.groups[&id].consent.is_inherited(self.id()) => {
                 // The devices that blocked them recorded all that they showed as kept.
                 let admins = &roster.policy().admins;
@@ -361,11 +419,15 @@ impl Device {
 
     /// Leaves the first seat. Any later one is offered again, and judged by who gave it.
     fn leave_unseen(&mut self, id: GroupId) {
-        if self.groups.get_mut(&id).is_some_and(|it| it.forget_later_seats()) {
+        let has_later = self.groups.get_mut(&id).is_some_and(|it| it.forget_later_seats());
+        if has_later {
             self.inbox.backlog.await_all();
         }
-        self.blocks.note_left(id, self.groups[&id].open_epochs().1, &mut self.cx);
-        self.tell(id, |group, cx| group.decline(cx));
+        self.inbox.checks.forget(id);
+        let group = &self.groups[&id];
+        let place = (group.place_since(self.account()), group.open_epochs().1);
+        self.blocks.note_left(id, place, &mut self.cx);
+        self.tell(id, |group, cx| if has_later { group.skip_seat(cx) } else { group.decline(cx) });
         self.inbox.backlog.note_declined(self.cx.now_ms);
     }
 
@@ -373,12 +435,14 @@ impl Device {
     fn note_unanswered(&mut self, id: GroupId) {
         let group = &self.groups[&id];
         let Consent::Pending(pending) = &group.consent else { return };
-        if pending.paused.is_some() && !group.is_over() {
+        if pending.paused.is_some() && !group.is_over() && !group.is_between_seats() {
             let Peer { device: adder, account, person: handle } = pending.adder.clone();
             // A device that has slept through a decline keeps the place open, so this seat may be newer.
             let since = group.place_since(self.account());
             let declined = self.blocks.list().answer(id, since, Standing::Declined);
-            let epoch = declined.map_or(since, |_| group.seat_epoch(self.id()));
+            let seated = group.seat_epoch(self.id());
+            let later = self.inbox.checks.readdition(id, seated).filter(|it| it.adder.is_some());
+            let epoch = later.map_or(declined.map_or(since, |_| seated), |it| it.epoch);
             let answer = Answer::new(id, epoch, Standing::Unanswered);
             self.blocks.note(Answer { adder, account, handle, ..answer }, &mut self.cx);
         }

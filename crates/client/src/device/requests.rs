@@ -52,7 +52,7 @@ impl Device {
             let (Peer { account, person, .. }, epoch) =
                 (request.adder, self.groups[&group].open_epochs().1);
             self.set_time(now_ms);
-            self.blocks.add(Person { account, person }, Some(group), &mut self.cx);
+            self.add_entry(Person { account, person }, Some(group));
             self.blocks.note(Answer::new(group, epoch, Standing::Declined), &mut self.cx);
         }
         self.command(group, now_ms, |group, cx| {
@@ -223,18 +223,20 @@ impl Device {
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
         self.inbox.set_left(id, false, &mut self.cx);
+        let since = self.groups[&id].place_since(self.account());
+        self.blocks.offer_skipped(id, since, &mut self.cx);
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
             Consent::Implied(_) => Some(entry.tree.len()),
             Consent::Given | Consent::Withdrawn { .. } => return,
         };
-        let since = self.groups[&id].place_since(self.account());
         let adder = self
             .blocks
             .asker(id, since)
             .filter(|_| since < entry.epoch && adder.account != self.account())
             .unwrap_or(adder);
+        let adder = self.later_adder(id, entry.epoch).unwrap_or(adder);
         let verdict = self.classify(id, (since, entry.epoch), adder);
         if self.are_contacts_stale() {
             self.inbox.provisional.insert(id);
@@ -285,12 +287,12 @@ impl Device {
             return self.repeat_by(Some(due_ms));
         }
         // Only the answer to a request with an id says where it ends.
-        self.request_offers(if self.awaits_offers() { self.cx.log_ms() } else { 0 });
+        self.request_offers(if self.inbox.backlog.is_awaited() { self.cx.log_ms() } else { 0 });
     }
 
-    /// Whether the relay has held back seats that the device may yet take.
+    /// Whether the device may yet take seats that the relay has held back, or is being asked about.
     pub(crate) fn awaits_offers(&self) -> bool {
-        self.inbox.backlog.is_awaited()
+        self.inbox.backlog.is_awaited() || self.inbox.checks.is_awaited()
     }
 
     /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.

@@ -78,13 +78,35 @@ impl Group {
         self.restart_at(self.feed.cursor);
     }
 
-    /// Forgets all offers but the first, unless it has entered the group. Returns whether it had any.
-    pub(crate) fn forget_later_seats(&mut self) -> bool {
-        let has_later = self.roster().is_none() && self.seats.len() > 1;
-        if has_later {
-            self.seats = self.seats.pop_first().into_iter().collect();
+    /// A request has turned out to be another person's, who has added the user again.
+    pub(crate) fn credit_to_later_adder(&mut self, consent: Consent, cx: &mut Scope) {
+        match (&mut self.consent, consent) {
+            (Consent::Pending(old), Consent::Pending(new)) => {
+                (old.adder, old.paused) = (new.adder, None);
+            }
+            (_, consent) => (self.consent, self.past.kept) = (consent, self.past.ended),
         }
-        has_later
+        if !self.is_blank() {
+            cx.touch(Part::Header);
+        }
+    }
+
+    /// Forgets the offers after the seat that it has, or is to enter next. Returns whether it had any.
+    pub(crate) fn forget_later_seats(&mut self) -> bool {
+        let (count, kept) = (self.seats.len(), usize::from(self.roster().is_none()));
+        self.seats = std::mem::take(&mut self.seats).into_iter().take(kept).collect();
+        count > kept
+    }
+
+    /// Declines a seat that another follows. What has been waiting for a seat goes on waiting.
+    pub(crate) fn skip_seat(&mut self, cx: &mut Scope) {
+        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+        if !(is_outside && self.has_operations()) {
+            return self.decline(cx);
+        }
+        let queued = (std::mem::take(&mut self.outbox), std::mem::take(&mut self.intents));
+        self.decline(cx);
+        (self.outbox, self.intents) = queued;
     }
 
     /// When the seat began that the device has, or is to enter next.
@@ -114,6 +136,17 @@ impl Group {
         self.roster().is_none()
             && self.has_seats()
             && matches!(&self.consent, Consent::Pending(it) if !it.is_examined)
+    }
+
+    /// Whether it is a request whose seat has ended, and whose adder may not have given the next.
+    pub(crate) fn is_between_seats(&self) -> bool {
+        self.awaits_examination() && self.past.ended > self.past.kept
+    }
+
+    /// No decline is to erase what has been read in the seats that have ended.
+    pub(crate) fn keep_history(&mut self, cx: &mut Scope) {
+        self.past.kept = self.past.ended;
+        cx.touch(Part::Header);
     }
 
     pub(crate) fn set_visibility(&mut self, visibility: Visibility) {
@@ -163,8 +196,11 @@ impl Group {
         let is_first = self.seats.is_empty() && seat.record >= self.feed.cursor;
         is_outside
             && is_first
-            && !self.has_operations()
-            && !matches!(self.consent, Consent::Pending(_))
+            && match self.consent {
+                Consent::Given | Consent::Implied(_) => !self.has_operations(),
+                Consent::Pending(_) => false,
+                Consent::Withdrawn { .. } => true,
+            }
     }
 
     /// Whether the membership that began at this record has been entered, or waits to be.
@@ -223,8 +259,8 @@ impl Group {
 
     /// The group is no longer a request, so all that has been read in it is the user's to keep.
     pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
-        (self.consent, self.past.kept) = (consent, self.past.ended);
-        cx.touch(Part::Header);
+        self.consent = consent;
+        self.keep_history(cx);
     }
 
     /// The group has turned out to be a request.

@@ -15,6 +15,7 @@ mod blocking;
 mod chunks;
 mod forgeries;
 mod overdue;
+mod returns;
 mod unseen;
 mod waiting;
 mod waking;

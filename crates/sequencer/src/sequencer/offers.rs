@@ -224,7 +224,10 @@ impl Sequencer {
         let is_alone = || self.state.account(device.account).valid_devices().all(|it| it.id == id);
         // A device that came with this one, or after it, is no sign of how the place began.
         let seated = |it| Some(self.state.group(group)?.find_seat(it)?.epoch);
+        // One that has had a seat in this place before has been added again, and replaces nobody.
+        let earlier = self.state.last_span_in(id, group, |it| Some(it.epoch) < seated(id));
         (is_new || is_alone())
+            && earlier.is_none_or(|it| it.last_record.is_none() || it.epoch < place.since)
             && place.devices.iter().all(|it| seated(*it) >= seated(id) || is_replaced(*it))
     }
 

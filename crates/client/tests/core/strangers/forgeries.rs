@@ -1,7 +1,7 @@
 //! Neither a relay nor a revoked phone can make a device leave a group (bug K13).
 
 use hawser_client::Intent;
-use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Standing, notice};
+use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Standing, notice, request};
 
 use super::blocking::{PEST, add_victim, block, create};
 use super::{FRIEND, VICTIM, accept, reconnect, scene};
@@ -102,4 +102,29 @@ fn an_acceptance_that_a_relay_forges_makes_no_contacts() {
     add_victim(&mut world, PEST, group);
     let view = world.view(VICTIM, group);
     assert!(view.request().is_none() && !view.is_accepted());
+}
+
+/// The thief's block is dated before the enrolment of the device that revokes his.
+#[test]
+fn a_backdated_block_leaves_no_group_once_its_signer_is_revoked() {
+    let (mut world, _) = scene(0);
+    let stolen = world.enrol_sibling(VICTIM);
+    let entry = Block { account: account("p0"), id: Block::FIRST_ID + 1, ..Block::default() };
+    let entry = world.phones[stolen].device.identity().sign_block(entry);
+    world.intercept = Box::new(move |request| {
+        if let Some(request::Kind::BlockList(list)) = &mut request.kind {
+            list.entries.fill(entry.clone());
+        }
+        None
+    });
+    block(&mut world, stolen, "p0");
+    world.run(1000);
+    world.go_offline(stolen);
+    let id = world.id(stolen);
+    world.phones[VICTIM].device.revoke(id, world.now_ms);
+    world.run(30_000);
+    assert_eq!(world.phones[VICTIM].device.blocks()[0].id, Block::FIRST_ID + 1);
+    let group = create(&mut world, FRIEND, Policy::open());
+    add_victim(&mut world, FRIEND, group);
+    assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
 }

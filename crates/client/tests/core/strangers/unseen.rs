@@ -10,14 +10,14 @@ use crate::recovery::numbered;
 use crate::world::{World, account};
 
 /// A stranger's group, which the victim's friend is in.
-fn crew(world: &mut World) -> GroupId {
+pub(super) fn crew(world: &mut World) -> GroupId {
     let group = create(world, PEST, Policy::open());
     world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
     accept(world, FRIEND, group);
     group
 }
 
-fn declined_crew(world: &mut World) -> GroupId {
+pub(super) fn declined_crew(world: &mut World) -> GroupId {
     let group = crew(world);
     world.grant(PEST, group, Intent::AddPeople(vec!["p1".into()]));
     decline(world, group);
@@ -116,7 +116,6 @@ fn a_device_that_slept_through_a_decline_stays_if_she_has_been_asked_again() {
 
 /// Bug CD1.
 #[test]
-#[should_panic = "it has left"]
 fn a_device_that_slept_through_a_decline_stays_although_it_is_the_first_to_wake() {
     assert_sleeper_stays(false);
 }
