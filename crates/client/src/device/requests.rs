@@ -292,7 +292,11 @@ impl Device {
 
     /// Whether the device may yet take seats that the relay has held back, or is being asked about.
     pub(crate) fn awaits_offers(&self) -> bool {
-        self.inbox.backlog.is_awaited() || self.inbox.checks.is_awaited()
+        self.inbox.backlog.is_awaited() || self.awaits_place_checks()
+    }
+
+    pub(crate) fn awaits_place_checks(&self) -> bool {
+        self.inbox.checks.is_awaited()
     }
 
     /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.

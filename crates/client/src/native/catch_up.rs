@@ -87,7 +87,8 @@ impl CatchUp {
             Self::Newest(None) | Self::Keys => {
                 device.is_account_settled() || device.groups().any(is_busy)
             }
-            Self::Account => device.is_account_settled(),
+            // A new block has yet to end that person's requests.
+            Self::Account => device.is_account_settled() && !device.awaits_place_checks(),
         };
         let needs_offers = match self {
             Self::All | Self::Welcomes | Self::Newest(None) => true,
