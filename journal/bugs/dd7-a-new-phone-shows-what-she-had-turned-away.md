@@ -13,4 +13,4 @@ A record by the device that leaves would have missed a removal that the lost pho
 
 **DD8 is open.** The block is unsigned, and its only witness is lost, so the new phone gets the same bytes as from a relay that forged it: see [CD2](cd2-a-block-that-cannot-be-verified.md).
 
-**Tests.** `a_new_phone_turns_a_repeat_away_although_she_has_left_a_group_that_it_never_had`, and [`dd7_dd8_a_new_phone_shows_what_she_had_turned_away.py`](../../audit/bugs/carrying/dd7_dd8_a_new_phone_shows_what_she_had_turned_away.py), in which `old_block` is expected to fail.
+**Tests.** `a_new_phone_turns_a_repeat_away_although_she_has_left_a_group_that_it_never_had`, and [`dd8_a_new_phone_shows_what_she_had_turned_away.py`](../../audit/bugs/carrying/dd8_a_new_phone_shows_what_she_had_turned_away.py), which is expected to fail.

@@ -87,8 +87,7 @@ impl CatchUp {
             Self::Newest(None) | Self::Keys => {
                 device.is_account_settled() || device.groups().any(is_busy)
             }
-            // A new block has yet to end that person's requests.
-            Self::Account => device.is_account_settled() && !device.awaits_place_checks(),
+            Self::Account => device.is_account_settled(),
         };
         let needs_offers = match self {
             Self::All | Self::Welcomes | Self::Newest(None) => true,
@@ -97,7 +96,15 @@ impl CatchUp {
             }
             Self::Keys | Self::Names | Self::Account => false,
         };
-        let lacks_groups = needs_offers && device.awaits_offers();
+        let needs_checks = match self {
+            Self::Group(id) | Self::Newest(Some(id)) => {
+                device.group(id).is_some_and(|it| !it.is_caught_up())
+            }
+            // A new block has yet to end that person's requests.
+            _ => matches!(self, Self::Account),
+        };
+        let lacks_groups = (needs_offers && device.awaits_offers())
+            || (needs_checks && device.awaits_place_checks());
         device.relay().is_some()
             && !lacks_groups
             && self.pending(device).next().is_none()
