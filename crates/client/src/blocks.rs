@@ -157,6 +157,11 @@ impl Blocks {
         self.saved.unsent.merge(&only(cx.identity.sign_answer(answer)));
     }
 
+    /// Whether this device has done so, and can have been given another seat there only by an addition.
+    pub(crate) fn has_left(&self, group: GroupId, since: u64) -> bool {
+        self.saved.unsent.answers.contains(&Answer::new(group, since, Standing::Skipped))
+    }
+
     /// The device has entered a place that began at `since`. An answer that keeps it would cover the
     /// earlier ones too, so it first names those that it left, and that no other device has kept.
     pub(crate) fn offer_skipped(&mut self, group: GroupId, since: u64, cx: &mut Context) {

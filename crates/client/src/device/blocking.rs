@@ -184,6 +184,10 @@ impl Device {
     pub(super) fn apply_answers(&mut self, id: GroupId) {
         self.review_leaving(id);
         self.adopt_acceptance(id);
+        let unknown = self.groups.get(&id).zip(self.inbox.checks.unattributed_epoch(id));
+        if unknown.is_some_and(|(group, epoch)| group.erasable_epochs().contains(&epoch)) {
+            self.tell(id, |group, cx| group.keep_history(cx));
+        }
         let Some(verdict) = self.judge_request(id) else { return self.note_if_kept(id) };
         match verdict {
             Verdict::Keep => {
@@ -192,7 +196,15 @@ impl Device {
             }
             Verdict::Leave if self.siblings().next().is_none() => self.leave_unseen(id),
             Verdict::Leave | Verdict::Unchecked => {
-                self.inbox.checks.ask(id, self.groups[&id].seat_epoch(self.id()));
+                // Leaving an offered seat erases the one before it too, so that is checked first.
+                let group = &self.groups[&id];
+                let is_due = |it: &u64| {
+                    verdict == Verdict::Leave
+                        && group.has_seats()
+                        && !self.inbox.checks.is_checked(id, *it)
+                };
+                let earlier = group.erasable_epochs().next_back().filter(is_due);
+                self.inbox.checks.ask(id, earlier.unwrap_or(group.seat_epoch(self.id())));
             }
             Verdict::Ask | Verdict::Undecided => self.note_unanswered(id),
         }
@@ -226,6 +238,11 @@ impl Device {
     /// Who has added her again during the seat that the device had in this epoch.
     pub(super) fn later_adder(&self, id: GroupId, epoch: u64) -> Option<Peer> {
         self.inbox.checks.readdition(id, epoch)?.adder.clone()
+    }
+
+    /// Whether somebody has, who may have been a contact. The seat is then neither left nor erased.
+    fn is_later_adder_unknown(&self, id: GroupId, epoch: u64) -> bool {
+        self.inbox.checks.readdition(id, epoch).is_some_and(|it| it.adder.is_none())
     }
 
     /// Hides or shows a request. `None` for any other group.
@@ -295,11 +312,16 @@ impl Device {
             .any(|it| it.id >= Block::FIRST_ID && !it.is_signed_by(self.cx.identity.certificate()))
     }
 
-    /// The answer that declines a seat, unless one of her devices has been added again since.
+    /// The answer that declines a seat, unless it is about a later one, or she has been added again since.
     pub(super) fn decline_of(&self, group: GroupId, epoch: u64) -> Option<&Answer> {
         let epoch = self.inbox.checks.readdition(group, epoch).map_or(epoch, |it| it.epoch);
         let declined = self.blocks.list().answer(group, epoch, Standing::Declined)?;
-        self.blocks.asker(group, declined.epoch.saturating_add(1)).is_none().then_some(declined)
+        let is_about_later = self
+            .groups
+            .get(&group)
+            .is_some_and(|it| it.offered_epochs().any(|it| epoch < it && it <= declined.epoch));
+        let is_outdated = self.blocks.asker(group, declined.epoch.saturating_add(1)).is_some();
+        (!is_about_later && !is_outdated).then_some(declined)
     }
 
     /// Hides the requests that were hidden when the device was saved. Any may have been provisional.
@@ -322,7 +344,7 @@ impl Device {
         if declined.is_some_and(|it| self.is_by_valid_device(|device| it.is_signed_by(device))) {
             return Verdict::Leave;
         }
-        if self.inbox.checks.readdition(group, request.epoch).is_some_and(|it| it.adder.is_none()) {
+        if self.is_later_adder_unknown(group, request.epoch) {
             return Verdict::Ask;
         }
         // The list has no say in this, as a thief may have written it.
@@ -390,7 +412,9 @@ impl Device {
     fn as_request(&self, entry: &Entry, roster: &Roster) -> Option<(Peer, u64)> {
         let (id, me, list) = (entry.group, self.account(), self.blocks.list());
         let (place, signer) = (roster.roll().place(me)?, roster.signer_of(&entry.group_info)?);
-        let proven = match place.since < roster.epoch() && !self.inbox.left.contains(&id) {
+        let has_left = self.inbox.left.contains(&id)
+            || (self.blocks.has_left(id, place.since) && signer.account != me);
+        let proven = match place.since < roster.epoch() && !has_left {
             true => place.adder.and_then(|it| roster.peer(it)),
             false => Some(signer.clone()),
         };
@@ -435,13 +459,14 @@ impl Device {
     fn note_unanswered(&mut self, id: GroupId) {
         let group = &self.groups[&id];
         let Consent::Pending(pending) = &group.consent else { return };
-        if pending.paused.is_some() && !group.is_over() && !group.is_between_seats() {
+        let seated = group.seat_epoch(self.id());
+        let is_unsure = group.is_between_seats() || self.is_later_adder_unknown(id, seated);
+        if pending.paused.is_some() && !group.is_over() && !is_unsure {
             let Peer { device: adder, account, person: handle } = pending.adder.clone();
             // A device that has slept through a decline keeps the place open, so this seat may be newer.
             let since = group.place_since(self.account());
             let declined = self.blocks.list().answer(id, since, Standing::Declined);
-            let seated = group.seat_epoch(self.id());
-            let later = self.inbox.checks.readdition(id, seated).filter(|it| it.adder.is_some());
+            let later = self.inbox.checks.readdition(id, seated);
             let epoch = later.map_or(declined.map_or(since, |_| seated), |it| it.epoch);
             let answer = Answer::new(id, epoch, Standing::Unanswered);
             self.blocks.note(Answer { adder, account, handle, ..answer }, &mut self.cx);

@@ -235,6 +235,7 @@ impl Device {
             .blocks
             .asker(id, since)
             .filter(|_| since < entry.epoch && adder.account != self.account())
+            .filter(|_| !self.blocks.has_left(id, since))
             .unwrap_or(adder);
         let adder = self.later_adder(id, entry.epoch).unwrap_or(adder);
         let verdict = self.classify(id, (since, entry.epoch), adder);
@@ -243,7 +244,8 @@ impl Device {
         }
         self.tell(id, |group, _| match (&mut group.consent, verdict) {
             (Consent::Pending(old), Consent::Pending(new)) => {
-                (old.adder, old.since, old.admins) = (new.adder, None, Vec::new())
+                (old.adder, old.since, old.admins) = (new.adder, None, Vec::new());
+                old.is_examined = false;
             }
             // The adder was a contact when it was offered. As a request it would have no place.
             (Consent::Implied(old), Consent::Pending(new)) if **old == new.adder => {}
@@ -293,6 +295,11 @@ impl Device {
     /// Whether the device may yet take seats that the relay has held back, or is being asked about.
     pub(crate) fn awaits_offers(&self) -> bool {
         self.inbox.backlog.is_awaited() || self.awaits_place_checks()
+    }
+
+    #[cfg(feature = "native")]
+    pub(crate) fn is_checking_place(&self, group: GroupId) -> bool {
+        self.inbox.checks.asked_epoch(group).is_some()
     }
 
     pub(crate) fn awaits_place_checks(&self) -> bool {

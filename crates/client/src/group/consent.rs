@@ -140,7 +140,18 @@ impl Group {
 
     /// Whether it is a request whose seat has ended, and whose adder may not have given the next.
     pub(crate) fn is_between_seats(&self) -> bool {
-        self.awaits_examination() && self.past.ended > self.past.kept
+        self.awaits_examination()
+            && self.past.ended.is_some()
+            && matches!(&self.consent, Consent::Pending(it) if it.since.is_none())
+    }
+
+    /// The epochs of the ended seats whose history a decline would erase.
+    pub(crate) fn erasable_epochs(&self) -> std::ops::Range<u64> {
+        self.past.kept.unwrap_or(0)..self.past.ended.unwrap_or(0)
+    }
+
+    pub(crate) fn offered_epochs(&self) -> impl Iterator<Item = u64> {
+        self.seats.values().copied()
     }
 
     /// No decline is to erase what has been read in the seats that have ended.

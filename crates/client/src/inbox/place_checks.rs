@@ -16,7 +16,7 @@ use crate::retry_timer::RetryTimer;
 /// A check's id is its seat's epoch with this bit, which no removal's query has.
 const ID_BIT: u64 = 1 << 63;
 /// Catching up waits for checks until they have been repeated this often, as a shard may be down.
-const AWAITED_REPEATS: u8 = 2;
+const AWAITED_REPEATS: u8 = 3;
 
 /// The latest seat that was given back to another of the user's devices during one of this device's.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -77,6 +77,11 @@ impl PlaceChecks {
     pub(crate) fn readdition(&self, group: GroupId, epoch: u64) -> Option<&Readdition> {
         let (first, readdition) = self.answers.get(&group)?;
         readdition.as_ref().filter(|it| *first == epoch || (*first..it.epoch).contains(&epoch))
+    }
+
+    /// The epoch of the last readdition that was reported, if its adder is not known.
+    pub(crate) fn unattributed_epoch(&self, group: GroupId) -> Option<u64> {
+        self.answers.get(&group)?.1.as_ref().filter(|it| it.adder.is_none()).map(|it| it.epoch)
     }
 
     pub(crate) fn forget(&mut self, group: GroupId) {

@@ -96,15 +96,12 @@ impl CatchUp {
             }
             Self::Keys | Self::Names | Self::Account => false,
         };
-        let needs_checks = match self {
-            Self::Group(id) | Self::Newest(Some(id)) => {
-                device.group(id).is_some_and(|it| !it.is_caught_up())
-            }
+        let is_checking = match self {
+            Self::Group(id) | Self::Newest(Some(id)) => device.is_checking_place(id),
             // A new block has yet to end that person's requests.
-            _ => matches!(self, Self::Account),
+            _ => matches!(self, Self::Account) && device.awaits_place_checks(),
         };
-        let lacks_groups = (needs_offers && device.awaits_offers())
-            || (needs_checks && device.awaits_place_checks());
+        let lacks_groups = (needs_offers && device.awaits_offers()) || is_checking;
         device.relay().is_some()
             && !lacks_groups
             && self.pending(device).next().is_none()

@@ -216,3 +216,56 @@ fn a_blocked_persons_addition_erases_no_earlier_request_of_anothers() {
         );
     }
 }
+
+/// `S`, `F` and `Z` are additions by the pest, the friend and the other stranger, and `r` is a removal.
+/// At `p` and `l` her phone and laptop connect. Unless the pest is blocked, the phone declines him.
+fn play(steps: &str, is_blocked: bool) {
+    let (mut world, group, laptop) = crew_and_laptop();
+    if is_blocked {
+        block(&mut world, VICTIM, "stranger0");
+    }
+    world.settle();
+    [VICTIM, laptop].into_iter().for_each(|it| world.go_offline(it));
+    let seats = |world: &World| {
+        [VICTIM, laptop].map(|it| world.view(PEST, group).member(world.id(it)).is_some())
+    };
+    let mut owed = Vec::new();
+    for (at, step) in steps.chars().chain("lplp".chars()).enumerate() {
+        let text = at.to_string();
+        match step {
+            'S' => add_and_say(&mut world, PEST, group, &text),
+            'Z' => add_and_say(&mut world, ZED, group, &text),
+            'F' => {
+                owed.extend(seats(&world).contains(&false).then(|| text.clone()));
+                add_and_say(&mut world, FRIEND, group, &text);
+            }
+            'r' => remove_victim(&mut world, group),
+            _ => {
+                let phone = if step == 'p' { VICTIM } else { laptop };
+                wake(&mut world, phone);
+                let request = world.phones[phone].device.group(group).and_then(|it| it.request());
+                if step == 'p'
+                    && !is_blocked
+                    && request.is_some_and(|it| it.adder.person == "stranger0")
+                {
+                    decline(&mut world, group);
+                    world.run(10_000);
+                }
+                world.go_offline(phone);
+            }
+        }
+    }
+    let (case, [has_phone, has_laptop]) =
+        (format!("{steps}, blocked: {is_blocked}"), seats(&world));
+    assert_eq!(has_phone, has_laptop, "{case}");
+    for phone in [VICTIM, laptop] {
+        assert!(owed.iter().all(|it| has_heard(&world, phone, group, it)), "{case}, {phone}");
+    }
+}
+
+#[test]
+fn what_a_contact_writes_on_adding_her_reaches_both_devices_whoever_else_adds_her() {
+    for steps in ["SpFrS", "SpSrF", "SpFrZ", "SlFrZ", "SpZrFS", "SlSpFr", "SlpFrS", "SlFrSp"] {
+        [true, false].into_iter().for_each(|is_blocked| play(steps, is_blocked));
+    }
+}
