@@ -14,6 +14,12 @@ An unsigned block, which an earlier release or a captured relay may have made, i
 
 **Not built.** The proof does not rule out a smaller error. A device could follow a hidden group, and show it once somebody who is not blocked writes there. Or a revocation could ask her which blocks are hers.
 
+Asking would not end it either. An operator's revocation, an expiry and `revoke-this` happen with nobody at a valid device, and scripts run `devices revoke` and `enrol`. Those need a default, and the proof applies to that.
+If the revoker signed the blocks again by default, a thief's would count. If it lifted them, every change of phones would unblock her contacts. So asking could only narrow the bug, for those who answer.
+
+**A backdated block,** which is fixed. The signer chooses a block's date, so a thief's could seem older than her other device, and counted as soon as his was revoked. Now only a device that was enrolled after the signer takes a block over,
+and no clock dates one before an enrolment that its device knows of. A thief who alters the program on her older device can still do it. The test is `a_backdated_block_leaves_no_group_once_its_signer_is_revoked`.
+
 **Test.** `a_block_of_a_contact_outlasts_the_revocation_of_the_device_that_made_it`, expected to fail.
 
 **Checked independently.** It holds only for a device that is given no help. She is at a valid device when she revokes or enrols, and could be asked. The brief also prefers showing a request to leaving a group, and enrolling is no sign that she approves the list.
