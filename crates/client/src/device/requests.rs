@@ -52,7 +52,7 @@ impl Device {
             let (Peer { account, person, .. }, epoch) =
                 (request.adder, self.groups[&group].open_epochs().1);
             self.set_time(now_ms);
-            self.blocks.add(Person { account, person }, Some(group), &mut self.cx);
+            self.add_entry(Person { account, person }, Some(group));
             self.blocks.note(Answer::new(group, epoch, Standing::Declined), &mut self.cx);
         }
         self.command(group, now_ms, |group, cx| {
@@ -223,25 +223,29 @@ impl Device {
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
         self.inbox.set_left(id, false, &mut self.cx);
+        let since = self.groups[&id].place_since(self.account());
+        self.blocks.offer_skipped(id, since, &mut self.cx);
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
             Consent::Implied(_) => Some(entry.tree.len()),
             Consent::Given | Consent::Withdrawn { .. } => return,
         };
-        let since = self.groups[&id].place_since(self.account());
         let adder = self
             .blocks
             .asker(id, since)
             .filter(|_| since < entry.epoch && adder.account != self.account())
+            .filter(|_| !self.blocks.has_left(id, since))
             .unwrap_or(adder);
+        let adder = self.later_adder(id, entry.epoch).unwrap_or(adder);
         let verdict = self.classify(id, (since, entry.epoch), adder);
         if self.are_contacts_stale() {
             self.inbox.provisional.insert(id);
         }
         self.tell(id, |group, _| match (&mut group.consent, verdict) {
             (Consent::Pending(old), Consent::Pending(new)) => {
-                (old.adder, old.since, old.admins) = (new.adder, None, Vec::new())
+                (old.adder, old.since, old.admins) = (new.adder, None, Vec::new());
+                old.is_examined = false;
             }
             // The adder was a contact when it was offered. As a request it would have no place.
             (Consent::Implied(old), Consent::Pending(new)) if **old == new.adder => {}
@@ -285,12 +289,21 @@ impl Device {
             return self.repeat_by(Some(due_ms));
         }
         // Only the answer to a request with an id says where it ends.
-        self.request_offers(if self.awaits_offers() { self.cx.log_ms() } else { 0 });
+        self.request_offers(if self.inbox.backlog.is_awaited() { self.cx.log_ms() } else { 0 });
     }
 
-    /// Whether the relay has held back seats that the device may yet take.
+    /// Whether the device may yet take seats that the relay has held back, or is being asked about.
     pub(crate) fn awaits_offers(&self) -> bool {
-        self.inbox.backlog.is_awaited()
+        self.inbox.backlog.is_awaited() || self.awaits_place_checks()
+    }
+
+    #[cfg(feature = "native")]
+    pub(crate) fn is_checking_place(&self, group: GroupId) -> bool {
+        self.inbox.checks.asked_epoch(group).is_some()
+    }
+
+    pub(crate) fn awaits_place_checks(&self) -> bool {
+        self.inbox.checks.is_awaited()
     }
 
     /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.
