@@ -158,9 +158,7 @@ impl Device {
         rng: DeviceRng,
     ) -> Self {
         if federation.node_count.is_none() {
-            let federation = Arc::make_mut(&mut federation);
-            federation.fix_node_count();
-            federation.node_count.iter_mut().for_each(|it| it.signature = lookups::GUESS.into());
+            Arc::make_mut(&mut federation).fix_node_count();
         }
         Self {
             account: OwnAccount::new(identity.account()),

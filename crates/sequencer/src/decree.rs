@@ -16,8 +16,6 @@ pub enum Decree {
     RevokeOperators(OperatorRevocation),
     /// One node's count of the nodes.
     CountersignCount(SignedCount),
-    /// An operator's count, for devices that have had none. It comes over her own connection, and they check it.
-    OperatorsCount(NodeCount),
 }
 
 /// What they add up to.
@@ -37,7 +35,6 @@ impl Decree {
             Self::CountersignCount(count) => (count.weight() == 1 && count.is_signed(1, trust))
                 .then_some(())
                 .ok_or(BadCredential::Forged),
-            Self::OperatorsCount(_) => Ok(()),
             Self::RevokeOperators(revocation) => trust.verify_operator_revocation(revocation),
         }
     }
@@ -49,7 +46,6 @@ impl Decrees {
         match decree {
             Decree::CountNodes(count) => self.node_counts.include(count.clone().into()),
             Decree::CountersignCount(count) => self.node_counts.include(count.clone()),
-            Decree::OperatorsCount(it) => self.node_counts.operators.as_ref() == Some(it),
             Decree::RevokeOperators(it) => it.generation <= self.operator_generation,
         }
     }
@@ -59,7 +55,6 @@ impl Decrees {
             _ if self.include(&decree) => {}
             Decree::CountNodes(count) => self.node_counts.add(count.into()),
             Decree::CountersignCount(count) => self.node_counts.add(count),
-            Decree::OperatorsCount(it) => self.node_counts.operators = Some(it),
             Decree::RevokeOperators(it) => self.operator_generation = it.generation,
         }
     }

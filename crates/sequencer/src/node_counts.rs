@@ -10,8 +10,6 @@ pub struct NodeCounts {
     chain: Vec<SignedCount>,
     /// The number of a device that has been shown every count, and when that last changed.
     current: Option<NodeCount>,
-    #[serde(skip)]
-    pub(crate) operators: Option<NodeCount>,
 }
 
 impl NodeCounts {
@@ -24,15 +22,9 @@ impl NodeCounts {
     pub(crate) fn after(&self, known: Option<&NodeCount>) -> Vec<SignedCount> {
         match known.zip(self.current.as_ref()) {
             Some((known, now)) if known.nodes != now.nodes || known.issued_ms < now.issued_ms => {
-                let operators = self.operators.clone().map(SignedCount::from);
-                self.chain
-                    .iter()
-                    .filter(|it| it.issued_ms > known.issued_ms)
-                    .cloned()
-                    .chain(operators)
-                    .collect()
+                self.chain.iter().filter(|it| it.issued_ms > known.issued_ms).cloned().collect()
             }
-            _ => Vec::from_iter(self.operators.clone().map(SignedCount::from)),
+            _ => Vec::new(),
         }
     }
 

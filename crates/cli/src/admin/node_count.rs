@@ -21,12 +21,6 @@ pub(super) fn correct(console: &Console, may_be_needed: bool) -> Result<()> {
             let count = authority.count_nodes(view.counted_nodes, view.time_ms);
             console.decree(Decree::CountNodes(count))?;
         }
-        (Err(_), Some(view)) if may_be_needed || warning.is_some() => {
-            if let Some(count) = console.operator.count_nodes(view.counted_nodes, view.time_ms) {
-                console.decree(Decree::OperatorsCount(count))?;
-            }
-            warning.iter().for_each(|it| eprintln!("Warning: {it}"));
-        }
         _ => warning.iter().for_each(|it| eprintln!("Warning: {it}")),
     }
     Ok(())

@@ -52,43 +52,11 @@ impl Device {
     }
 
     pub(super) fn learn_node_count(&mut self, counts: &[SignedCount]) {
-        let known = &self.cx.node_count;
-        let operators = counts.iter().find(|it| {
-            known.signature == GUESS
-                && it.issued_ms > known.issued_ms
-                && check_operators(it, &self.federation.tls_root).is_some()
-        });
-        let count =
-            operators.map_or(known.clone(), SignedCount::count).follow(counts, &self.cx.trust);
+        let count = self.cx.node_count.follow(counts, &self.cx.trust);
         if count != self.cx.node_count {
             Arc::make_mut(&mut self.federation).node_count = Some(count.clone());
             self.cx.node_count = count;
             self.cx.output.touch(Key::Identity);
         }
     }
-}
-
-/// Marks a count that is only the number of relays that an earlier release had stored.
-pub(super) const GUESS: &[u8] = b"guess";
-
-#[cfg(not(feature = "native"))]
-fn check_operators(_: &SignedCount, _: &[u8]) -> Option<()> {
-    None
-}
-
-#[cfg(feature = "native")]
-fn check_operators(count: &SignedCount, root: &[u8]) -> Option<()> {
-    use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
-    let (length, rest) = count.signature.split_first()?;
-    let (signature, certificate) = rest.split_at_checked(usize::from(*length))?;
-    let [root, certificate] = [root, certificate].map(CertificateDer::from);
-    let roots = [webpki::anchor_from_trusted_cert(&root).ok()?];
-    let leaf = webpki::EndEntityCert::try_from(&certificate).ok()?;
-    let time = UnixTime::since_unix_epoch(std::time::Duration::from_millis(count.issued_ms));
-    let (algorithm, usage) =
-        (webpki::aws_lc_rs::ECDSA_P256_SHA256, webpki::KeyUsage::client_auth());
-    leaf.verify_for_usage(&[algorithm], &roots, &[], time, usage, None, None).ok()?;
-    leaf.verify_is_valid_for_subject_name(&"operator.invalid".try_into().ok()?).ok()?;
-    let statement = format!("hawser node count {} {}", count.nodes, count.issued_ms);
-    leaf.verify_signature(algorithm, statement.as_bytes(), signature).ok()
 }

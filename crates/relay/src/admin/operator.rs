@@ -27,7 +27,6 @@ const ANSWER_BYTES: u64 = 16 << 20;
 /// Someone who may give a federation's nodes orders.
 #[derive(Debug)]
 pub struct Operator {
-    certified: Arc<CertifiedKey>,
     tls: Arc<ClientConfig>,
     pass: Vec<u8>,
     expires_s: u64,
@@ -71,23 +70,8 @@ impl Operator {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots(federation))
-            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified.clone())));
-        Self { certified, tls: tls.into(), pass, expires_s }
-    }
-
-    /// Signs the number of nodes. The signature has its length before it, and the certificate after.
-    pub fn count_nodes(
-        &self,
-        nodes: u32,
-        issued_ms: u64,
-    ) -> Option<hawser_protocol::wire::NodeCount> {
-        let signer =
-            self.certified.key.choose_scheme(&[rustls::SignatureScheme::ECDSA_NISTP256_SHA256])?;
-        let signature =
-            signer.sign(format!("hawser node count {nodes} {issued_ms}").as_bytes()).ok()?;
-        let signature =
-            [&[signature.len() as u8], &signature[..], &self.certified.cert[0][..]].concat().into();
-        Some(hawser_protocol::wire::NodeCount { nodes, issued_ms, signature })
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
+        Self { tls: tls.into(), pass, expires_s }
     }
 
     /// When the operator's certificate expires, in seconds since 1970.
