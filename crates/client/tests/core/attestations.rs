@@ -347,6 +347,20 @@ fn a_captured_relay_cannot_hide_a_members_revocation_for_days() {
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
 }
 
+/// Bug A25.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn nor_for_a_minute() {
+    let (mut world, group, stolen) = with_revived_phone();
+    let truth = std::mem::take(&mut world.attesters.true_lists);
+    world.grant(0, group, add("ana"));
+    world.attesters.true_lists = truth;
+    world.run(60_000);
+    world.send(0, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}
+
 /// Bug TE1. Each run begins a little later by the phone's clock than the one before.
 #[test]
 fn nor_from_a_phone_that_always_boots_into_the_same_date() {
