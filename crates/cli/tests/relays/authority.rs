@@ -75,6 +75,19 @@ fn a_device_that_slept_while_five_nodes_became_two_still_adds_people() {
     ada.ok(&["create", "Quay", "bram"]);
 }
 
+/// A larger quorum against A25 would break this.
+#[test]
+fn with_one_node_of_three_down_for_days_devices_still_send_and_add_people() {
+    let mut fleet = Fleet::init(3, "").with_movable_clock().launched();
+    let [ada, bram, _] = ["ada", "bram", "cato"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    fleet.end(2, "KILL");
+    fleet.skip_to(2.0);
+    ada.ok(&["send", "Quay", "hello"]);
+    ada.ok(&["add", "Quay", "cato"]);
+    bram.expect("Quay", &["ada: hello"]);
+}
+
 /// Bug TE2.
 #[test]
 fn status_fails_until_the_authority_has_counted_the_survivors_of_a_lost_majority() {
