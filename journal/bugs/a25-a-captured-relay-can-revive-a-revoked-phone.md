@@ -95,3 +95,15 @@ take the second for an impostor. It then needs a new invitation.
 also hold their messages to that person's new devices, until it is made again (`messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_again`).
 
 **Checked independently.** The proof holds for three nodes. Two majorities of forty share two, so there the obstacle is only that an honest node forgets a revocation that it has logged and not applied. Nor does it cover the day, which is a choice of cost, and goes by the device's clock.
+
+The part about the clock was [TE1](te1-a-clock-that-boots-into-one-date.md), and is fixed.
+
+**Tried, for the day.** A sender asked the nodes before each message, unless it had within a second. The thief then read nothing in `nor_even_for_a_minute`, which is otherwise expected to fail.
+But a Lookup needs every shard, so one shard's trouble then stopped every group. Three scenes failed in which a relay that lacks one shard must serve the rest, among them `a_relay_that_lacks_one_shard_still_serves_the_rest_five_seconds_after_a_flood`.
+A newcomer with short runs was also held for longer than `a_newcomers_check_of_all_members_goes_on_where_the_last_run_left_it` allows. By calculation, each message to 8,000 members would upload 160 kB. It was undone.
+A period between a second and a day was not tried. It would only narrow the window.
+
+**Tried, for the leader.** Devices wanted so many signatures that they share two nodes with any majority, which is all three of three. With one real relay down for two days, `send` then exited with 4, against P2
+(`with_one_node_of_three_down_for_days_devices_still_send_and_add_people`). It was undone.
+
+**Not built.** On forty nodes that quorum is today's, and what is lacking is that a node remember each revocation that it has logged, through a restart or the loss of its disk.

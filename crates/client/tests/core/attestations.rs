@@ -350,7 +350,7 @@ fn a_captured_relay_cannot_hide_a_members_revocation_for_days() {
 /// Bug A25.
 #[test]
 #[should_panic(expected = "the thief reads")]
-fn nor_for_a_minute() {
+fn nor_even_for_a_minute() {
     let (mut world, group, stolen) = with_revived_phone();
     let truth = std::mem::take(&mut world.attesters.true_lists);
     world.grant(0, group, add("ana"));
