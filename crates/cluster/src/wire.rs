@@ -25,7 +25,7 @@ use crate::request::Request;
 use crate::restart_marker::Tenure;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 16;
+pub(crate) const VERSION: u8 = 17;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
@@ -38,6 +38,8 @@ pub(crate) enum Item {
     Leavers(Vec<NodeId>),
     /// The receiver is [repeating the frames](crate::lane::Inbox::rewound_session) of this session.
     Rewound(u64),
+    /// An encoded item that a third node carries between two that have no link.
+    Detour(Route, Bytes),
     Replica(ShardId, ShardItem),
 }
 
@@ -185,7 +187,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 18;
+const FIRST_RAFT_TAG: u8 = 19;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -237,6 +239,12 @@ impl Item {
                 out.byte(15);
                 out.varint(*session);
             }
+            Self::Detour(route, bytes) => {
+                out.byte(18);
+                out.node(route.from);
+                out.node(route.to);
+                out.bytes(bytes);
+            }
             Self::Request(request) => {
                 out.byte(3);
                 request.encode(out);
@@ -257,6 +265,7 @@ impl Item {
             3 => Self::Request(Request::decode(input)?),
             8 => Self::Leavers(input.list(Reader::node)?),
             15 => Self::Rewound(input.varint()?),
+            18 => Self::Detour(Route { from: input.node()?, to: input.node()? }, input.bytes()?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::beat::DISK_TIMEOUT;
 use super::{Cluster, Frame};
-use crate::codec::Malformed;
+use crate::codec::{Malformed, Reader};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
@@ -98,7 +98,8 @@ impl Cluster {
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(request) => self.shards[0].change_node_list(&request, context),
                 // Raft allows any message to be lost. Taking these would only fill memory.
-                Item::Replica(..) if context.disk_is_full => {}
+                Item::Replica(..) | Item::Detour(..) if context.disk_is_full => {}
+                Item::Detour(route, bytes) => self.handle_detour(from, route, bytes),
                 Item::Replica(shard, item) => {
                     self.may_fetch |= matches!(item, ShardItem::Fetch(..));
                     let shard = self.shards.get_mut(usize::from(shard.0));
@@ -110,6 +111,22 @@ impl Cluster {
             self.review_clocks(now);
         }
         Ok(())
+    }
+
+    /// Passes a member's item on, or takes one that a member has passed on.
+    fn handle_detour(&mut self, from: NodeId, route: Route, bytes: Bytes) {
+        let context = &mut self.context;
+        if !context.node_list.is_member(from) {
+            return;
+        }
+        if route.to != context.config.id {
+            let outbox = context.outbox(route.to, Lane::Log).filter(|_| route.from == from);
+            outbox.into_iter().for_each(|it| it.push(&Item::Detour(route, bytes.clone())));
+        } else if let Ok(Item::Replica(shard, item)) = Item::decode(&mut Reader(bytes), route)
+            && let Some(shard) = self.shards.get_mut(usize::from(shard.0))
+        {
+            shard.handle_detour(route.from, item, context);
+        }
     }
 
     /// Takes the disk's answer to a job.

@@ -40,8 +40,6 @@ use crate::wire::{Envelope, Item, Report, ShardItem};
 const TIMEOUT: u32 = 12;
 /// How many timeouts a ballot is given.
 const BALLOT_TIMEOUTS: u32 = 4;
-/// How many timeouts a replica waits for each better placed one with an equal log to begin a ballot.
-const TURN_TIMEOUTS: u32 = 4;
 
 /// A cold start that this replica has pledged to. It is void once the term has passed.
 pub(super) struct Ballot {
@@ -90,7 +88,6 @@ impl Replica {
     }
 
     pub(super) fn start_cold(&mut self, context: &mut Context) {
-        let since = self.ballot_possible_since.take().unwrap_or(context.awake);
         if self.leader.is_some() || !self.is_at_rest() {
             return;
         }
@@ -111,13 +108,11 @@ impl Replica {
         if reports.values().any(|report| report.syncing) {
             return;
         }
-        self.ballot_possible_since = Some(since);
-        // Equal logs take turns, as the best placed may not hear every node.
-        let rank = |id: ReplicaId| (context.placement.ahead_of(self.shard, id.node()).len(), id);
-        let is_ahead = |it: &&Report| it.end == self.end() && rank(it.id) < rank(self.id());
-        let turn = reports.values().filter(is_ahead).count() as u32;
-        let due = since + turn * TURN_TIMEOUTS * context.config.timing.election_timeout;
-        if context.awake >= due && reports.values().all(|it| it.end <= self.end()) {
+        let rank = |node| context.placement.ahead_of(self.shard, node).len();
+        let best = reports.values().max_by_key(|report| {
+            (report.end, std::cmp::Reverse((rank(report.id.node()), report.id)))
+        });
+        if best.is_some_and(|report| report.id == self.id()) {
             let term = reports.values().map(|report| report.term).max().unwrap_or(0) + 1;
             let others = reports.values().map(|report| report.id).filter(|id| *id != self.id());
             let asked_to_vote = others.collect();
@@ -128,7 +123,7 @@ impl Replica {
         }
     }
 
-    fn is_beyond_election(&self, context: &Context) -> bool {
+    pub(super) fn is_beyond_election(&self, context: &Context) -> bool {
         let timeout = TIMEOUT * context.config.timing.election_timeout;
         self.is_stranded(context)
             || self.is_stuck_behind_commit(context)
@@ -343,9 +338,11 @@ impl Replica {
                     let envelope = Envelope { from: self.id(), to, term: ballot.term };
                     let vote_request =
                         ShardItem::RecoveryVoteRequest { envelope, founding: ballot.founding };
+                    let item = Item::Replica(self.shard, vote_request);
                     if let Some(outbox) = context.outbox(to.node(), Lane::Log) {
-                        outbox.push(&Item::Replica(self.shard, vote_request));
+                        outbox.push(&item);
                     }
+                    self.send_by_detour(to.node(), &item, context);
                 }
             }
         }

@@ -253,6 +253,9 @@ impl Replica {
                 outbox.push_express(&item);
                 outbox.want();
             }
+            for node in Vec::from_iter(context.peers.keys().copied()) {
+                self.send_by_detour(node, &item, context);
+            }
         }
     }
 

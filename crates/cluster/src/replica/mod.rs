@@ -6,7 +6,7 @@
 //! - `ready`: what Raft has decided becomes writes, messages and events, in a safe order;
 //! - `delayed_ack`: how long a write or an acknowledgement can wait;
 //! - `election`: giving up on a leader, and standing in turn;
-//! - `cold_start`: resuming when no election can be won;
+//! - `cold_start`, `detour`: resuming when no election can be won, even with a link cut;
 //! - `divergence`: keeping out a log from a period that a restore has lost;
 //! - `leader`, `replication`, `reconfiguration`: leading, feeding followers, and changing who votes
 //!   and who leads;
@@ -23,6 +23,7 @@ mod catch_up;
 mod cold_start;
 mod confirmation;
 mod delayed_ack;
+mod detour;
 mod dissemination;
 mod divergence;
 mod election;
@@ -43,7 +44,6 @@ mod snapshot_transfer;
 mod tests;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -98,8 +98,6 @@ pub(crate) struct Replica {
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
-    /// Since when, on the context's waking clock, a cold start has lacked only a candidate.
-    ballot_possible_since: Option<Duration>,
     dissents: Dissents,
     leadership: Option<Leadership>,
     /// The last term in which this process has led.
@@ -154,7 +152,6 @@ impl Replica {
             snapshots: Snapshots::new(shard, snapshot, context),
             election: Election::default(),
             ballot: None,
-            ballot_possible_since: None,
             dissents: Dissents::default(),
             leadership: None,
             led_term: None,

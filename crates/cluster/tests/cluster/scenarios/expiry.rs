@@ -233,10 +233,7 @@ fn two_nodes_that_cannot_reach_each_other_take_the_word_too() {
     world.hardware.cut(NodeId(4), NodeId(3));
     ids(3..5).into_iter().for_each(|id| world.start(id));
     world.run(secs(10));
-    let missing = Some(ColdStart::Missing(ids(4..5)));
-    assert_eq!(world.cluster(NodeId(3)).status().cold_start, missing);
-    resume(&mut world, 0..3);
-    ids(3..5).into_iter().for_each(|id| world.cluster(id).resume());
+    resume(&mut world, 0..5);
     world.run(secs(10));
     assert!(ids(0..3).into_iter().all(|id| world.cluster(id).serving()));
     world.hardware.heal();
@@ -265,13 +262,12 @@ fn resume_without_a_link(before: impl FnOnce(&mut World)) {
 
 /// Bug ED4.
 #[test]
-fn a_node_with_as_good_a_log_stands_in_for_a_candidate_that_has_lost_a_link() {
+fn a_cold_start_ends_although_the_best_placed_node_has_lost_a_link() {
     resume_without_a_link(|world| world.load = None);
 }
 
-/// What is left of bug ED4.
+/// Bug ED4.
 #[test]
-#[should_panic(expected = "that every shard takes writes")]
 fn a_cold_start_ends_although_the_only_node_with_the_best_log_has_lost_a_link() {
     resume_without_a_link(|world| world.partition(&ids(0..1), true, false));
 }
