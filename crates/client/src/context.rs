@@ -85,6 +85,13 @@ impl Context {
         self.now_ms.saturating_add_signed(self.skew_ms)
     }
 
+    /// The relays have handed out this key package. They took it only while it was valid.
+    pub(crate) fn note_stocked(&mut self, package: &KeyPackage) {
+        if let Some(lifetime) = package.lifetime() {
+            self.note_passed(lifetime.not_before.0.saturating_mul(1000));
+        }
+    }
+
     /// The relays' clock is known to have passed this time. The skew is too small if the device
     /// slept between a Ready's arrival and its reading.
     pub(crate) fn note_passed(&mut self, time_ms: u64) {

@@ -112,8 +112,9 @@ pub(super) fn seatings(turn: &Turn, cx: &Scope) -> BTreeMap<DeviceId, KeyPackage
 pub(super) fn keep_attested(turn: &Turn, cx: &mut Scope) -> (Box<Turn>, bool) {
     let (mut turn, mut is_whole) = (Box::new(turn.clone()), true);
     let mut is_valid = |package: &Bytes| {
-        let verdict =
-            KeyPackage::from_bytes(package).map_or(Some(false), |it| cx.device.is_valid(&it));
+        let Ok(package) = KeyPackage::from_bytes(package) else { return false };
+        cx.device.note_stocked(&package);
+        let verdict = cx.device.is_valid(&package);
         is_whole &= verdict.is_some();
         verdict == Some(true)
     };

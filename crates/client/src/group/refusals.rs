@@ -131,10 +131,7 @@ impl Group {
             cx.alarm(self.feed.cursor, RelayMisbehaviour::WrongKeyPackage { device });
             return Err(Reason::BadCredential.because("the relay offered another's key package"));
         };
-        if let Some(lifetime) = package.lifetime() {
-            // The relay took it only while it was valid.
-            cx.device.note_passed(lifetime.not_before.0.saturating_mul(1000));
-        }
+        cx.device.note_stocked(&package);
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
         }

@@ -4,7 +4,7 @@ use hawser_client::{Failure, GroupEvent, Intent, Outcome};
 use hawser_protocol::wire::{Reason, request::Kind};
 
 use crate::roll::{add, closed_group, invite, is_in, lose, remove, replace, switch_on};
-use crate::world::World;
+use crate::world::{DAY_MS, World};
 
 pub(super) fn revoke(world: &mut World, phone: usize, target: usize) {
     let (target, now_ms) = (world.id(target), world.now_ms);
@@ -173,4 +173,15 @@ fn sharing_waits_for_key_packages_and_reports_no_failure_meanwhile() {
     assert!(is_in(&world, tablet, group));
     let is_failure = |it: &_| matches!(it, GroupEvent::Ended { outcome: Outcome::Refused(_), .. });
     assert_eq!(world.phones[1].first_shown(is_failure), None);
+}
+
+/// Bug FE4.
+#[test]
+fn a_member_whose_clock_has_gone_back_since_it_connected_seats_a_new_phone() {
+    let (mut world, group) = World::with_group(2);
+    lose(&mut world, 1);
+    world.run(10_000);
+    world.phones[0].behind_ms = 14 * DAY_MS;
+    let phone = replace(&mut world, "p1", 1);
+    assert!(is_in(&world, phone, group));
 }
