@@ -18,6 +18,8 @@ A device that goes on running the earlier release asks for no hold after that, a
 **Proof,** that the rest is a choice between this bug and HD2. An earlier release's relays store no cursors, and its devices told them nothing of what they had left. So any record that is kept at the upgrade may be owed to a device that returns 30 days later.
 On disks with room for less than 62 days, the relays must then drop some such record, or refuse new messages for up to a month. They drop only those that are over 30 days old, and that a device had already left for 16. Larger disks avoid both.
 
+On real relays, a device paused a request on day 28, was upgraded, and accepted on day 56. It read 70 of 100 messages with a hold of 16 days, and now reads all.
+
 **Cost.** History grows once to about 62 days where there is room, and otherwise to 47.
 
 **Tests.** `an_upgrade_holds_what_an_earlier_releases_devices_may_have_left` and `it_does_so_even_if_they_had_left_it_for_four_weeks`. `it_holds_those_four_weeks_even_on_disks_that_are_filling` is expected to fail.

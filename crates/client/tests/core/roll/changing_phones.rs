@@ -177,10 +177,11 @@ fn sharing_waits_for_key_packages_and_reports_no_failure_meanwhile() {
 
 /// Bug FE4.
 #[test]
-fn a_member_whose_clock_has_gone_back_since_it_connected_seats_a_new_phone() {
+fn a_member_whose_clock_has_fallen_behind_since_it_connected_seats_a_new_phone() {
     let (mut world, group) = World::with_group(2);
     lose(&mut world, 1);
     world.run(10_000);
+    world.now_ms += 14 * DAY_MS;
     world.phones[0].behind_ms = 14 * DAY_MS;
     let phone = replace(&mut world, "p1", 1);
     assert!(is_in(&world, phone, group));
