@@ -55,7 +55,7 @@ enum Command {
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
-    /// Let a cluster start that has been down for over a day, if its disks are the latest
+    /// Let a cluster start after a power cut or a restore, if its disks are the latest
     Resume(resume::Args),
     /// Stop reporting that acknowledged records were lost, once you have acted on it
     AcknowledgeRollback,
@@ -230,8 +230,8 @@ fn open(federation: &Path) -> Result<Directory> {
 
 pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<()> {
     let directory = open(&args.federation)?;
-    let accounts = |directory| Accounts::new(Console::new(directory, json)?);
     let console = |directory| Console::new(directory, json).map(|it| it.with_timeout(timeout));
+    let accounts = |directory| Accounts::new(console(directory)?);
     // For commands that do not bring the directory up to date as they go.
     let reconciled = |directory| {
         let mut console = console(directory)?;

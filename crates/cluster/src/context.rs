@@ -61,6 +61,8 @@ pub(crate) struct Context {
     /// Whether the disk is known to be no old image: in this run the node has been level with every
     /// shard's leader, or an operator has said so. This is never written, so no image holds it.
     pub(crate) is_vouched_for: bool,
+    /// The uids of configured nodes that an operator has said are not members. No image holds this either.
+    pub(crate) not_members: BTreeSet<u64>,
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
     pub(crate) claims: BTreeMap<NodeId, NodeList>,
@@ -112,6 +114,7 @@ impl Context {
             is_vouched_for: !config.timing.waits_for_operator(),
             node_list,
             config,
+            not_members: BTreeSet::new(),
             requests: Vec::new(),
             withdrawn: Vec::new(),
             changed_at: BTreeMap::new(),
@@ -449,6 +452,13 @@ impl Context {
             self.requests.push(Request { since, action: Action::CallOff });
         }
         self.withdrawn.clone()
+    }
+
+    /// The configured nodes that the list lacks, and that may be members on a later one.
+    pub(crate) fn possible_members(&self) -> impl Iterator<Item = &Node> {
+        let unlisted =
+            self.config.nodes.iter().filter(|it| self.node_list.standing(it.id).is_none());
+        unlisted.filter(|it| !self.not_members.contains(&it.uid))
     }
 
     /// The nodes that this one has been told are dead, though the list does not show it yet.

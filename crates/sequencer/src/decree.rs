@@ -1,4 +1,4 @@
-//! Signed statements about the cluster itself. Shard 0 logs them, and the latest of each kind holds.
+//! Statements about the cluster itself. Shard 0 logs them, and the latest of each kind holds.
 
 use hawser_protocol::wire::{NodeCount, OperatorRevocation, SignedCount};
 use hawser_protocol::{BadCredential, Trust};
@@ -16,6 +16,9 @@ pub enum Decree {
     RevokeOperators(OperatorRevocation),
     /// One node's count of the nodes.
     CountersignCount(SignedCount),
+    /// No invitation or link from before this time enrols another device. It grants nothing, so an
+    /// operator's word is enough. Every other shard's next leader logs it too.
+    VoidInvitations(u64),
 }
 
 /// What they add up to.
@@ -25,6 +28,8 @@ pub struct Decrees {
     pub node_counts: NodeCounts,
     /// An operator's certificate is revoked if it is of an earlier generation.
     pub operator_generation: u64,
+    /// When the operator last voided the open invitations and links, or zero.
+    pub invitations_voided_ms: u64,
 }
 
 impl Decree {
@@ -36,6 +41,7 @@ impl Decree {
                 .then_some(())
                 .ok_or(BadCredential::Forged),
             Self::RevokeOperators(revocation) => trust.verify_operator_revocation(revocation),
+            Self::VoidInvitations(_) => Ok(()),
         }
     }
 }
@@ -47,6 +53,7 @@ impl Decrees {
             Decree::CountNodes(count) => self.node_counts.include(count.clone().into()),
             Decree::CountersignCount(count) => self.node_counts.include(count.clone()),
             Decree::RevokeOperators(it) => it.generation <= self.operator_generation,
+            Decree::VoidInvitations(time_ms) => *time_ms <= self.invitations_voided_ms,
         }
     }
 
@@ -56,6 +63,7 @@ impl Decrees {
             Decree::CountNodes(count) => self.node_counts.add(count.into()),
             Decree::CountersignCount(count) => self.node_counts.add(count),
             Decree::RevokeOperators(it) => self.operator_generation = it.generation,
+            Decree::VoidInvitations(time_ms) => self.invitations_voided_ms = time_ms,
         }
     }
 }

@@ -15,7 +15,9 @@ use hawser_protocol::wire::{Grant, Invitation};
 use hawser_protocol::{
     AccountId, Authority, DeviceId, Ending, InvitationState, Terms, Trust, handle,
 };
-use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
+use hawser_relay::admin::{
+    AccountQuery, AccountReport, DeviceReport, InvitationReport, Order, Status,
+};
 use hawser_relay::federation::{Member, load_authority};
 use serde_json::{Value, json};
 
@@ -53,6 +55,7 @@ impl Accounts {
             if status.ready {
                 return Ok(Self { node: node.clone(), console });
             }
+            console.check_deadline()?;
             ensure!(began.elapsed() < TIMEOUT, "no node is ready; see `hawser admin status`");
             sleep(10 * POLL_INTERVAL);
         }
@@ -93,14 +96,14 @@ impl Accounts {
             }
         };
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
+        let view = self.console.order(&self.node, &Order::Status)?;
         let terms = Terms {
             enrol_within_ms: millis(invitee.expires_in),
             term_ms: millis(invitee.valid_for),
             serial,
             is_recovery,
-            ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
+            ..Terms::new(account, &name, self.issue_time_ms(&view)?)
         };
-        let view = self.console.order(&self.node, &Order::Status)?;
         super::node_count::check_folder(&self.console.directory.federation, &view)?;
         let federation = self.console.directory.federation.for_devices();
         let invitation = self.authority()?.invite(federation, terms, rng)?;
@@ -116,6 +119,19 @@ impl Accounts {
             false if is_lost(&report) => Err(taken(&name, &report)),
             false => self.invite(invitee),
         }
+    }
+
+    /// Now, or the cluster's time if that is later, as the relays judge an invitation by theirs. That
+    /// takes the word of a majority, or one captured node could make an invitation last.
+    fn issue_time_ms(&self, view: &Status) -> Result<u64> {
+        let own_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        if view.time_ms <= own_ms {
+            return Ok(own_ms);
+        }
+        let survey = self.console.survey(&[]);
+        let mut times = Vec::from_iter(survey.statuses().map(|it| it.time_ms));
+        times.sort_unstable();
+        Ok(times.into_iter().nth_back(survey.0.len() / 2).unwrap_or(0).max(own_ms))
     }
 
     pub(super) fn people(&self) -> Result<()> {
@@ -201,6 +217,7 @@ impl Accounts {
         let mut outcome = Ok(());
         self.each_open_invitation(|account, invitation| {
             if let Err(error) = self.cancel_key(account.account, invitation.key.clone()) {
+                self.console.check_deadline()?;
                 eprintln!("Invitation {}: {error:#}.", invitation_id(&invitation.key));
                 outcome = Err(error.context("not every invitation was cancelled"));
             }
@@ -355,6 +372,7 @@ impl Accounts {
             if let Some(report) = self.find(query)?.filter(&is_done) {
                 return Ok(report);
             }
+            self.console.check_deadline()?;
             // A large account is slow to describe, and the node needs its time for the order.
             pause = (began.elapsed() / 4).clamp(POLL_INTERVAL, RESEND_INTERVAL);
         }

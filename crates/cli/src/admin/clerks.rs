@@ -97,6 +97,7 @@ pub(super) fn revoke(console: Console, name: &str) -> Result<()> {
         {
             break node;
         }
+        console.check_deadline()?;
         ensure!(began.elapsed() < TIMEOUT, "not every shard has saved it yet; repeat this command");
         sleep(PAUSE);
     };

@@ -48,10 +48,14 @@ impl Console {
 
     /// Waits before the next look, unless the operator's time is up.
     pub(super) fn pause(&self) -> Result<()> {
-        if self.deadline.is_some_and(|it| Instant::now() >= it) {
-            return Err(Stop::GaveUp.into());
-        }
+        self.check_deadline()?;
         thread::sleep(PAUSE);
+        Ok(())
+    }
+
+    /// Fails if the operator's time is up.
+    pub(super) fn check_deadline(&self) -> Result<()> {
+        ensure!(self.deadline.is_none_or(|it| Instant::now() < it), Stop::GaveUp);
         Ok(())
     }
 

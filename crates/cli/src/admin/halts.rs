@@ -115,6 +115,7 @@ pub(super) fn suspend(
             }
             _ => ensure!(began.elapsed() < TIMEOUT, "nothing is saved yet; repeat this command"),
         }
+        console.check_deadline()?;
         sleep(PAUSE);
     }
     let text = match span.is_zero() {

@@ -58,6 +58,7 @@ fn repeat<T: DeserializeOwned>(
         if will_do(&answer) || began.elapsed() > TIMEOUT {
             return Ok(answer);
         }
+        console.check_deadline()?;
         sleep(PAUSE);
     }
 }

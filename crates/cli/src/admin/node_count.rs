@@ -26,9 +26,9 @@ pub(super) fn correct(console: &Console, may_be_needed: bool) -> Result<()> {
     Ok(())
 }
 
-/// The same, for the `resume` that ends an upgrade. Earlier releases' nodes signed no count as they
-/// left, and a device that slept through that is not known until it wakes.
-pub(super) fn correct_on_resuming(console: &Console, may_be_restored: bool) -> Result<()> {
+/// The same, for a `resume`, which may end a restore or an upgrade. Earlier releases' nodes signed no
+/// count as they left, and a device that slept through that is not known until it wakes.
+pub(super) fn correct_on_resuming(console: &Console) -> Result<()> {
     let (survey, directory) = (console.survey(&[]), &console.directory);
     let may_have_halved = survey.best().is_ok_and(|(_, view)| {
         2 * view.nodes.iter().filter(|it| it.standing.is_member()).count() <= view.nodes.len()
@@ -39,7 +39,7 @@ pub(super) fn correct_on_resuming(console: &Console, may_be_restored: bool) -> R
              add nobody until `hawser admin resume` has once been run with the authority's key."
         );
     }
-    correct(console, may_be_restored || may_have_halved)
+    correct(console, true)
 }
 
 /// Says so if devices want the word of more nodes than there are.

@@ -13,6 +13,7 @@ use serde_json::json;
 use super::console::{Console, Survey, member};
 use super::disks::remedy_for_absence;
 use super::forecast::Estimate;
+use super::reconcile::COPY_THE_LIST;
 use super::{holdings, node_count, returning};
 use crate::exit::usage;
 
@@ -114,6 +115,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
         orders.extend(members.chain(added).map(|node| Order::SkipWait(node.clone())));
     }
+    let is_death = goals.iter().any(|(_, goal)| matches!(goal, Goal::Dead { .. }));
     let mut said = String::new();
     loop {
         let survey = console.checked_survey(&names)?;
@@ -123,6 +125,8 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
                 let is_recorded = give(&console, asked, since, orders.clone())
                     .with_context(|| names.join(", "))?;
                 let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
+                // No list records the death of a node that it has never had.
+                let is_recorded = is_recorded || is_death && is_reached;
                 match if removes_votes { exposed_bytes(&view.archive)? } else { 0 } {
                     _ if !is_recorded || !is_reached => obstacle(view, is_recorded),
                     bytes @ 1.. => format!(
@@ -150,11 +154,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         )?;
     }
     if console.directory.federation != before {
-        eprintln!(
-            "Copy federation.toml to every node, which finds the others by it if it loses its disk."
-        );
+        eprintln!("{COPY_THE_LIST}");
     }
-    if goals.iter().any(|(_, goal)| matches!(goal, Goal::Dead { .. })) {
+    if is_death {
         node_count::correct(&console, false)?;
     }
     Ok(())
@@ -365,7 +367,7 @@ impl Goal {
     fn is_reached(self, node: &Member, survey: &Survey) -> bool {
         let shows = |view: &Status| {
             let Some(seen) = view.node(&node.name).filter(|it| self.is_under_way(Some(it))) else {
-                return false;
+                return matches!(self, Self::Dead { .. }) && view.node(&node.name).is_none();
             };
             let leads = view.shards.iter().any(|it| it.leader.as_ref() == Some(&node.name));
             match self {

@@ -17,25 +17,27 @@ const SUCCESSORS: usize = 16;
 struct Succession {
     leaver: AccountId,
     successors: Vec<AccountId>,
-    /// The groups that have no other admin, nor a device of any successor.
+    /// The groups that have no other admin.
+    orphaned: BTreeSet<GroupId>,
+    /// Those that have no device of any successor.
     uncovered: BTreeSet<GroupId>,
 }
 
 impl Succession {
-    fn add(&mut self, name: &str, must_cover: bool, accounts: &Accounts) -> Result<()> {
+    fn add(&mut self, name: &str, accounts: &Accounts) -> Result<()> {
         let report = accounts.named(name)?;
         ensure!(
             self.successors.len() < SUCCESSORS,
             usage(format!("name at most {SUCCESSORS} successors"))
         );
         ensure!(report.account != self.leaver, usage("a successor must be somebody else"));
-        let before = self.uncovered.len();
-        for group in report.devices.iter().filter(|it| it.ended.is_none()).flat_map(|it| &it.groups)
-        {
-            self.uncovered.remove(group);
-        }
-        let useless = format!("{name:?} has no device in any group that still needs a successor");
-        ensure!(!must_cover || self.uncovered.len() < before, usage(useless));
+        let devices = report.devices.iter().filter(|it| it.ended.is_none());
+        let groups = BTreeSet::from_iter(devices.flat_map(|it| &it.groups).copied());
+        // A repeat finds no such group, and must succeed. The names are signed all the same, as a group
+        // may yet come to need them.
+        let useless = format!("{name:?} has no device in any group that needs a successor");
+        ensure!(self.orphaned.is_empty() || !self.orphaned.is_disjoint(&groups), usage(useless));
+        self.uncovered.retain(|it| !groups.contains(it));
         self.successors.push(report.account);
         Ok(())
     }
@@ -50,7 +52,7 @@ impl Succession {
             if answer.trim().is_empty() {
                 break;
             }
-            if let Err(error) = self.add(answer.trim(), true, accounts) {
+            if let Err(error) = self.add(answer.trim(), accounts) {
                 eprintln!("hawser: {error:#}");
             }
         }
@@ -60,12 +62,10 @@ impl Succession {
 
 pub(super) fn run(accounts: &Accounts, person: &str, successors: &[String]) -> Result<()> {
     let leaver = accounts.named(person)?.account;
-    let uncovered = BTreeSet::from_iter(accounts.named(&leaver.to_string())?.only_admin_of);
-    let mut succession = Succession { leaver, successors: Vec::new(), uncovered };
-    // A repeat finds no such group, and must succeed. The names are signed all the same, as a group
-    // may yet come to need them.
-    let must_cover = !succession.uncovered.is_empty();
-    successors.iter().try_for_each(|name| succession.add(name, must_cover, accounts))?;
+    let orphaned = BTreeSet::from_iter(accounts.named(&leaver.to_string())?.only_admin_of);
+    let uncovered = orphaned.clone();
+    let mut succession = Succession { leaver, successors: Vec::new(), orphaned, uncovered };
+    successors.iter().try_for_each(|name| succession.add(name, accounts))?;
     if successors.is_empty() && stdin().is_terminal() && stdout().is_terminal() {
         succession.ask(accounts)?;
     }

@@ -8,6 +8,10 @@
 use hawser_relay::admin::Status;
 use hawser_relay::federation::{Federation, Member};
 
+/// What to say once a command has changed which nodes the directory lists.
+pub(super) const COPY_THE_LIST: &str =
+    "Copy federation.toml to every node, which finds the others by it if it loses its disk.";
+
 /// The cluster's entries that the directory should take up. `answers` says whether a node has just
 /// been reached at the directory's address for it, which is then kept. A member's other addresses are
 /// always the cluster's, as invitations are made from them.
@@ -40,6 +44,11 @@ pub(super) fn unknown<'a>(
     view: &Status,
 ) -> impl Iterator<Item = &'a Member> {
     federation.nodes.iter().filter(|node| view.nodes.iter().all(|it| it.entry.uid != node.uid))
+}
+
+/// Those for which a node's cold start waits, though its list has never had them.
+pub(super) fn awaited_non_members(view: &Status) -> impl Iterator<Item = &String> {
+    view.awaited.iter().filter(|name| view.node(name).is_none())
 }
 
 /// The directory's nodes that can never be members.

@@ -1,7 +1,7 @@
 //! `hawser admin resume`.
 
 use anyhow::{Result, bail, ensure};
-use hawser_relay::admin::{NodeState, Order, Status};
+use hawser_relay::admin::{Decree, NodeState, Order, Status};
 use hawser_relay::federation::{Federation, Member, load_authority};
 use jiff::civil::Date;
 use jiff::tz::Offset;
@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::accounts::Accounts;
 use super::console::{Console, Survey, member};
-use super::reconcile;
+use super::reconcile::{self, COPY_THE_LIST, awaited_non_members};
 
 const REMEDY: &str = "stop the nodes that were restored, empty their `data_dir`, and start them with \
                       the present federation.toml";
@@ -21,7 +21,7 @@ const DATING_STEPS: u64 = 25;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
-    /// Cancel every open invitation and recovery code. A restore from backups reopens those that were used since
+    /// Cancel every open invitation, link and recovery code. A restore from backups reopens those that were used since
     // This keeps a revoked device from enrolling again. It is off because after a mere power cut
     // it would only void honest invitations. Give it after a restore. See
     // journal/decisions/old-lists-expire.md.
@@ -49,25 +49,34 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     if args.cancel_invitations {
         load_authority(&console.directory.path, &console.directory.federation)?;
     }
-    for name in &args.not_members {
-        member(&console.directory.federation, name)?;
-    }
+    let uid = |name: &String| Ok(member(&console.directory.federation, name)?.uid);
+    let not_members = Order::NotMembers(args.not_members.iter().map(uid).collect::<Result<_>>()?);
     let (mut has_ordered, mut said) = (false, None);
-    loop {
+    let time_ms = loop {
         let survey = survey_all(&mut console)?;
         let (_, view) = survey.best()?;
-        for status in survey.statuses().filter(|it| it.list_expired) {
+        let waits_in_vain = |status: &Status| {
+            awaited_non_members(status).any(|name| args.not_members.contains(name))
+        };
+        for status in survey.statuses().filter(|it| it.list_expired || waits_in_vain(it)) {
             check_is_latest(status, &survey, &console.directory.federation, &args.not_members)?;
+        }
+        for (node, _) in survey.0.iter().filter(|(_, it)| it.as_ref().is_ok_and(waits_in_vain)) {
+            // The next survey shows whether it was taken.
+            _ = console.order::<()>(node, &not_members);
         }
         // A node that has run throughout stays ready for a moment after the others have restarted.
         if view.ready && view.spare_nodes >= 0 {
             // Invitations count the listed nodes, and the cluster will never say that these have left.
             let lost = reconcile::unknown(&console.directory.federation, view);
             let lost = lost.filter(|it| it.listed && args.not_members.contains(&it.name));
-            for node in Vec::from_iter(lost.cloned()) {
-                console.set_listed(&node.name, false);
+            let lost = Vec::from_iter(lost.cloned());
+            lost.iter().for_each(|node| console.set_listed(&node.name, false));
+            if !lost.is_empty() {
+                eprintln!("{COPY_THE_LIST}");
             }
-            break;
+            // An earlier release counts no nodes, and takes no decree.
+            break (view.counted_nodes > 0).then_some(view.time_ms);
         }
         let own = view.waiting_for.clone().filter(|_| !view.list_expired);
         let mut why = held_up(&survey).filter(|_| view.awaited.is_empty()).or(own);
@@ -86,8 +95,12 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
             said.iter().for_each(|why| eprintln!("Waiting: {why}."));
         }
         console.pause()?;
+    };
+    // An earlier run may have given the word and ended there, so nothing below depends on who did.
+    if let Some(time_ms) = time_ms.filter(|_| args.cancel_invitations) {
+        console.decree(Decree::VoidInvitations(time_ms))?;
     }
-    super::node_count::correct_on_resuming(&console, has_ordered)?;
+    super::node_count::correct_on_resuming(&console)?;
     let text = if has_ordered { "The cluster has resumed." } else { "The cluster is running." };
     console.say(json!({ "resumed": has_ordered }), text)?;
     if args.cancel_invitations {
@@ -113,7 +126,7 @@ fn survey_all(console: &mut Console) -> Result<Survey> {
 fn give_word(console: &Console, survey: &Survey, waiting: &Status, voids: bool) -> Result<bool> {
     let answered = survey.0.iter().filter(|(_, status)| status.is_ok()).map(|(node, _)| node);
     let members = answered.filter(|it| waiting.node(&it.name).is_some());
-    // This keeps a revoked device from enrolling again in the moment before its invitation is cancelled.
+    // This keeps a revoked device from enrolling again, even if the command gets no further.
     for node in members.clone().filter(|_| voids) {
         console.order::<()>(node, &Order::VoidInvitations)?;
     }

@@ -45,6 +45,7 @@ pub(super) fn change(console: &Console, days: u32, shortening: Shortening) -> Re
             ensure!(view.retention == wanted, "somebody else has just changed it; look again");
             return say(console, view);
         }
+        console.check_deadline()?;
         ensure!(began.elapsed() < TIMEOUT, "not every shard has saved it yet; repeat this command");
         sleep(PAUSE);
     }

@@ -54,6 +54,7 @@ pub(super) fn acknowledge(console: &Console) -> Result<()> {
         for (node, _) in survey.0.iter().filter(|(_, status)| status.is_ok()) {
             _ = console.order::<()>(node, &order);
         }
+        console.check_deadline()?;
         sleep(POLL_INTERVAL);
         survey = console.survey(&[]);
         survey.best()?;

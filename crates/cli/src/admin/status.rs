@@ -252,6 +252,14 @@ fn verdict(view: &Status, unreadable: bool) -> String {
             text,
             "\n\nA cold start is held up: {why}.\nStart any that are down. Only if they are gone for good:\n  hawser admin declare-dead {names}"
         );
+        let unknown = Vec::from_iter(super::reconcile::awaited_non_members(view).cloned());
+        if !unknown.is_empty() {
+            _ = write!(
+                text,
+                "\nOr, if a restore has lost their addition:\n  hawser admin resume --not-members {}",
+                unknown.join(" ")
+            );
+        }
     }
     text
 }

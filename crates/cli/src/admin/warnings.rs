@@ -27,6 +27,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(node_count::warning(survey));
     warnings.extend(slow_disks(view));
     warnings.extend(clocks(view));
+    warnings.extend(time_ahead(survey));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));
     warnings
@@ -93,6 +94,19 @@ fn clocks(view: &Status) -> Option<String> {
          early. Check NTP on every node."
             .into()
     })
+}
+
+fn time_ahead(survey: &Survey) -> Option<String> {
+    // An earlier release does not report its clock.
+    let clocks = survey.statuses().filter(|it| it.clock_ms > 0);
+    let leads = clocks.map(|it| it.time_ms.saturating_sub(it.clock_ms) / 60_000);
+    let leads = Vec::from_iter(leads.filter(|minutes| *minutes > 0));
+    let minutes = leads.iter().min().filter(|_| 2 * leads.len() > survey.0.len())?;
+    Some(format!(
+        "the cluster's time is {} ahead of most nodes' clocks. Check NTP on every node. If the clocks \
+         are right now, they have been ahead, and the cluster's time runs at half speed until they meet.",
+        humantime::format_duration(Duration::from_secs(60 * minutes))
+    ))
 }
 
 fn blocked_groups(count: u64) -> Option<String> {

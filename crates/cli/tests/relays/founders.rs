@@ -248,18 +248,177 @@ fn a_restore_that_nobody_proves_does_not_revive_a_link_whose_device_was_revoked(
     Member::at(&fleet, "bram").ok(&["enrol", &kept]);
 }
 
+/// Waits until the time that the relays go by has passed the present one.
+fn await_the_time(fleet: &Fleet) {
+    let now_ms = jiff::Timestamp::now().as_millisecond() as u64;
+    eventually("the time", || (fleet.status(0)["time_ms"].as_u64()? > now_ms).then_some(()));
+}
+
+fn give(fleet: &Fleet, orders: &[Order]) {
+    let directory = Directory::open(fleet.dir.path()).unwrap();
+    let operator = Operator::load(&directory).unwrap();
+    for order in orders {
+        operator.order::<()>(&directory.federation.nodes[0], order).unwrap();
+    }
+}
+
 /// Bug N161. The relay is let resume, but the command does not get as far as cancelling.
 #[test]
 fn a_voided_invitation_enrols_nobody_even_before_it_is_cancelled() {
     let fleet = Fleet::start(1, "");
     let earlier = fleet.invite(&["ana"]).to_code();
-    let issued_ms = jiff::Timestamp::now().as_millisecond() as u64;
-    eventually("the time", || (fleet.status(0)["time_ms"].as_u64()? > issued_ms).then_some(()));
-    let directory = Directory::open(fleet.dir.path()).unwrap();
-    let operator = Operator::load(&directory).unwrap();
-    operator.order::<()>(&directory.federation.nodes[0], &Order::VoidInvitations).unwrap();
+    await_the_time(&fleet);
+    give(&fleet, &[Order::VoidInvitations]);
     Member::at(&fleet, "stolen").fails(&["enrol", &earlier], 3, "from a backup");
     Member::enrol(&fleet, "bram", 0);
+}
+
+/// Bug SE1. The command ends once it has given the word.
+#[test]
+fn a_voiding_outlasts_the_command_and_a_restart() {
+    let mut fleet = Fleet::start(1, ATTENDED);
+    let code = fleet.invite(&["ana"]).to_code();
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    await_expiry(&fleet);
+    await_the_time(&fleet);
+    give(&fleet, &[Order::VoidInvitations, Order::Resume]);
+    fleet.await_ready(0);
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    fleet.await_resumed(0);
+    Member::at(&fleet, "stolen").fails(&["enrol", &code], 3, "from a backup");
+    Member::enrol(&fleet, "bram", 0);
+}
+
+/// Bug SE6. Here too no cold start has made the relay suspect a restore.
+#[test]
+fn cancelling_the_invitations_voids_the_links_too() {
+    let fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    let link = ana.ok(&["devices", "link", "--no-wait"]);
+    await_the_time(&fleet);
+    fleet.admin(&["resume", "--cancel-invitations"]);
+    Member::at(&fleet, "stolen").fails(&["enrol", text(&link[0]["code"])], 3, "from a backup");
+    await_the_time(&fleet);
+    let link = ana.ok(&["devices", "link", "--no-wait"]);
+    Member::at(&fleet, "laptop").ok(&["enrol", text(&link[0]["code"])]);
+}
+
+/// Bug SE5.
+#[test]
+fn a_phone_whose_recovery_a_restore_has_lost_is_told_so() {
+    let mut fleet = Fleet::start(1, A_DAY);
+    Member::enrol(&fleet, "ana", 0);
+    let code = String::from_utf8(fleet.hawser(&["invite", "ana", "--recovery"]).stdout).unwrap();
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    let new = Member::at(&fleet, "new");
+    new.ok(&["enrol", code.trim()]);
+    copy_folders(&mut fleet, &[0], "backup", "data");
+    new.fails(&["status"], 3, "from a backup");
+}
+
+/// Only the founder is left, from before the cluster grew, but with today's `federation.toml`.
+fn restore_the_founder_with_todays_file() -> Fleet {
+    let mut fleet = grow_and_restore_the_founder();
+    (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    let own = fleet.path(0, "federation.toml");
+    fs::remove_file(&own).unwrap();
+    fs::copy(fleet.dir.path().join("federation.toml"), own).unwrap();
+    fleet.launch(0);
+    await_status(&fleet, "hawser admin resume --not-members n1 n2");
+    fleet
+}
+
+/// Bug SE4.
+#[test]
+fn a_cold_start_goes_without_configured_nodes_that_are_not_members() {
+    let mut fleet = restore_the_founder_with_todays_file();
+    let resume = ["resume", "--keep-invitations", "--not-members", "n1", "n2"];
+    let todays = fs::read(fleet.path(0, "federation.toml")).unwrap();
+    assert!(fleet.admin(&resume).contains("has resumed"));
+    // The file that the command has changed is not copied to the node.
+    fleet.end(0, "KILL");
+    fs::write(fleet.path(0, "federation.toml"), todays).unwrap();
+    fleet.launch(0);
+    await_status(&fleet, "hawser admin resume --not-members n1 n2");
+    assert!(fleet.admin(&resume).contains("has resumed"));
+}
+
+/// Bug SE4.
+#[test]
+fn declaring_dead_a_node_that_the_list_lacks_finishes() {
+    let fleet = restore_the_founder_with_todays_file();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(fleet.admin(&["declare-dead", "n1", "n2"]).contains("n2 is dead")));
+        await_expiry(&fleet);
+        give(&fleet, &[Order::Resume]);
+    });
+}
+
+/// Bug SE2.
+#[test]
+fn a_resume_that_did_not_give_the_word_still_signs_the_number_of_nodes() {
+    let mut fleet = grow_and_restore_the_founder();
+    (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    let three = Directory::open(fleet.dir.path()).unwrap().federation.for_devices().node_count;
+    unlist_the_new_nodes(&fleet);
+    fleet.launch(0);
+    await_expiry(&fleet);
+    give(&fleet, &[Order::Resume]);
+    fleet.await_ready(0);
+    fleet.admin(&["resume", "--keep-invitations", "--not-members", "n1", "n2"]);
+    Member::enrol(&fleet, "bram", 0);
+    // Ada's device counts three nodes, like one that saw the cluster grow.
+    let mut invitation = fleet.invite(&["ada"]);
+    invitation.federation.node_count = three;
+    let ada = Member::at(&fleet, "ada");
+    ada.ok(&["enrol", &invitation.to_code()]);
+    ada.ok(&["create", "Quay", "bram"]);
+}
+
+/// The only relay's clock was ten days ahead while it logged an entry, and is right again.
+fn mend_a_fast_clock() -> Fleet {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let clock_ms = || fleet.status(0)["clock_ms"].as_u64();
+    let later_ms = clock_ms().map(|it| it + 9 * 86_400_000);
+    fleet.skip_to(10.0);
+    eventually("the leap", || (fleet.status(0)["time_ms"].as_u64() > later_ms).then_some(()));
+    fleet.invite(&["ana"]);
+    fleet.skip_to(0.0);
+    eventually("the right time", || (clock_ms() < later_ms).then_some(()));
+    fleet
+}
+
+/// Bug SE3.
+#[test]
+#[should_panic(expected = "days ahead")]
+fn the_clusters_time_is_right_as_soon_as_every_clock_is() {
+    let status = mend_a_fast_clock().status(0);
+    let [time_ms, clock_ms] = ["time_ms", "clock_ms"].map(|it| status[it].as_u64().unwrap());
+    assert!(time_ms < clock_ms + 86_400_000, "it is days ahead");
+}
+
+/// Bug SE3.
+#[test]
+fn invitations_work_and_status_warns_after_the_clocks_were_ahead() {
+    let fleet = mend_a_fast_clock();
+    Member::enrol(&fleet, "bram", 0);
+    let said = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+    assert!(said.contains("ahead of most nodes' clocks"), "{said}");
+}
+
+/// Bug SE8.
+#[test]
+fn the_commands_on_accounts_give_up_at_the_operators_timeout() {
+    let mut fleet = Fleet::start(1, ATTENDED);
+    fleet.end(0, "KILL");
+    fleet.launch(0);
+    await_expiry(&fleet);
+    for words in [&["people"][..], &["offboard", "ana"], &["revoke-clerk", &"00".repeat(32)]] {
+        let output = fleet.hawser(&[&["admin", "--timeout=100ms"], words].concat());
+        assert_eq!(output.status.code(), Some(5), "{output:?}");
+    }
 }
 
 /// Bug N68.

@@ -92,3 +92,14 @@ fn an_off_boarded_only_admin_is_succeeded_by_the_first_named_member() {
         assert_eq!(bram.ok(&["policy", group])[0]["admins"], serde_json::json!([heir]));
     }
 }
+
+/// Bug SE8.
+#[test]
+fn a_second_successor_may_be_in_the_same_groups_as_the_first() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram, _] = ["ada", "bram", "cleo"].map(|it| Member::enrol(&fleet, it, 0));
+    ada.ok(&["create", "Quay", "bram", "cleo"]);
+    fleet.admin(&["offboard", "ada", "--successor=cleo", "--successor=bram"]);
+    bram.ok(&["send", "Quay", "this waits for her removal"]);
+    assert_eq!(bram.ok(&["policy", "Quay"])[0]["admins"], serde_json::json!(["cleo"]));
+}

@@ -61,6 +61,12 @@ impl From<Row> for RosterRow {
     }
 }
 
+/// What parts the names under `groups`: commas and semicolons, `|`, and Unicode's mandatory line breaks.
+const SEPARATORS: &[char] = &[
+    ',', ';', '，', '；', '、', '\u{60c}', '\u{61b}', '|', '\n', '\r', '\x0b', '\x0c', '\u{85}',
+    '\u{2028}', '\u{2029}',
+];
+
 impl RosterRow {
     fn read(&mut self, column: Column, cell: &str, number: usize) -> Result<(), BadList> {
         match column {
@@ -70,9 +76,7 @@ impl RosterRow {
             Column::Name if cell.is_empty() || fold(&one_line(cell)) == fold(&self.name) => {}
             Column::Name => self.problem = Some(BadList::TwoNames(self.number, number)),
             Column::Group => self.join(cell),
-            Column::Groups => {
-                cell.split([',', ';', '|', '\n', '，', '；', '、']).for_each(|it| self.join(it))
-            }
+            Column::Groups => cell.split(SEPARATORS).for_each(|it| self.join(it)),
         }
         Ok(())
     }
@@ -176,6 +180,15 @@ mod tests {
         assert_eq!(RosterFile::parse("handle,Team\nana,Quay").unwrap().ignored, ["Team"]);
         let ignored = RosterFile::parse("handle,,name,\nana,Quay,Ana,").unwrap().ignored;
         assert_eq!(ignored, ["column 2, which has no heading"]);
+    }
+
+    /// Bug SE7.
+    #[test]
+    fn arabic_commas_and_any_line_break_part_groups() {
+        for mark in ['\u{60c}', '\u{61b}', '\r', '\x0b', '\u{2028}'] {
+            let file = RosterFile::parse(&format!("handle,groups\nana,\"Quay{mark}Yard\"\n"));
+            assert_eq!(file.unwrap().rows[0].groups, ["Quay", "Yard"], "{mark:?}");
+        }
     }
 
     #[test]

@@ -468,6 +468,12 @@ impl Cluster {
         self.context.is_vouched_for |= self.shards.iter().any(waits);
     }
 
+    /// Has no cold start wait for these nodes, by uid, merely because the configuration lists them.
+    /// Like [`Self::resume`], it holds on this node alone, until it restarts.
+    pub fn go_without(&mut self, uids: impl IntoIterator<Item = u64>) {
+        self.context.not_members.extend(uids);
+    }
+
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
     /// if it never has, or if none [waits for an operator](crate::Timing::waits_for_operator).
     pub fn last_cold_start(&self, shard: ShardId) -> Duration {

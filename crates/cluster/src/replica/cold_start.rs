@@ -201,8 +201,7 @@ impl Replica {
             (self.own_report(context), &context.node_list, self.dead(context));
 
         // The configured nodes count too, in case all that this log knows of were rolled back.
-        let configured =
-            context.config.nodes.iter().filter(|it| node_list.standing(it.id).is_none());
+        let configured = context.possible_members();
         let memberships = self.log().memberships_from(self.known_commit(context));
         let voters = memberships.clone().flat_map(|it| it.replicas().map(ReplicaId::node));
         let listed =
@@ -273,13 +272,12 @@ impl Replica {
         let dead = self.dead(context);
         // The candidate's configuration may be older than this node's.
         let is_accounted_for = |node: NodeId| {
-            context.node_list.standing(node).is_some()
-                || [context.config.id, vote_request.from.node()].contains(&node)
+            [context.config.id, vote_request.from.node()].contains(&node)
                 || dead.contains(&node)
                 || self.election.report(node, context).is_some()
         };
         let is_free = context.has_listened
-            && context.config.nodes.iter().all(|it| is_accounted_for(it.id))
+            && context.possible_members().all(|it| is_accounted_for(it.id))
             && !context.is_outnumbered()
             && context.claimants().all(|node| dead.contains(&node));
         if current && is_free && self.leader.is_none() && self.is_at_rest() {

@@ -68,7 +68,9 @@ pub enum Order {
     CallOff(u64),
     /// Lets the node take part in a cold start though it has restarted.
     Resume,
-    /// Has the node refuse, until it restarts, every first enrolment by an invitation from before now.
+    /// Has a cold start go without these nodes, if only the node's configuration lists them.
+    NotMembers(Vec<Uid>),
+    /// Has the node refuse every first enrolment by an invitation or link from before now, and log that once it leads.
     VoidInvitations,
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),

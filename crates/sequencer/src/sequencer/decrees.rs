@@ -35,7 +35,9 @@ impl Sequencer {
     /// Logs one whose signature has been checked, if it is new and this node leads shard 0.
     pub fn decree(&mut self, now: Now, decree: Decree) {
         self.now = now;
-        if !self.decrees().include(&decree) {
+        // Nothing undoes a voiding, so one that was dated ahead would stop all enrolment.
+        let is_early = matches!(decree, Decree::VoidInvitations(time_ms) if time_ms > now.wall_ms);
+        if !is_early && !self.decrees().include(&decree) {
             self.propose(0, Action::Decree(decree));
         }
     }

@@ -15,7 +15,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{About, Denial, DeviceId, Ending};
 
-use super::list_gate::Admission;
+use super::list_gate::{Admission, forgotten};
 use super::lookups::list_from;
 use super::{Sequencer, not_leading};
 use crate::entry::Action;
@@ -77,12 +77,14 @@ impl Sequencer {
             None => {
                 let Hello { certificate, link, list_length, recovery, .. } = hello;
                 let grant = Certificate::parse(certificate.clone())?.grant;
-                let outdated = || {
-                    Reason::UnsupportedVersion
-                        .because("this program is too old to use a recovery code")
+                // A device that has had its list was enrolled once, and offers no second recovery.
+                let refusal = || match list_length {
+                    0 => Reason::UnsupportedVersion
+                        .because("this program is too old to use a recovery code"),
+                    _ => forgotten(),
                 };
                 let recovery = (grant.recovery && link.is_none())
-                    .then(|| recovery.ok_or_else(outdated))
+                    .then(|| recovery.ok_or_else(refusal))
                     .transpose()?;
                 let payer = Payer::Newcomers(grant.account);
                 if self.job_quota.is_spent(payer) {
@@ -222,9 +224,16 @@ impl Sequencer {
         let (shard, action) = match request.clone() {
             DeviceRequest::List(request) => {
                 let shard = layout.account_shard(request.account);
+                let voided_ms = self.voided_ms(shard);
                 let leadership =
                     self.leaderships[usize::from(shard)].as_mut().ok_or_else(not_leading)?;
-                match leadership.lists.admit(origin.device, &request, &self.state, self.now)? {
+                match leadership.lists.admit(
+                    origin.device,
+                    &request,
+                    &self.state,
+                    voided_ms,
+                    self.now,
+                )? {
                     Admission::Log => (shard, request.action()),
                     Admission::Repeat => {
                         self.answer_listed(origin, *request)?;

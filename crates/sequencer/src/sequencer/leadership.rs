@@ -92,9 +92,9 @@ impl Sequencer {
         });
         leadership.note_applied(state.time_ms, now, self.time_in_doubt);
         leadership.restart_review();
-        leadership.lists.voided_ms = self.invitations_voided_ms;
         self.push.lead(shard, &self.state, now);
         self.propose(shard, Action::Lead(self.stamp_key(shard)));
+        self.log_voiding(shard);
         self.acknowledge_endings(shard);
         self.review_slice(shard);
     }

@@ -43,8 +43,6 @@ pub(super) struct ListGate {
     clerks: ClerkAllowances,
     /// When the shard last started cold, or zero.
     pub(super) cold_start_ms: u64,
-    /// When the operator last voided the open invitations, or zero.
-    pub(super) voided_ms: u64,
 }
 
 /// Whether a request must be logged, as far as the leader's copy of the list can tell.
@@ -72,6 +70,7 @@ impl ListGate {
         sender: DeviceId,
         request: &ListRequest,
         state: &State,
+        voided_ms: u64,
         now: Now,
     ) -> Result<Admission, Denial> {
         let (id, revoked) = (request.account, revoked_by(request));
@@ -85,7 +84,8 @@ impl ListGate {
         }
         state.directory(id).check_handle(id, &request.skeleton)?;
         let mut account = self.take_account(id, state);
-        let restored_ms = state.restored_ms().unwrap_or(0).max(self.cold_start_ms);
+        // A cold start from a membership of format 6 is taken for an upgrade, unless the operator voids.
+        let restored_ms = state.restored_ms().unwrap_or(0).max(self.cold_start_ms).max(voided_ms);
         let growth = match &request.event {
             Event::Amended(it) => growth::check_amendment(&account, it, now.wall_ms),
             _ => Ok(()),
@@ -102,7 +102,7 @@ impl ListGate {
             }
             _ => false,
         };
-        let verdict = check_not_forgotten(&account, sender, request, restored_ms, self.voided_ms)
+        let verdict = check_not_forgotten(&account, sender, request, restored_ms, voided_ms)
             .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
         // If the copy took the entry, it is no longer the list that has been applied.
         if !matches!(verdict, Ok(Verdict::Accepted)) {
@@ -196,8 +196,12 @@ fn check_not_forgotten(
         }
         Event::Amended(_) | Event::Expired(_) => false,
     };
+    if is_forgotten { Err(forgotten()) } else { Ok(()) }
+}
+
+pub(super) fn forgotten() -> Denial {
     let why = "the relays have all restarted, perhaps from a backup, and know neither this device nor its invitation";
-    if is_forgotten { Err(Reason::RolledBack.because(why)) } else { Ok(()) }
+    Reason::RolledBack.because(why)
 }
 
 /// This node may have been deposed, so it refuses for good only what no later entry could allow.

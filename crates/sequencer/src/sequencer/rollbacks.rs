@@ -4,16 +4,31 @@ use hawser_protocol::wire::Follow;
 
 use super::Sequencer;
 use crate::continuity::{Rollback, StampVerdict};
+use crate::decree::Decree;
 use crate::entry::Action;
 use crate::layout::ShardId;
 use crate::origin::Now;
 
 impl Sequencer {
-    /// Refuses every invitation from before now that no device has used. A restore reopens those
-    /// that were used since the backup, and they can be cancelled only once the cluster has resumed.
+    /// Refuses every invitation and link from before now that no device has used, as a restore reopens
+    /// those that were used since the backup. The node logs that in each shard as soon as it leads it.
     pub fn void_invitations(&mut self, now: Now) {
-        self.invitations_voided_ms = now.wall_ms;
-        self.leaderships.iter_mut().flatten().for_each(|it| it.lists.voided_ms = now.wall_ms);
+        (self.now, self.invitations_voided_ms) = (now, now.wall_ms);
+        (0..self.state.layout.shards()).for_each(|shard| self.log_voiding(shard));
+    }
+
+    /// The time of the latest voiding that this node knows to hold in a shard, or zero.
+    pub(super) fn voided_ms(&self, shard: ShardId) -> u64 {
+        let logged = [0, shard].map(|it| self.state.decrees(it).invitations_voided_ms);
+        logged.into_iter().fold(self.invitations_voided_ms, u64::max)
+    }
+
+    /// Logs that in the shard itself, since a later leader may be behind with shard 0.
+    pub(super) fn log_voiding(&mut self, shard: ShardId) {
+        let decree = Decree::VoidInvitations(self.voided_ms(shard));
+        if !self.state.decrees(shard).include(&decree) {
+            self.propose(shard, Action::Decree(decree));
+        }
     }
 
     /// Whether the record before a cursor can be in its group's log. If the verdict is

@@ -14,6 +14,10 @@ use tempfile::NamedTempFile;
 use crate::admin::date;
 use crate::exit::usage;
 
+const DELIMITERS: [char; 6] = [',', ';', '\t', '"', '\r', '\n'];
+/// The last two are there only with links.
+const HEADINGS: [&str; 5] = ["handle", "expires", "code", "link", "passcode"];
+
 pub(super) struct InvitationFile {
     pub(super) path: PathBuf,
     /// By folded handle.
@@ -21,6 +25,8 @@ pub(super) struct InvitationFile {
     /// The web app that its links lead to.
     app: Option<String>,
     is_changed: bool,
+    /// The heading of a column that somebody has added, and that saving would erase.
+    added_column: Option<String>,
     /// The file's folder, which is locked against another run.
     folder: File,
 }
@@ -41,7 +47,7 @@ impl InvitationFile {
             read => read.with_context(named)?,
         };
         let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
-        let cells = text.split([',', ';', '\t', '"', '\r', '\n']);
+        let cells = text.split(DELIMITERS);
         let codes = cells.filter_map(|it| it.parse::<Invitation>().ok());
         let invitations = BTreeMap::from_iter(codes.map(|it| (fold_handle(&it.grant.handle), it)));
         if invitations.is_empty() && !text.trim().is_empty() {
@@ -52,7 +58,7 @@ impl InvitationFile {
         }
         let is_changed = app.is_some() && !invitations.is_empty();
         let app = app.or_else(|| linked_app(&text)).map(Into::into);
-        Ok(Self { path, invitations, app, is_changed, folder })
+        Ok(Self { path, invitations, app, is_changed, added_column: added_column(&text), folder })
     }
 
     pub(super) fn get(&self, person: &str) -> Option<&Invitation> {
@@ -74,10 +80,15 @@ impl InvitationFile {
         if !std::mem::take(&mut self.is_changed) {
             return Ok(());
         }
+        if let Some(heading) = &self.added_column {
+            return Err(usage(format!(
+                "{} must be rewritten, which would erase its column {heading:?}; move that to a file of your own",
+                self.path.display()
+            )));
+        }
         let mut text = String::new();
         if !self.invitations.is_empty() {
-            text =
-                format!("\u{feff}handle,expires,code{}\r\n", app.map_or("", |_| ",link,passcode"));
+            text = format!("\u{feff}{}\r\n", HEADINGS[..app.map_or(3, |_| 5)].join(","));
         }
         for invitation in self.invitations.values() {
             let grant = &invitation.grant;
@@ -101,10 +112,45 @@ impl InvitationFile {
     }
 }
 
+/// The first heading that is not ours, if the file still begins with headings.
+fn added_column(text: &str) -> Option<String> {
+    let cells = text.split(['\r', '\n']).next()?.split(DELIMITERS).map(str::trim);
+    let (ours, others): (Vec<_>, Vec<_>) =
+        cells.partition(|it| HEADINGS.iter().any(|ours| ours.eq_ignore_ascii_case(it)));
+    others.into_iter().find(|it| ours.len() > 1 && !it.is_empty()).map(Into::into)
+}
+
 /// The address before the first link's fragment.
 fn linked_app(text: &str) -> Option<&str> {
     let (before, _) = text.split_once("#hawser1.")?;
     let start =
         before[..before.find("://")?].trim_end_matches(|it: char| it.is_ascii_alphabetic()).len();
     Some(&before[start..])
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_mls::SigningKey;
+    use hawser_protocol::{AccountId, Authority, Terms};
+
+    use super::*;
+
+    /// Bug SE7.
+    #[test]
+    fn a_column_that_the_clerk_has_added_is_not_erased() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("crew.invitations.csv");
+        let invite = |name| {
+            let terms = Terms::new(AccountId::from_seed(name, &[]), name, 0);
+            let authority = Authority::new(SigningKey::generate(&mut rand::rng()));
+            let mut file = InvitationFile::open(&path, None)?;
+            file.insert(authority.invite(<_>::default(), terms, &mut rand::rng())?);
+            file.save()
+        };
+        ["ana", "bram"].into_iter().try_for_each(invite).unwrap();
+        let noted = std::fs::read_to_string(&path).unwrap().replace("\r\n", ",sent\r\n");
+        std::fs::write(&path, &noted).unwrap();
+        assert!(invite("cleo").unwrap_err().to_string().contains("\"sent\""));
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), noted);
+    }
 }

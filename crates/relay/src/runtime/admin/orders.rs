@@ -51,6 +51,11 @@ pub(super) fn obey(
             tracing::info!("an operator let the cluster resume");
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
         }
+        Order::NotMembers(uids) => {
+            tracing::info!(?uids, "an operator said that these nodes are not members");
+            let uids = uids.into_iter().map(u64::from);
+            Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().go_without(uids))?))
+        }
         Order::VoidInvitations => {
             tracing::info!("an operator voided the open invitations");
             Some(Response::json(&shared.visit(|node| node.void_invitations())?))
