@@ -290,13 +290,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [CD1, DD10: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md) (not reached)
 - [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
-- [DD3, DD4: Seats behind a blocked person's are misjudged](bugs/dd3-seats-behind-a-blocked-persons.md) (not reached)
-- [DD6: The web app dropped messages for a leave that was then refused](bugs/dd6-the-web-app-dropped-messages-for-a-refused-leave.md) (tried)
 - [DD7, DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
-- [DD11: A blocked person's group becomes an ordinary one](bugs/dd11-a-blocked-persons-group-becomes-ordinary.md) (not reached)
-- [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
@@ -331,6 +326,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
+- [SE3: After most clocks were ahead, the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md) (not reached)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
@@ -386,6 +382,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C20: With a node down, one slow clock made messages expire early](bugs/c20-a-clock-that-missed-an-outage-makes.md)
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
+- [CD1, DD10: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md)
 - [CD3: `blocked` listed the decline of a group that had since been accepted](bugs/cd3-blocked-lists-a-group-that-was-accepted.md)
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
@@ -398,11 +395,15 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DC6: Once an accepted group has ended, a declined group hides a contact's messages](bugs/dc6-an-ended-group-hides-a-contacts-messages.md)
 - [DD1: A stranger's request stood in for a contact's renamed group](bugs/dd1-a-request-stood-in-for-a-contacts-group.md)
 - [DD2: An upgraded laptop left a contact's group](bugs/dd2-an-upgraded-laptop-left-a-contacts-group.md)
+- [DD3, DD4: Seats behind a blocked person's are misjudged](bugs/dd3-seats-behind-a-blocked-persons.md)
 - [DD5, ED2, ED3: An earlier release's block made a new phone leave a group that she had accepted](bugs/dd5-an-old-block-cost-a-shared-group.md)
+- [DD6: The web app dropped messages for a leave that was then refused](bugs/dd6-the-web-app-dropped-messages-for-a-refused-leave.md)
 - [DD9: A second column headed `nightHandle` was ignored](bugs/dd9-a-heading-in-camel-case-was-ignored.md)
+- [DD11: A blocked person's group becomes an ordinary one](bugs/dd11-a-blocked-persons-group-becomes-ordinary.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
+- [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
@@ -431,6 +432,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [FD4: A generation of operators' keys is given out twice](bugs/fd4-a-generation-is-given-out-twice.md)
 - [FE1: A leader that was resumed with its memory forked its own term](bugs/fe1-a-resumed-leader-forked-its-own-term.md)
 - [FE2: No alert said that the relays were waiting for `resume`](bugs/fe2-no-alert-said-that-resume-was-awaited.md)
+- [FE4: A member whose idea of the time was behind seated no new phone](bugs/fe4-a-member-with-a-stale-time-seated-nobody.md)
 - [G2: `admin offboard --successor` could drop the successor in silence](bugs/g2-admin-offboard-successor-can-drop-the-successor.md)
 - [G3: A roster on another of the clerk's devices made every group again](bugs/g3-a-roster-that-is-applied-from-a.md)
 - [G4: Anybody's group of the same name stopped a roster](bugs/g4-anybodys-group-of-the-same-name-stops.md)
@@ -527,6 +529,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JD1: A change was never called off if the new nodes could not write](bugs/jd1-a-failing-archive-was-never-called-off.md)
 - [JD2: A change that blocked only other leaders than shard 0's was never called off](bugs/jd2-only-one-leader-could-call-a-change-off.md)
 - [JE1: A spoilt Welcome that was over 30 days old cost the messages that were still kept](bugs/je1-an-old-spoilt-welcome-lost-kept-messages.md)
+- [JE3: A command still aborted as it exited](bugs/je3-a-command-still-aborted-as-it-exited.md)
+- [JE6: The load generator raised two false alarms](bugs/je6-the-load-generator-raised-two-false-alarms.md)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md)
 - [K3: A revoked clerk's key could reserve the place of somebody outside its scope](bugs/k3-a-revoked-clerks-key-can-still-reserve.md)
@@ -895,6 +899,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SD5: After a restore from before growth, the authority's count helps for a day only](bugs/sd5-a-count-helped-for-a-day.md)
 - [SD6: `hawser size` left out held history and key history](bugs/sd6-size-left-out-held-history.md)
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
+- [SE1: A timed-out `resume` cancelled no invitation, and a revoked phone returned](bugs/se1-a-timed-out-resume-cancelled-nothing.md)
+- [SE2: A repeated `resume` did not sign the number of nodes](bugs/se2-a-repeated-resume-signed-no-count.md)
+- [SE4: With today's `federation.toml`, `resume --not-members` never ended a cold start](bugs/se4-not-members-did-not-end-the-wait.md)
+- [SE5: After a restore, a recovered phone was told that its program is too old](bugs/se5-a-recovered-phone-was-called-too-old.md)
+- [SE6: A restore of `414cbc76`'s backups let a revoked laptop back in](bugs/se6-b1-remained-for-earlier-backups.md)
+- [SE7: A roster joined two groups' names, and erased the clerk's notes](bugs/se7-a-roster-joined-names-and-erased-notes.md)
+- [SE8: Some statements of the operator's guides were untrue](bugs/se8-small-untrue-statements.md)
 - [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
