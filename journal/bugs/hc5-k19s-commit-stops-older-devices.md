@@ -19,7 +19,7 @@ We argued that the group must either stop its older devices or have no admin for
 While any member may run an earlier release, the commit names no successor, as those releases demand. [The successor is named later](../decisions/a-succession-waits-for-every-upgrade.md), once none does.
 
 **Cost.** One more commit in each such group. After a deferral the group has no admin, and anyone may post, until each older device has been upgraded and has connected, or has been removed. Any member may remove one.
-Where only admins add, nobody is added meanwhile. Each leaf has two more bytes. One case of [K19](k19-a-group-that-0-1-0-opened.md) is open again, which loses no message.
+Where only admins add, nobody is added meanwhile. One case of [K19](k19-a-group-that-0-1-0-opened.md) is open again, which loses no message.
 
 **Tests.** `the_commit_of_an_admins_departure_does_not_change_who_may_remove`, `nor_does_that_of_the_last_admins_off_boarding_once_she_has_been_upgraded` and
 `a_group_that_an_earlier_release_set_aside_is_read_as_soon_as_the_device_is_upgraded`. `the_successor_is_named_only_once_no_member_would_refuse_that` replaces the expected failure, whose group had no older device.

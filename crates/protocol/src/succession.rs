@@ -6,10 +6,11 @@
 use hawser_mls::{Member, PublicGroup};
 
 use crate::roll::Roll;
-use crate::wire::{DeviceId, Policy, Revocation, Who};
+use crate::wire::{AccountId, DeviceId, Policy, Revocation, Who};
 
 /// A leaf lists this extension type in its capabilities if its device accepts such a successor.
-pub const CAPABILITY: u16 = 0xF0A8;
+/// It is that of a package's init key, so every package of this release lists it, and no earlier one.
+pub const CAPABILITY: u16 = 0xF0A7;
 
 /// How a commit departs from naming the successor as the last admin goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,6 +35,11 @@ pub fn is_accepted_in(group: &PublicGroup, besides: &[DeviceId]) -> bool {
 }
 
 impl Policy {
+    /// The [`CAPABILITY`], if a succession could come to wait for this person's leaves to list it.
+    pub fn capability_for(&self, person: AccountId) -> Option<u16> {
+        (self.remove() == Who::Anyone && !self.is_admin(person)).then_some(CAPABILITY)
+    }
+
     /// Whether any of its admins has a place in this group.
     pub fn has_admin_in(&self, group: &PublicGroup) -> bool {
         self.admins.iter().any(|admin| Roll::of(group).contains(*admin))

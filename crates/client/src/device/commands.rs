@@ -45,7 +45,10 @@ impl Device {
         let Label { name, topic } = Label::parse(name);
         let texts = salt_label(Some(name), Some(topic), cx);
         let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
-        let me = cx.identity.mls();
+        let needed = policy.capability_for(cx.identity.account());
+        let extension_types =
+            needed.into_iter().chain([hawser_protocol::POLICY_EXTENSION]).collect();
+        let me = hawser_mls::Identity { extension_types, ..cx.identity.mls() };
         let keys =
             hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.rng.rng());
         self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)

@@ -40,11 +40,11 @@ impl Group {
     /// Proposes a fresh key, in a leaf whose capabilities also list this extension type.
     pub fn propose_update_supporting(
         &self,
-        kind: u16,
+        kind: Option<u16>,
         rng: &mut dyn CryptoRng,
     ) -> (Vec<u8>, UpdateSecret) {
         let mut leaf = self.own_member().node().fields();
-        let types = leaf.capabilities.extensions.with(Some(kind));
+        let types = leaf.capabilities.extensions.with(kind);
         leaf.capabilities.extensions.0 = &types;
         self.propose_leaf(leaf, &[], rng)
     }
