@@ -10,7 +10,7 @@ Open: If most nodes' clocks have been ahead, the cluster's time takes twice that
 
 **Cause.** A node whose clock is behind its logs votes for the logs' time plus what has elapsed. Once all did so they agreed, and real time never caught up. `invite` dated by the operator's clock.
 
-**Fix.** That vote advances at half speed, unless some node's is over a second ahead of the agreed time. So one slow clock in a bare majority still does not hold the time back. `status` warns while the cluster's time is a minute or more ahead of most clocks.
+**Fix.** That vote advances at half speed while a majority is in touch and no node's vote is ahead of it. So one slow clock in a bare majority still does not hold the time back. `status` warns while the cluster's time is a minute or more ahead of most clocks.
 `invite` dates by the cluster's time if that is later. It takes that from a majority of the nodes, so that a captured one cannot make an invitation last.
 
 **What is left.** Until the lead is gone, messages are dated ahead, phones remark on the difference, and a clerk's key or a device's term that ends within it is over. Setting the logs' time back was not tried: retention, proofs of rollbacks and counts of the nodes all rely on its order.

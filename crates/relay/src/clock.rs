@@ -70,13 +70,13 @@ impl LocalClock {
         self.awake
     }
 
-    /// This node's vote on the time as of the last reading, given the logs' latest time, and by how
-    /// much the agreed time lags the fastest node's vote.
-    pub(crate) fn vote(&mut self, logged_ms: u64, lag: Duration) -> Duration {
+    /// This node's vote on the time as of the last reading, given the logs' latest time, and the
+    /// latest of the nodes' votes if a majority is in touch.
+    pub(crate) fn vote(&mut self, logged_ms: u64, fastest: Option<Duration>) -> Duration {
         let [wall, logged] = [self.wall_ms, logged_ms].map(Duration::from_millis);
         let is_wrong = wall + SKEW_MAX < logged;
         let elapsed = self.awake - std::mem::replace(&mut self.voted, self.awake);
-        if is_wrong && lag <= SKEW_MAX {
+        if is_wrong && fastest.is_some_and(|it| it < self.estimate) {
             self.estimate -= elapsed / 2;
         }
         if std::mem::replace(&mut self.logged, logged) != logged {
@@ -108,7 +108,7 @@ mod tests {
         let mut clock = LocalClock::new(start);
         let mut vote = |elapsed_ms, wall_ms, logged_ms| {
             clock.read(Now { instant: start + ms(elapsed_ms), wall_ms });
-            clock.vote(logged_ms, 2 * SKEW_MAX).as_millis()
+            clock.vote(logged_ms, None).as_millis()
         };
         assert_eq!(vote(0, 50_000, 50_000), 50_000);
         assert_eq!(vote(400, 50_100, 50_000), 50_100);
@@ -125,7 +125,8 @@ mod tests {
         let (mut clock, mut logged_ms) = (LocalClock::new(start), 60_000);
         for wall_ms in (0..=125_000).step_by(100) {
             clock.read(Now { instant: start + Duration::from_millis(wall_ms), wall_ms });
-            logged_ms = logged_ms.max(clock.vote(logged_ms, Duration::ZERO).as_millis() as u64);
+            let fastest = Some(Duration::from_millis(logged_ms));
+            logged_ms = logged_ms.max(clock.vote(logged_ms, fastest).as_millis() as u64);
             assert!(logged_ms >= 59_000 + wall_ms / 2, "the time stalled at {logged_ms}");
         }
         assert_eq!(logged_ms, 125_000);
