@@ -68,14 +68,14 @@ So evictions are back. Two earlier tries had failed for a reason in the load gen
 
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof does not hold, as a sender could ask a majority about revocations in place of reading its backlog.
 
-**Tried,** as that review proposed. Before [the lead](../decisions/the-lead-is-a-copy.md) encrypts, it now has a majority sign which members are revoked. We turned it on by default, for backlogs of over 256 records.
+**Tried,** as that review proposed, in `73f93bdd`. Before [the lead](../decisions/the-lead-is-a-copy.md) encrypted, it had a majority sign which members are revoked. We turned it on by default, for backlogs of over 256 records.
 
 | Check, each run once | Reading first | Asking, and sending ahead |
 |---|---|---|
 | The simulated send behind 1,000 and 1,100 records, of which 20 s is asked | 25 and 21 s | 14 and 11 s |
-| The nodes have the revocation: `a_lead_asks_the_nodes_which_members_are_revoked_before_it_encrypts` | | The thief reads nothing |
+| The nodes have the revocation | | The thief reads nothing |
 | Only the backlog has it: `by_default_a_sender_heeds_evidence_that_only_a_long_backlog_has` | The thief reads nothing | **The thief reads the message** |
 
 The last row is K12's own case. The owner revokes through the captured relay, which tells no other node, and her message to the group is all the evidence there is. The nodes then truly sign that nobody is revoked.
 That relay could also end the backlog early, but it need not even do that. On real relays, `the_newest_lines_and_a_reply_wait_for_a_long_backlog` failed too.
-A leak is worse than a wait that the brief allows, so the default was put back. The question to the nodes stays, for programs that turn the lead on, and costs them one more round trip for every 512 members.
+A leak is worse than a wait that the brief allows, so the default was put back. The question to the nodes went too, as its round trips took a simulated failover past its bound, to 7.0 s of 6.8.

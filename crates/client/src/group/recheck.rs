@@ -22,9 +22,6 @@ pub(super) struct Recheck {
     /// The relays' time when that pass ended or the device joined, unless that was in an earlier run.
     #[serde(skip)]
     ended_log_ms: Option<u64>,
-    /// Whether a pass that has yet to begin is due, however recent the last.
-    #[serde(skip)]
-    pub(super) is_demanded: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -80,7 +77,6 @@ impl Recheck {
         });
         if is_writing && self.pass.is_none() && self.is_due(checked_ms, read_ms, cx.device) {
             self.pass = Some(Pass { began_ms: now_ms, ..Pass::default() }.into());
-            self.is_demanded = false;
         }
         if let Some(pass) = self.pass.take_if(|it| it.advance(roster, cx)) {
             self.checked_ms = Some(pass.began_ms);
@@ -103,7 +99,7 @@ impl Recheck {
                 now_ms < checked_ms || passed_ms.abs_diff(checked_ms) >= DAY_MS
             }
         };
-        self.is_demanded || may_be_old || now_ms.abs_diff(checked_ms) >= DAY_MS
+        may_be_old || now_ms.abs_diff(checked_ms) >= DAY_MS
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {

@@ -5,6 +5,7 @@ use hawser_mls::dealer::Poison;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Notice, Policy, Range, Subject, notice, record::Body, request};
 
+use crate::accounts::hidden_revocation;
 use crate::epoch_recovery::{come_back, say};
 use crate::rejoining::assert_whole;
 use crate::world::{Crash, World};
@@ -350,7 +351,7 @@ fn a_relay_that_hides_a_departure_from_the_lead_is_exposed_by_the_reader() {
 #[test]
 fn evidence_of_a_hidden_revocation_holds_the_lead_if_it_is_read_and_raises_an_alarm_if_skipped() {
     for is_skipped in [false, true] {
-        let (mut world, group, stolen) = revocations::kept_from_the_nodes();
+        let (mut world, group, stolen) = hidden_revocation();
         world.go_offline(2);
         let config = &mut world.phones[2].config;
         (config.lead_after_records, config.prefetch_after_bytes) = (16, 1024);

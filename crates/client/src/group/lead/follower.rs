@@ -30,8 +30,6 @@ pub(super) struct Follower {
     pub(super) stamp: Stamp,
     /// The latest messages, the device's own included.
     pub(super) newest: VecDeque<Received>,
-    /// Whether it has called for a [recheck](crate::group::recheck) of the members.
-    pub(super) has_asked_nodes: bool,
     /// How many more keys it may pass over, for all senders together.
     generations_left: u32,
     /// Each sender's last sequence number.
@@ -49,7 +47,6 @@ impl Follower {
             member: Member::resume(keys.clone(), roster.clone(), metadata.clone(), cx),
             stamp: Stamp::default(),
             newest: VecDeque::new(),
-            has_asked_nodes: false,
             // A message may have been encrypted twice.
             generations_left: skipped.saturating_mul(2).min(MOST_GENERATIONS) as u32,
             sequences: BTreeMap::new(),

@@ -77,10 +77,7 @@ impl Sending {
         let logged = count_logged(reader.outbox, ledger, end).filter(is_free);
         let logged =
             logged.filter(|_| ledger.epoch() <= Some(epoch) && may_encrypt(follower, reader, cx));
-        self.review_priority(
-            logged.is_some() || reader.recheck.lookup().is_some(),
-            cx.device.now_ms,
-        );
+        self.review_priority(logged.is_some(), cx.device.now_ms);
         let rotates = logged.is_some() && follower.member.metadata.copied;
         let expects_commit = self.take_turns(rotates, follower, ledger, reader, cx);
         let Some(logged) = logged.filter(|_| !rotates) else {
@@ -164,8 +161,6 @@ fn may_encrypt(follower: &mut Follower, reader: &mut Reader, cx: &mut Scope) -> 
     let member = &mut follower.member;
     member.revoked.refresh(&member.roster, cx);
     member.unlisted.refresh(&member.roster, true, reader.feed.cursor, cx);
-    // A skipped message may be the evidence of a revocation, so the nodes must say that there is none.
-    reader.recheck.is_demanded |= !std::mem::replace(&mut follower.has_asked_nodes, true);
     reader.recheck.advance(&member.roster, true, follower.stamp.time_ms, cx);
     let mut going = reader.departing.iter().chain(&cx.device.revoking);
     !may_be_halted

@@ -4,11 +4,10 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::request;
 
 use crate::accounts::hidden_revocation;
-use crate::attestations::fix_truth;
 use crate::world::World;
 
 /// The relay lets the nodes say which members are revoked, as it has told them of none.
-pub(super) fn kept_from_the_nodes() -> (World, GroupId, usize) {
+fn kept_from_the_nodes() -> (World, GroupId, usize) {
     let (mut world, group, stolen) = hidden_revocation();
     let mut hide = std::mem::replace(&mut world.intercept, Box::new(|_| None));
     world.intercept = Box::new(move |request| match &request.kind {
@@ -31,18 +30,6 @@ fn send_behind(world: &mut World, group: GroupId, stolen: usize, backlog: usize)
     world.go_online(2);
     world.run(20_000);
     assert_eq!(world.phones[2].heard(group).len(), backlog);
-}
-
-/// Bug N436.
-#[test]
-fn a_lead_asks_the_nodes_which_members_are_revoked_before_it_encrypts() {
-    let (mut world, group, stolen) = kept_from_the_nodes();
-    world.run(1000);
-    fix_truth(&mut world, 1);
-    let config = &mut world.phones[2].config;
-    (config.lead_after_records, config.prefetch_after_bytes) = (16, 1024);
-    send_behind(&mut world, group, stolen, 40);
-    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
 }
 
 /// Bug K12.
