@@ -317,6 +317,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
+- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
@@ -808,7 +809,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
-- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
 - [N550: The web app takes a relay of another version for a final rejection](bugs/n550-the-web-app-takes-a-relay-of.md)
 - [N570, K16: A lagging relay served a revoked device for 15 s](bugs/n570-a-lagging-relay-served-a-revoked-device.md)
 - [N571: An operator could list itself as a node](bugs/n571-an-operator-could-list-itself-as-a-node.md)

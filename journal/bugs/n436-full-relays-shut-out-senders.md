@@ -78,4 +78,4 @@ So evictions are back. Two earlier tries had failed for a reason in the load gen
 
 The last row is K12's own case. The owner revokes through the captured relay, which tells no other node, and her message to the group is all the evidence there is. The nodes then truly sign that nobody is revoked.
 That relay could also end the backlog early, but it need not even do that. On real relays, `the_newest_lines_and_a_reply_wait_for_a_long_backlog` failed too.
-A leak is worse than a wait that the brief allows, so the default was put back. The question to the nodes went too, as its round trips took a simulated failover past its bound, to 7.0 s of 6.8.
+A leak is worse than a wait that the brief allows, so the default was put back. The question to the nodes went too, as it was of no use by default. We had blamed it for a slow failover, but [those remain](n515-a-regions-failover-exceeds-its-bound.md) without it.

@@ -4,6 +4,8 @@ Bug: N515
 
 Found by: `hawser-sim failover --from 295129070 --seeds 40`, which were fresh seeds. Four failed.
 
+Open: If a region's relays hang together on a busy cluster, sends can stall for about 7 s, where the goal is 6.8; nothing is lost.
+
 | Seed | A region is | Relays | Stall | After the fix | Bound |
 |---|---|---|---|---|---|
 | 295129088 | Mute | 9 | 3.69 s | 2.05 s | 3 s |
@@ -18,3 +20,6 @@ Only a relay that heard nothing at all replaced its advice.
 **Not chosen.** A device could refuse to dial a relay twice. It would still go round a large region once.
 
 **Tests.** `a_mute_region_stalls_sends_for_at_most_three_seconds` and `relays_that_have_hung_together_do_not_refer_devices_to_each_other`.
+
+**What is left.** Two of seeds 0 to 19 of that hung region still miss the bound, with 6.95 and 7.05 s. In the one slow run that we read, a phone that sends ahead of its backlog took 2.4 s after it had reconnected. That is off by default.
+`a_hung_region_keeps_within_its_bound_whatever_the_seed` is expected to fail.

@@ -52,3 +52,12 @@ fn a_mute_region_stalls_sends_for_at_most_three_seconds() {
 fn relays_that_have_hung_together_do_not_refer_devices_to_each_other() {
     play(Choices::default(), 295_129_076);
 }
+
+/// What is left of bug N515. About one seed in ten fails.
+#[test]
+#[should_panic = "of 6800"]
+fn a_hung_region_keeps_within_its_bound_whatever_the_seed() {
+    for seed in 0..200 {
+        play(choose(5, Failure::HungNode, Target::Region, Condition::Busy), seed);
+    }
+}
