@@ -1,7 +1,7 @@
 //! The one object that other languages hold.
 
 use hawser_client::native::{self, Draft, Enrolment, Error, Preference, Ticket, describe_file};
-use hawser_client::{Announcement, Device, GroupView, Intent, Peer, Person};
+use hawser_client::{Announcement, Device, GroupView, Intent, Label, Peer, Person};
 use hawser_protocol::wire::{Policy, Text};
 use hawser_protocol::{DeviceId, GroupId};
 
@@ -159,6 +159,7 @@ impl Client {
     /// Makes a group, which can be used at once: its id is in the ticket. The user is its admin.
     /// Anyone in it may add and post, and only admins may remove.
     pub async fn create_group(&self, name: String) -> Result<Ticket> {
+        Label::check_edit(Label::parse(&name).name).map_err(|it| Error::Command(it.into()))?;
         call(self.0.create_group(&name, Policy::default())).await
     }
 

@@ -100,5 +100,7 @@ fun main(args: Array<String>) = runBlocking {
     assertFailsWith<HawserException.Stopped> { ada.groups() }
     assertFailsWith<HawserException.WrongSecret> { Client.open("$folder/ada", Secret.Passphrase("guess")) }
     Client.open("$folder/ada", secret).use { assertEquals("not for Bram", it.history(group).first().text) }
+    // Bug VE8. The next line also shows that this client has ended.
+    Client.open("$folder/ada", secret).use { assertFailsWith<HawserException.Invalid> { it.send(group, "\ud83d") } }
     cancelledOpensLeaveNoClient("$folder/bram", Secret.KeyFile("$folder/key"))
 }
