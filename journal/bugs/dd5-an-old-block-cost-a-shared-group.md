@@ -10,6 +10,6 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Fix.** Such a block applies only to a place that begins with the seat that is being judged. Our first fix spared her groups only once the signer had ended, and the independent test of the fixes at `2cdb0b93` found the rest (ED2), and that it let the blocked person in after a recovery (ED3).
 
-**Cost.** A new device shows an unanswered request by that person, until she blocks him again.
+**Cost.** A new device shows an unanswered request by that person, until she blocks him again. [VE1](ve1-an-old-block-failed-on-a-second-addition.md) and [VE2](ve2-an-old-block-spares-an-earlier-addition.md) later narrowed what the block spares.
 
 **Tests.** [`dd5_ed2_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_ed2_a_signed_old_block_costs_a_shared_group.py) and [`ed3_an_old_block_ends_with_its_phone.py`](../../audit/bugs/carrying/ed3_an_old_block_ends_with_its_phone.py).

@@ -2,7 +2,7 @@
 
 import time
 
-from kit import Phone, expect, main
+from kit import Phone, expect, main, within
 from shared.remote import NEW, PREVIOUS, stop, use, world_on
 
 
@@ -25,4 +25,22 @@ def replaced(make):
         expect("D192", f"{cases[phone.name]}: nor does her next phone", not shown, f"blocked: {[it['person'] for it in new.must('blocked')]}")
 
 
-main(replaced)
+def added_while_lost(make):
+    world = world_on(make, PREVIOUS, round_trip_ms=0, shards=2)
+    sam, ana = world.enrol("sam", "ana")
+    ana.must("accept", accepted := sam.create("accepted", ana))
+    unanswered = sam.create("from a contact", ana)
+    ana.must("status"), ana.must("block", "sam")
+    stop(*world.nodes), use(world, NEW, world.nodes, world.phones), world.start()
+    sam.online(), ana.must("status")
+    unwanted = sam.create("unwanted", ana)
+    new = Phone(world, "ana-new").enrol(world.invite("ana", "--recovery").out.strip())
+    new.online()
+    for group in (accepted, unanswered):
+        gets_it = lambda: sam.say(group, "shift at six") and "shift at six" in new.run("read", group, "--all").out
+        expect("D215", "her next phone has a group of his from before the block", within(60, gets_it))
+    has_left = within(60, lambda: "ana" not in sam.members(unwanted))
+    expect("D192", "and leaves one that he made while her only phone was lost", has_left and len(new.must("groups")) == 2)
+
+
+main(replaced, added_while_lost)

@@ -304,6 +304,18 @@ impl Device {
         })
     }
 
+    /// An earlier release recorded no kept places, and the device that signs its block records only its own.
+    /// So that block spares a place which she may have kept on another device.
+    fn applies(&self, entry: &Block, request: &Evidence) -> bool {
+        let mut others = self.account.list().devices().iter().filter(|it| it.id != self.id());
+        entry.id > Block::FIRST_ID
+            || entry.group.is_some()
+            || request.since == request.epoch
+            || self.blocks.has_left(request.group, request.since)
+            || self.undoes_leave(request.group, request.adder.account)
+            || others.all(|it| entry.is_signed_by(&it.certificate))
+    }
+
     /// Whether another device has blocked this person, and so had recorded the groups that she keeps. A
     /// block that was made here may have come before this device was given them.
     pub(super) fn is_blocked_elsewhere(&self, person: AccountId) -> bool {
@@ -350,14 +362,10 @@ impl Device {
         // The list has no say in this, as a thief may have written it.
         let is_stranger =
             || Inbox::classify(group, adder.clone(), &self.groups, &self.cx).request().is_some();
-        // An earlier release's block came with no record of the places that she had kept.
-        let applies = |it: &Block| {
-            it.id > Block::FIRST_ID || it.group.is_some() || request.since == request.epoch
-        };
         let find = |is_about: &dyn Fn(&Block) -> bool| {
-            list.entries
-                .iter()
-                .find(|it| is_about(it) && applies(it) && self.counts(it, is_stranger))
+            list.entries.iter().find(|it| {
+                is_about(it) && self.applies(it, request) && self.counts(it, is_stranger)
+            })
         };
         let block_of = |person| find(&|it| it.is_block_of(person));
         // Until the relays have a block, another device may have kept the group unbeknown to this one.

@@ -1,0 +1,20 @@
+# An earlier release's block spares a group that is older than her new phone
+
+Bug: VE2
+
+Found by: the independent test of the clients at `8c198bde`.
+
+Open: If you blocked somebody before upgrading and have had two devices, a later phone shows groups that they added you to before it enrolled; block them again after upgrading.
+
+**How it showed.** Ana blocked Sam under `414cbc76`, upgraded, and lost her phone. He added her to a group, and she then used her recovery code. The new phone had it as an ordinary group.
+
+**Cause.** Since [ED2's fix](dd5-an-old-block-cost-a-shared-group.md), such a block spares every place that is older than the seat. Its signer recorded only its own groups, and she may have accepted this one elsewhere.
+
+**Fix,** in part. If the signer is the only other device that she has had, its record is whole, and the block applies.
+
+**The rest is open.** The list does not show whether a second device has recorded its groups, as devices repeat no answer, and a keep is unsigned.
+
+**Tried.** Applying the block regardless is what caused DD5 and ED2, which lost a group.
+Not built: each device could sign that it has recorded its groups, or the block could be dated and compared with the start of the place, which no offer gives.
+
+**Tests.** `added_while_lost` in [`ed3_an_old_block_ends_with_its_phone.py`](../../audit/bugs/carrying/ed3_an_old_block_ends_with_its_phone.py), and [`ve2_an_old_block_spares_an_earlier_addition.py`](../../audit/bugs/carrying/ve2_an_old_block_spares_an_earlier_addition.py), which is expected to fail.
