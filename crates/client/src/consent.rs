@@ -1,7 +1,7 @@
 //! Whether a device's user wants a group, and how much the groups that nobody has accepted may cost.
 //!
-//! Anyone enrolled can add anyone. A *contact* is a device that is in a group which the user has
-//! made, accepted or written in, or that is the inviter's whom the device's grant names. Anybody
+//! Anyone enrolled can add anyone. A *contact* is a person who is in a group which the user has
+//! made, accepted or written in, or the inviter whom the device's grant names. Anybody
 //! else is a *stranger*. A group that a stranger adds the device to is a [`GroupRequest`]: it is
 //! joined and read as usual, but only within a [`Quota`].
 

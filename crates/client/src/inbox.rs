@@ -108,7 +108,7 @@ impl Inbox {
         }
         let is_inviter = cx.identity.certificate().grant.inviter == Some(adder.account);
         if is_inviter
-            || others().any(|group| group.consent.is_given() && group.has_member(adder.device))
+            || others().any(|group| group.consent.is_given() && group.has_place(adder.account))
         {
             let adders = others().filter(|group| !group.is_over()).filter_map(|group| match &group
                 .consent

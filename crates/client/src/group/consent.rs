@@ -176,6 +176,11 @@ impl Group {
         self.roster().is_some_and(|roster| roster.contains(device))
     }
 
+    /// Whether this person is on the roll, with whichever devices, or none.
+    pub(crate) fn has_place(&self, account: AccountId) -> bool {
+        self.roster().is_some_and(|roster| roster.roll().contains(account))
+    }
+
     /// Whether the whole log shows that this device is no member, or is departing.
     pub(crate) fn is_without(&self, device: DeviceId) -> bool {
         self.is_caught_up() && (!self.has_member(device) || self.departing.contains(&device))

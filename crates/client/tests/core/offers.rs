@@ -29,7 +29,7 @@ fn joined_when_settled(world: &mut World, phone: usize) -> usize {
 }
 
 /// Phone 0 is the clerk.
-fn invite_foreman(world: &mut World) -> usize {
+pub(crate) fn invite_foreman(world: &mut World) -> usize {
     world.enrol("clerk");
     let clerk = Clerk::new(&world.authority, "fore", world.now_ms + DAY_MS, &mut world.rng);
     let terms = Terms::new(account("foreman"), "foreman", world.now_ms);

@@ -160,10 +160,10 @@ impl Sequencer {
                 Source::OwnAccount
             } else {
                 let adder = self.adder(device, span.group);
-                *scan.sources.entry(adder).or_insert_with(|| {
-                    lookups += scan.accepted.len();
-                    self.source(device, adder, &scan.accepted)
-                })
+                *scan
+                    .sources
+                    .entry(adder)
+                    .or_insert_with(|| self.source(device, adder, &scan.accepted, &mut lookups))
             };
             let Span { group, record, epoch, .. } = span;
             let checkpoints = self.state.group(group).map(|it| &it.checkpoints);
@@ -253,14 +253,19 @@ impl Sequencer {
             .unwrap_or_default()
     }
 
-    fn source(&self, device: DeviceId, adder: DeviceId, accepted: &[GroupId]) -> Source {
+    fn source(
+        &self,
+        device: DeviceId,
+        adder: DeviceId,
+        accepted: &[GroupId],
+        lookups: &mut usize,
+    ) -> Source {
         let account = self.state.person(adder).unwrap_or_default();
-        let is_in =
-            |group: &GroupId| self.state.group(*group).is_some_and(|it| it.seat(adder).is_ok());
-        let inviter = || self.state.certificate(self.state.device(device)?).grant.inviter;
         if self.state.person(device) == Some(account) {
             Source::OwnAccount
-        } else if accepted.iter().any(is_in) || inviter() == Some(account) {
+        } else if self.state.is_owner_in_any(adder, accepted, lookups)
+            || self.state.inviter(device) == Some(account)
+        {
             Source::Contact(account)
         } else {
             Source::Stranger(account)

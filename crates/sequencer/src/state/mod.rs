@@ -6,6 +6,7 @@ mod checkpoints;
 mod claims;
 mod clerks;
 mod clock_doubts;
+mod contacts;
 mod device;
 mod directory;
 mod endings;

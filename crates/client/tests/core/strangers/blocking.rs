@@ -261,3 +261,25 @@ fn a_request_outlasts_a_blocked_persons_becoming_its_only_admin() {
     world.run(10_000);
     assert_eq!([VICTIM, tablet].map(|it| lists(&world, it, group)), [true; 2]);
 }
+
+/// The friend's tablet, which shares no group with the victim, and a group of the pest's that it is in.
+pub(super) fn friends_tablet(world: &mut World, real: GroupId) -> (usize, GroupId) {
+    let tablet = world.enrol_sibling(FRIEND);
+    let group = create(world, PEST, Policy::default());
+    world.grant(PEST, group, Intent::Add(vec![world.id(tablet)]));
+    accept(world, tablet, group);
+    assert!(!lists(world, tablet, real));
+    (tablet, group)
+}
+
+/// Bug VE6.
+#[test]
+fn a_contact_is_one_on_a_device_that_shares_no_group() {
+    let (mut world, real) = scene(1);
+    let (tablet, group) = friends_tablet(&mut world, real);
+    block(&mut world, VICTIM, "stranger0");
+    world.settle();
+    add_victim(&mut world, tablet, group);
+    assert_eq!(world.phones[VICTIM].heard(group), ["hello"]);
+    assert_eq!(world.view(VICTIM, group).request(), None);
+}

@@ -3,13 +3,14 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use hawser_client::Intent;
+use hawser_client::{Intent, Quota};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, notice, request};
 use hawser_sequencer::PushOutcome::Accepted;
 
-use super::blocking::{PEST, add_victim, block, create};
+use super::blocking::{PEST, add_victim, block, create, friends_tablet};
 use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
+use crate::offers::invite_foreman;
 use crate::push::{pushes, say, subscribe};
 use crate::recovery::numbered;
 use crate::world::World;
@@ -99,6 +100,64 @@ fn a_group_whose_admins_are_blocked_wakes_a_device_if_a_contact_adds_it() {
         add_victim(&mut world, adder, group);
         assert_eq!(wakes(&mut world, adder, group), adder == FRIEND);
     }
+}
+
+fn block_and_sleep(world: &mut World) {
+    block(world, VICTIM, "stranger0");
+    world.run(10_000);
+    sleep(world, VICTIM);
+}
+
+/// Bug VE6.
+#[test]
+fn a_contact_wakes_a_device_from_one_that_shares_no_group() {
+    let (mut world, real) = scene(1);
+    let (tablet, group) = friends_tablet(&mut world, real);
+    block_and_sleep(&mut world);
+    add_victim(&mut world, tablet, group);
+    assert!(wakes(&mut world, tablet, group));
+}
+
+/// Bug VE5.
+#[test]
+fn a_request_wakes_a_device_although_a_blocked_person_has_since_become_its_admin() {
+    let (mut world, _) = scene(2);
+    let group = create(&mut world, 3, Policy::default());
+    world.grant(3, group, Intent::Add(vec![world.id(PEST)]));
+    block_and_sleep(&mut world);
+    world.grant(3, group, Intent::Add(vec![world.id(VICTIM)]));
+    world.grant(3, group, Intent::Leave);
+    assert_eq!(world.view(PEST, group).admins(), ["stranger0"]);
+    assert!(wakes(&mut world, PEST, group));
+}
+
+/// Bug VE5.
+#[test]
+fn a_group_that_was_never_accepted_makes_no_contacts_for_pushes() {
+    let (mut world, _) = scene(2);
+    let unanswered = add_to_new(&mut world, FRIEND, 1)[0];
+    world.grant(FRIEND, unanswered, Intent::Add(vec![world.id(3)]));
+    let group = create(&mut world, PEST, Policy::default());
+    world.grant(PEST, group, Intent::Add(vec![world.id(3)]));
+    block_and_sleep(&mut world);
+    add_victim(&mut world, 3, group);
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    assert!(!wakes(&mut world, PEST, group));
+}
+
+/// Bug VE5.
+#[test]
+fn an_inviters_addition_wakes_a_device_although_the_admin_is_blocked() {
+    let mut world = World::new(1);
+    world.config.unaccepted = Some(Quota::default());
+    let (clerk, foreman) = (0, invite_foreman(&mut world));
+    assert_eq!((foreman, world.enrol("stranger0")), (VICTIM, PEST));
+    world.settle();
+    let group = create(&mut world, PEST, Policy::default());
+    world.grant(PEST, group, Intent::Add(vec![world.id(clerk)]));
+    block_and_sleep(&mut world);
+    world.grant(clerk, group, Intent::Add(vec![world.id(foreman)]));
+    assert!(wakes(&mut world, clerk, group));
 }
 
 /// Bug Y11.
