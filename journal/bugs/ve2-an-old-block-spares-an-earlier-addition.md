@@ -9,8 +9,9 @@ Open: If you blocked somebody before upgrading and have had two devices, a later
 **How it showed.** Ana blocked Sam under `414cbc76`, upgraded, and lost her phone. He added her to a group, and she then used her recovery code. The new phone had it as an ordinary group.
 
 **Cause.** Since [ED2's fix](dd5-an-old-block-cost-a-shared-group.md), such a block spares every place that is older than the seat. Its signer recorded only its own groups, and she may have accepted this one elsewhere.
+Mending that did not mend the first case. A device signed only when a list arrived, and one with no groups to record never asked for it.
 
-**Fix,** in part. If the signer is the only other device that she has had, its record is whole, and the block applies.
+**Fix,** in part. A device that has blocks to sign asks for the list, and is not settled before that. If the signer is the only other device that she has had, its record is whole, and the block applies.
 
 **The rest is open.** The list does not show whether a second device has recorded its groups, as devices repeat no answer, and a keep is unsigned.
 

@@ -27,20 +27,22 @@ def replaced(make):
 
 def added_while_lost(make):
     world = world_on(make, PREVIOUS, round_trip_ms=0, shards=2)
-    sam, ana = world.enrol("sam", "ana")
+    sam, ana, eve = world.enrol("sam", "ana", "eve")
     ana.must("accept", accepted := sam.create("accepted", ana))
     unanswered = sam.create("from a contact", ana)
-    ana.must("status"), ana.must("block", "sam")
+    ana.must("status"), ana.must("block", "sam"), eve.must("block", "sam")
     stop(*world.nodes), use(world, NEW, world.nodes, world.phones), world.start()
-    sam.online(), ana.must("status")
-    unwanted = sam.create("unwanted", ana)
-    new = Phone(world, "ana-new").enrol(world.invite("ana", "--recovery").out.strip())
-    new.online()
-    for group in (accepted, unanswered):
-        gets_it = lambda: sam.say(group, "shift at six") and "shift at six" in new.run("read", group, "--all").out
-        expect("D215", "her next phone has a group of his from before the block", within(60, gets_it))
-    has_left = within(60, lambda: "ana" not in sam.members(unwanted))
-    expect("D192", "and leaves one that he made while her only phone was lost", has_left and len(new.must("groups")) == 2)
+    sam.online()
+    for phone, kept in [(ana, [accepted, unanswered]), (eve, [])]:
+        phone.must("status")
+        unwanted = sam.create(f"for {phone.name}", phone)
+        new = Phone(world, f"{phone.name}-new").enrol(world.invite(phone.name, "--recovery").out.strip())
+        new.online()
+        for group in kept:
+            gets_it = lambda: sam.say(group, "shift at six") and "shift at six" in new.run("read", group, "--all").out
+            expect("D215", "her next phone has a group of his from before the block", within(60, gets_it))
+        has_left = within(60, lambda: phone.name not in sam.members(unwanted))
+        expect("D192", f"with {len(kept)} groups, it leaves one that he made while her only phone was lost", has_left and len(new.must("groups")) == len(kept))
 
 
 main(replaced, added_while_lost)

@@ -78,7 +78,12 @@ impl Blocks {
 
     /// Answers alone are not waited for while the relays refuse them.
     pub(crate) fn is_settled(&self) -> bool {
-        !self.has_edits() && (self.saved.pending.is_empty() || self.is_put_off)
+        !self.has_edits() && (!self.has_news() || self.is_put_off)
+    }
+
+    /// Whether there is anything to offer, or will be once the relays have shown what is to be signed.
+    fn has_news(&self) -> bool {
+        !(self.saved.pending.is_empty() && self.saved.unsent.entries.is_empty())
     }
 
     /// Blocks a person, or declines their request. It has a new id, so no earlier unblock lifts it.
@@ -218,7 +223,7 @@ impl Blocks {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
-        let has_need = self.is_behind || !self.saved.pending.is_empty();
+        let has_need = self.is_behind || self.has_news();
         if has_need && !std::mem::replace(&mut self.is_sent, true) {
             // Answers go first, as a block must not be logged before what was kept.
             let mut news = self.saved.pending.clone();
