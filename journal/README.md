@@ -330,6 +330,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SE3: After most clocks were ahead, the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md) (not reached)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
+- [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 
 ### Fixed
@@ -978,8 +979,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VD5: A group that was never renamed was refused as renamed](bugs/vd5-a-group-was-called-renamed.md)
 - [VD6: A browser that resists fingerprinting sent noise in place of a photo](bugs/vd6-firefox-sent-noise-for-a-photo.md)
 - [VD7: A mention beyond the 64th device woke nobody in a muted group](bugs/vd7-a-mention-beyond-64-devices-woke-nobody.md)
+- [VE1: An earlier release's block failed on a second addition](bugs/ve1-an-old-block-failed-on-a-second-addition.md)
 - [VE3: A stranger's request stood in for a group that the device had yet to join](bugs/ve3-a-request-stood-in-for-an-unjoined-group.md)
 - [VE4: On a disk that was really full, the web app gave no way to delete messages](bugs/ve4-a-full-disk-left-only-erase.md)
+- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md)
+- [VE6: A contact who had changed phones was taken for a stranger](bugs/ve6-a-contact-with-another-phone-was-a-stranger.md)
+- [VE7: The bindings made groups with blank names](bugs/ve7-the-bindings-made-groups-with-blank-names.md)
+- [VE8: Half a surrogate pair raised a foreign error](bugs/ve8-half-a-surrogate-pair-raised-a-foreign-error.md)
 - [WA1: Rebuilding a damaged index changed the lifetimes of disappearing messages](bugs/wa1-rebuilding-a-damaged-index-can-erase-a.md)
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)
