@@ -292,6 +292,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
 - [DD7, DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
+- [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md) (not reached)
+- [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
@@ -402,6 +404,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DD6: The web app dropped messages for a leave that was then refused](bugs/dd6-the-web-app-dropped-messages-for-a-refused-leave.md)
 - [DD9: A second column headed `nightHandle` was ignored](bugs/dd9-a-heading-in-camel-case-was-ignored.md)
 - [DD11: A blocked person's group becomes an ordinary one](bugs/dd11-a-blocked-persons-group-becomes-ordinary.md)
+- [DE1: A stranger's group still stood in for hers after a recovery](bugs/de1-a-strangers-group-still-stood-in.md)
+- [DE3: A blocked person's addition erased an earlier request on her second device](bugs/de3-a-blocked-persons-addition-erased-a-request.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)

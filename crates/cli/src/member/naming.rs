@@ -21,7 +21,7 @@ impl Which {
     /// A name that fits two groups picks neither. From here on, the session waits for no other group.
     pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
         self.check(session).await?;
-        self.pick(session).await
+        self.pick_to_read(session).await
     }
 
     /// The same, for a command that queues something and waits for it.
@@ -88,6 +88,18 @@ impl Which {
     }
 
     async fn pick(&self, session: &Session) -> Result<GroupId> {
+        let group = self.pick_to_read(session).await?;
+        if !self.is_id_of(group) && may_stand_in(group, session).await? {
+            return Err(usage(format!(
+                "\"{}\" fits a group that you have not accepted, but may also be one whose name \
+                 this device has yet to learn; if you mean the first, use its id: {group}",
+                self.group
+            )));
+        }
+        Ok(group)
+    }
+
+    async fn pick_to_read(&self, session: &Session) -> Result<GroupId> {
         let found = self.stored(session).await?;
         session.named.set(found.first().copied());
         let name = &self.group;
@@ -100,12 +112,6 @@ impl Which {
             )));
         }
         match found[..] {
-            [group] if !self.is_id_of(group) && may_stand_in(group, session).await? => {
-                Err(usage(format!(
-                    "\"{name}\" fits a stranger's request, but may also be a group whose name this \
-                     device has yet to learn; if you mean the request, use its id: {group}"
-                )))
-            }
             [group] => Ok(group),
             [] => Err(usage(format!("you have no group \"{name}\"; `hawser groups` lists them"))),
             _ => {
@@ -187,16 +193,15 @@ impl Which {
     }
 }
 
-/// Whether this is a request, and the user is in another group whose name the device lacks.
+/// Whether this may be a stranger's, and the user is in another group whose name the device lacks.
 async fn may_stand_in(group: GroupId, session: &Session) -> Result<bool> {
     let is_nameless = |it: GroupView| match it.status() {
         Status::Removed => false,
         status => status == Status::Joining || it.has_missed_rename(),
     };
     let judge = move |me: &Device| {
-        me.group(group).is_some_and(|it| it.request().is_some())
-            && (me.groups().filter(|it| it.id() != group).any(is_nameless)
-                || me.accepted_groups().any(|it| me.group(it).is_none()))
+        me.group(group).is_some_and(|it| it.request().is_some() || it.is_inherited(me.id()))
+            && (me.groups().filter(|it| it.id() != group).any(is_nameless) || me.lacks_a_group())
     };
     Ok(session.client.inspect(judge).await?)
 }

@@ -103,7 +103,7 @@ fn a_request_does_not_stand_in_for_a_group_that_a_new_phone_has_yet_to_join() {
     let code = fleet.hawser(&["invite", "ben", "--recovery"]).stdout;
     new.ok(&["enrol", str::from_utf8(&code).unwrap().trim()]);
     let request = create(&mal, &["Crew", "ben"]);
-    new.fails(&["send", "Crew", "secret"], 2, "fits a stranger's request");
+    new.fails(&["send", "Crew", "secret"], 2, "that you have not accepted");
     new.ok(&["send", &request, "by its id"]);
     assert_eq!(said(&mal.timeline(&request)), ["ben: by its id"]);
 }

@@ -109,8 +109,17 @@ impl Device {
         }
     }
 
-    /// The groups that the user has accepted on any device, whether or not this one has them.
-    pub fn accepted_groups(&self) -> impl Iterator<Item = GroupId> {
+    /// Whether another of the user's devices has shown a group that this one has never had.
+    pub fn lacks_a_group(&self) -> bool {
+        self.blocks.list().answers.iter().any(|it| {
+            !matches!(it.standing(), Standing::Declined | Standing::Skipped)
+                && !self.groups.contains_key(&it.group)
+                && self.decline_of(it.group, it.epoch).is_none()
+        })
+    }
+
+    /// The groups that the list calls accepted, whether or not this device has them.
+    fn accepted_groups(&self) -> impl Iterator<Item = GroupId> {
         let answers = self.blocks.list().answers.iter();
         answers.filter(|it| it.standing() == Standing::Accepted).map(|it| it.group)
     }
@@ -194,7 +203,7 @@ impl Device {
                 let consent = self.kept_consent();
                 self.tell(id, |group, cx| group.set_consent(consent, cx));
             }
-            Verdict::Leave if self.siblings().next().is_none() => self.leave_unseen(id),
+            Verdict::Leave if self.account.list().devices().len() <= 1 => self.leave_unseen(id),
             Verdict::Leave | Verdict::Unchecked => {
                 // Leaving an offered seat erases the one before it too, so that is checked first.
                 let group = &self.groups[&id];
@@ -404,16 +413,21 @@ impl Device {
         }
         if let Some(offered) = self.groups[&id].consent.request() {
             let bytes = entry.tree.len() + entry.welcome.len() + entry.group_info.len();
-            let (earlier, list) = (offered.adder.account, self.blocks.list());
-            let is_unanswered = !list.blocks(earlier) && !list.has_declined(id);
-            if self.groups[&id].is_between_seats() && is_unanswered {
-                self.tell(id, |group, cx| group.keep_history(cx));
-            }
-            self.blocks.charge(earlier, bytes, &mut self.cx);
+            self.blocks.charge(offered.adder.account, bytes, &mut self.cx);
         }
+        self.keep_earlier_request(id);
         self.tell(id, |group, _| group.turn_down_entry(request, admins, since));
         self.apply_answers(id);
         false
+    }
+
+    /// Turning a seat away erases nothing of an earlier one that she has never answered.
+    fn keep_earlier_request(&mut self, id: GroupId) {
+        let (group, list) = (&self.groups[&id], self.blocks.list());
+        let is_unblocked = group.consent.request().is_some_and(|it| !list.blocks(it.adder.account));
+        if group.is_between_seats() && is_unblocked && !list.has_declined(id) {
+            self.tell(id, |group, cx| group.keep_history(cx));
+        }
     }
 
     /// Who is taken to have begun the place that an Entry is for, and when. `None` if it is no request.
@@ -451,6 +465,7 @@ impl Device {
 
     /// Leaves the first seat. Any later one is offered again, and judged by who gave it.
     fn leave_unseen(&mut self, id: GroupId) {
+        self.keep_earlier_request(id);
         let has_later = self.groups.get_mut(&id).is_some_and(|it| it.forget_later_seats());
         if has_later {
             self.inbox.backlog.await_all();

@@ -78,18 +78,20 @@ impl Sequencer {
             last_record.or(departure).unwrap_or(u64::MAX)
         };
         let own_end = end(asker, own.last_record);
+        let account = state.account(owner);
         let seat_of = |device| {
             let later = state.last_span_in(device, id, |it| it.record < own_end)?;
             let earlier = state.last_span_in(device, id, |it| it.record < later.record)?;
             let seat = group.find_seat(device).filter(|_| later.last_record.is_none());
+            // A revocation ends a seat without her having turned it away.
+            let is_revoked = account.valid_devices().all(|it| it.id != device);
             let is_readdition = earlier.last_record > Some(own.record)
-                && end(device, later.last_record) >= own_end
+                && (end(device, later.last_record) >= own_end || is_revoked)
                 && seat.is_none_or(|it| state.person(it.adder) != Some(owner));
             let adder = seat.map(|it| it.adder).unwrap_or_default();
             is_readdition.then(|| self.offer_by(adder, id, later.record, later.epoch))
         };
-        let account = state.account(owner);
-        let siblings = account.valid_devices().map(|it| it.id).filter(|it| *it != asker);
+        let siblings = account.devices().iter().map(|it| it.id).filter(|it| *it != asker);
         siblings.filter_map(seat_of).max_by_key(|it| it.record)
     }
 
