@@ -2,9 +2,11 @@
 
 import os
 import random
+import socket
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -23,8 +25,8 @@ class Relays:
         self._processes: dict[int, subprocess.Popen] = {}
         self._bots: list[subprocess.Popen] = []
         # A loopback address of its own, so that no port is contended.
-        host = ".".join(["127", *(str(random.randrange(1, 127)) for _ in range(3))])
-        nodes = (f"--node=n{it},r{it},{host}:{7400 + 10 * it}" for it in range(NODES))
+        self._host = ".".join(["127", *(str(random.randrange(1, 127)) for _ in range(3))])
+        nodes = (f"--node=n{it},r{it},{self._host}:{7400 + 10 * it}" for it in range(NODES))
         self.run("init", "--name=test", str(self.folder), *nodes)
         # These tests restart every relay with no operator at hand.
         settings += "" if "[cluster]" in settings else "\n[cluster]"
@@ -50,6 +52,15 @@ class Relays:
         for node in set(range(NODES)) - set(self._processes):
             command = [HAWSER, "relay", "--config", self._config(node)]
             self._processes[node] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        # `hawser invite` waits for a relay to be ready, but not for one to listen.
+        for node, process in self._processes.items():
+            while not self._is_listening(node):
+                assert process.poll() is None, f"relay {node} has exited with {process.returncode}"
+                time.sleep(0.01)
+
+    def _is_listening(self, node: int) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex((self._host, 7402 + 10 * node)) == 0
 
     def kill(self, *nodes: int) -> None:
         for process in map(self._processes.pop, nodes):
