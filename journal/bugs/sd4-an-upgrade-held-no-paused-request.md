@@ -4,13 +4,13 @@ Bug: SD4
 
 Found by: the independent test of the operator's tools at `5af2dfa2`.
 
-Open: If the disks get nearly full in the month after an upgrade, messages of a request that an earlier release had left paused for over 16 days can expire unread.
+Open: If the disks get too full for files in the month after an upgrade, or the device is not upgraded, messages of a request that an earlier release left paused for weeks can expire unread.
 
 **How it showed.** A `414cbc76` device paused a request of 12 MB on day 13, and it and the relays were upgraded that day. On day 33 it accepted, and read 70 of 100 messages.
 
 **Cause.** Only this release's devices log the hold that fixed [FC1](fc1-a-paused-request-expired-during-an-absence.md), and an upgraded shard began with none.
 
-**Fix.** The upgrade counts as a hold, dated by the earlier release's last entry. It covers all that was kept then. While most disks are within one margin of refusing files, it reaches back only 16 days, like a device's.
+**Fix.** The upgrade counts as a hold, dated by the earlier release's last entry. It covers all that was kept then. While the disks are so full that files are refused, it reaches back only 16 days, like a device's.
 A device that goes on running the earlier release asks for no hold after that, and has [M17](m17-a-paused-request-loses-messages.md) until it is upgraded.
 
 **Tried.** That release's devices left records of any age, so we first held all that was kept, whatever the room. That filled disks of the advised size, and stopped every message ([HD2](hd2-the-upgrade-filled-the-disks.md)).

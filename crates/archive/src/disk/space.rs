@@ -76,11 +76,6 @@ impl DiskSpace {
         }
     }
 
-    /// Whether it is within one margin of refusing files, so that the keeper's cache has gone.
-    pub fn is_filling(&self) -> bool {
-        self.cache_room_bytes() == 0
-    }
-
     /// Whether the node writes the fragments that it is asked to hold.
     pub fn takes_fragments(&self) -> bool {
         self.has_room_for_fragment(0)

@@ -84,9 +84,6 @@ impl Node {
             self.space.refused_commits_at = Some(self.now.instant);
         }
         self.sequencer.set_short_of_room(self.space.level > SpaceLevel::Ample);
-        let is_filling = |node| self.disk_space(node).is_some_and(|it| it.is_filling());
-        let filling = live.iter().copied().filter(votes).map(is_filling).collect();
-        self.sequencer.set_disks_are_filling(of_majority(filling, voters));
         // Unarchived records count in full, and their fragments are smaller, so sealing makes room.
         if self.space.level > before {
             shards.for_each(|shard| self.archive.seal_soon(shard));

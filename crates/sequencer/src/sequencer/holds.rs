@@ -9,11 +9,6 @@ use crate::layout::ShardId;
 use crate::origin::Origin;
 
 impl Sequencer {
-    /// Says whether the cluster's disks will soon refuse files, so that an upgrade must hold less.
-    pub fn set_disks_are_filling(&mut self, are_filling: bool) {
-        self.disks_are_filling = are_filling;
-    }
-
     pub(super) fn take_hold(&mut self, origin: Origin, hold: Hold) -> Result<(), Denial> {
         let (device, now_ms) = (origin.device, self.now.wall_ms);
         self.state.vouched(device)?;
@@ -30,7 +25,7 @@ impl Sequencer {
     }
 
     pub(super) fn propose_sweep(&mut self, shard: ShardId) {
-        let held_ms = self.state.held_from_ms(shard, self.now.wall_ms, self.disks_are_filling);
+        let held_ms = self.state.held_from_ms(shard, self.now.wall_ms, self.short_of_room);
         self.propose(shard, held_ms.map_or(Action::Sweep, Action::HeldSweep));
     }
 }

@@ -112,8 +112,6 @@ pub struct Sequencer {
     invitations_voided_ms: u64,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
-    /// Whether they soon will be.
-    disks_are_filling: bool,
     /// For a shard of which this node is the first leader.
     spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
@@ -148,7 +146,6 @@ impl Sequencer {
             clock_lag_ms: 0,
             invitations_voided_ms: 0,
             short_of_room: false,
-            disks_are_filling: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,

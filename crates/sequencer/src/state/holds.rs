@@ -77,7 +77,7 @@ impl State {
         &self,
         shard: ShardId,
         time_ms: u64,
-        disks_are_filling: bool,
+        short_of_room: bool,
     ) -> Option<u64> {
         let setting = &self.shard(shard).retention.setting;
         let cutoff_ms = setting.hold_cutoff_ms(time_ms);
@@ -87,7 +87,7 @@ impl State {
             .filter_map(|it| Some(it.time_ms.min(*it.holds.by_device.get(&BEFORE_UPGRADE)?)))
             .filter(|it| *it >= cutoff_ms)
             .min();
-        let all_ms = upgraded_ms.filter(|_| !disks_are_filling).map(|it| setting.cutoff_ms(it));
+        let all_ms = upgraded_ms.filter(|_| !short_of_room).map(|it| setting.cutoff_ms(it));
         let held_ms = oldest_ms.into_iter().chain(upgraded_ms).min();
         held_ms.map(|it| setting.held_from_ms(it)).into_iter().chain(all_ms).min()
     }

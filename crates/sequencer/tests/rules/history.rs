@@ -135,7 +135,7 @@ fn it_holds_those_four_weeks_even_on_disks_that_are_filling() {
     upgrade_and_wait(&[(11, 29.0)], true);
 }
 
-fn upgrade_and_wait(cases: &[(u8, f64)], disks_are_filling: bool) {
+fn upgrade_and_wait(cases: &[(u8, f64)], short_of_room: bool) {
     for &(version, upgrade_day) in cases {
         let mut dock = Dock::open(2);
         dock.node.host.version = version;
@@ -145,7 +145,7 @@ fn upgrade_and_wait(cases: &[(u8, f64)], disks_are_filling: bool) {
         dock.node.host.version = FORMAT_VERSION;
         for days in [20.0, 10.0] {
             dock.node.fail_over();
-            dock.node.host.sequencer.set_disks_are_filling(disks_are_filling);
+            dock.node.host.sequencer.set_short_of_room(short_of_room);
             dock.node.skip_days(days);
         }
         assert_eq!(is_kept(&dock), version == 11, "upgraded on day {upgrade_day}");
