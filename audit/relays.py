@@ -134,7 +134,7 @@ class Relays:
     def __init__(self, hawser, federation, regions):
         self.hawser, self.federation = hawser, federation
         self.network = f"127.{random.randrange(2, 250)}.{random.randrange(250)}"
-        self.named, self.cable = 0, None
+        self.named, self.cable, self.invitations = 0, None, "--keep-invitations"
         nodes = self.name(regions)
         options = [f"--node={','.join(node)}" for node in nodes]
         subprocess.run([hawser, "init", federation, *options], check=True, capture_output=True)
@@ -159,7 +159,7 @@ class Relays:
                 lost = [relay.name for relay, process in last_ready.items() if relay.process is not process]
                 if 2 * len(lost) < len(last_ready):
                     self.needless_waits.add(f"the relays waited for the operator, though only {lost} had stopped")
-                self.resumptions += "has resumed" in (self.admin("resume", "--keep-invitations", seconds=10) or "")
+                self.resumptions += "has resumed" in (self.admin("resume", self.invitations, seconds=10) or "")
 
     def name(self, regions):
         numbers = range(self.named, self.named + len(regions))

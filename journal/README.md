@@ -274,6 +274,7 @@ Measurements, soaks and independent checks.
 - [The second fixes after 414cbc76, and what is left of them](runs/the-second-fixes-after-414cbc76.md)
 - [The third fixes after 414cbc76, and what is left of them](runs/the-third-fixes-after-414cbc76.md)
 - [Changed checks and new proofs were reviewed again](runs/changed-checks-and-new-proofs-were-reviewed-again.md)
+- [Changed checks and the open bugs' arguments were reviewed](runs/changed-checks-and-open-arguments-were-reviewed.md)
 - [The fourth fixes after 414cbc76, and what is left of them](runs/the-fourth-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)

@@ -4,7 +4,7 @@ Bug: CD2
 
 Found by: the fix of FC3.
 
-Open: After you revoke a device, a contact whom it blocked can send requests until you enrol another, and from then on even a thief's blocks count until you lift them.
+Open: After you revoke a device, a contact whom it blocked can send requests, unless you have a device that was enrolled after the block. With one, as after a recovery, even a thief's blocks count, and new groups are left unseen until you lift them.
 
 **Cause.** Since [FC3](fc3-an-old-decline-kept-her-in-a-group-unseen.md), a group is either left or shown. Hiding it kept both D192 and K13's rule, but lost other people's messages in plain use.
 

@@ -1,6 +1,6 @@
 # A new phone shows requests that she had turned away
 
-Bug: DD7, DD8
+Bug: DD8
 
 Found by: the independent test of the fixes at `e6414bd8`.
 

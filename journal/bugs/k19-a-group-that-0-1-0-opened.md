@@ -4,7 +4,7 @@ Bug: K19
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: If a group that 0.1.0 opened to removals loses its last admin while some members run an earlier release, it gets no successor unless a member that read the change on this release stays.
+Open: If a group that 0.1.0 opened to removals loses its last admin while some members run an earlier release, anyone may post there until all have upgraded, and for good if no member that read the change on this release stays.
 
 **How it showed.** A group in which release 0.1.0 let anyone remove, and only admins post, after the upgrade. HAWSER_OLD is the folder of that release's programs.
 

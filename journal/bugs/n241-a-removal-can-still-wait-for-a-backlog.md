@@ -4,7 +4,7 @@ Bug: N241
 
 Found by: an independent check of [early removals](../decisions/wishes-have-positions.md), with `audit/promises/backlogs.py removals`.
 
-Open: On a link that is very slow or full, a removal can take over 2 s if its target joined, or the group was renamed, within your backlog.
+Open: On a link that is very slow or full, a removal can take half a minute or more if its target joined, or the group was renamed, within your backlog, and the target reads meanwhile.
 
 **Fixed.** Each has a test in `requests::backlogs::` that failed before.
 

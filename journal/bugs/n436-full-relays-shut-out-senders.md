@@ -72,7 +72,7 @@ So evictions are back. Two earlier tries had failed for a reason in the load gen
 
 | Check, each run once | Reading first | Asking, and sending ahead |
 |---|---|---|
-| The simulated send behind 1,000 and 1,100 records, of which 20 s is asked | 25 and 21 s | 14 and 11 s |
+| The simulated send behind 1,000 and 1,100 records, of which 20 s is asked | Over 20 s | 14 and 11 s |
 | The nodes have the revocation | | The thief reads nothing |
 | Only the backlog has it: `by_default_a_sender_heeds_evidence_that_only_a_long_backlog_has` | The thief reads nothing | **The thief reads the message** |
 

@@ -4,7 +4,7 @@ Bug: N61
 
 Found by: an independent attack on the fix of A25.
 
-Open: With a revoked phone's or clerk's key, a captured relay can have a valid phone removed from a group; it can be added again, unless the relays have been restored since it was invited, or started cold in the last 30 days.
+Open: A captured relay can have a valid phone removed from a group, or a revocation that it kept from the other nodes forgotten. The phone can be added again, unless the relays have been restored since it was invited, or started cold in the last 30 days.
 
 **How it showed.** Ana's first phone linked a second, and the operator later revoked the first. The relay showed that revocation in a list from which it had cut the second phone, and then showed the true list.
 An admin's device removed the second phone from its group, and Ana's tablet revoked it. No thief took part, and no user was asked.

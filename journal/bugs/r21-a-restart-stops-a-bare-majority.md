@@ -4,7 +4,7 @@ Bug: R21
 
 Found by: the independent review of `48cb672` (consensus; the promises, checked from outside).
 
-Open: While the largest minority is down, rebooting one more relay stops reads and writes until the others return or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
+Open: While the largest minority is down, one more relay's reboot, `systemctl stop` or restart without a `run_dir` stops reads and writes until the others return or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
 
 **How it showed.** With one relay of three down, `systemctl restart` of another left both waiting for the first.
 

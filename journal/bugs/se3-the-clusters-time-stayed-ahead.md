@@ -4,7 +4,7 @@ Bug: SE3
 
 Found by: the independent test of the operator's tools at `8c198bde`.
 
-Open: If most nodes' clocks have been ahead, the cluster's time takes twice that lead to come right, and what has expired by it stays expired.
+Open: If most nodes' clocks have been ahead, the cluster's time takes twice that lead to come right, and messages and credentials that have expired by it stay expired.
 
 **How it showed.** Two clocks of three were ten days ahead for three seconds. The cluster's lead never shrank, `invite` made codes that had expired, and `admin status` was silent. Phones said that their clocks were behind the relays'.
 

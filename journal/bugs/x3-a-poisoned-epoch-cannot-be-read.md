@@ -183,7 +183,7 @@ The first changes every kind of leaf and the saved keys, and helps no leaf of an
 A device that was added by a package whose secret it had erased also gets nothing once it is removed. It holds just what the thief of a phone that had joined by that package would.
 The [limits](../../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty key change has delayed can be lost if their reader is removed first, and no honest member from before that change is left.
+Open: Messages that a faulty key change has delayed can be lost if no member who could read them returns within 60 days, or in some cases if their reader is removed first.
 
 ## The cost
 

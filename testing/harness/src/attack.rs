@@ -145,10 +145,10 @@ fn attack(
     let mut guesses = 0;
     // A last resort's key package can give the device a new seat with the leaf key of its first.
     let had_key = |key: &[u8]| copies.iter().any(|it| it.own_member().encryption_key() == key);
-    let reseats = |commit: &ValidatedCommit| {
-        commit.added().iter().any(|it| it.member.id() == me && had_key(it.member.encryption_key()))
+    let seats_it = |commit: &ValidatedCommit| {
+        commit.next().members().any(|it| it.id() == me && had_key(it.encryption_key()))
     };
-    let affordable = commits.take_while(|it| !reseats(it)).take_while(|commit| {
+    let affordable = commits.filter(|it| !seats_it(it)).take_while(|commit| {
         let before = guesses;
         guesses += commit.path_encryptions() * loot.private_keys();
         before < GUESSES

@@ -323,11 +323,14 @@ fn is_overtaken(
     // A departure and the commit that carries it out can each be the first that a device hears.
     let is_taken_out = |device: DeviceId| {
         let kin = || diaries.iter().map(|it| it.device).filter(|it| owner(*it) == owner(device));
-        steps().any(|(_, before, after)| {
+        steps().any(|(record, before, after)| {
+            let me = diaries[phone].device;
+            let is_own = matches!(&record.body, Some(Body::Commit(it)) if it.committer == me);
             let goes =
                 |it| before.stays(it) && !after.stays(it) || before.has(it) && !after.has(it);
-            // A device that the same commit adds begins a new place.
-            goes(device) || kin().any(goes) && !kin().any(|it| before.has(it) && after.stays(it))
+            // A device that another member's commit adds at the same time begins a new place.
+            goes(device)
+                || kin().any(goes) && !kin().any(|it| (is_own || before.has(it)) && after.stays(it))
         })
     };
     match intent {
