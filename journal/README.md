@@ -292,7 +292,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
-- [DD7, DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
+- [DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
 - [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md) (not reached)
 - [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
@@ -571,6 +571,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [LD4: A test waited for a trim that was not due](bugs/ld4-a-test-waited-for-a-trim-that-was-not-due.md)
 - [LE1: Three of the four mutants no longer applied](bugs/le1-three-mutants-no-longer-applied.md)
 - [LE2: `@ben- come` mentioned nobody](bugs/le2-a-hyphen-after-a-handle-hid-a-mention.md)
+- [LE3: The bindings' tests could invite before any relay listened](bugs/le3-a-test-invited-before-the-relays-listened.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
