@@ -215,7 +215,7 @@ fn messages_wait_while_many_commits_are_fetched_and_the_saved_copies_go_once_the
     world.verify(group);
     let own = world.requests[before..].iter().filter(|(phone, _)| *phone == READER);
     let steps = own.filter_map(|(_, request)| match request.kind.as_ref()? {
-        request::Kind::ReadRange(read) => Some(format!("{} KiB", read.max_bytes >> 10)),
+        request::Kind::ReadRange(read) => Some(format!("{} KiB", (read.max_bytes + 512) >> 10)),
         request::Kind::Unfollow(_) => Some("unfollow".into()),
         request::Kind::Follow(_) => Some("follow".into()),
         _ => None,
