@@ -60,7 +60,11 @@ impl Policy {
         let named = Vec::from_iter(closure.into_iter().flat_map(Revocation::successors));
         let mut next = Self { remove: Who::AnyoneSparingAdmins.into(), ..self.clone() };
         next.set_post(post);
-        next.admins.push(Roll::of(group).successor(&named, &[])?);
+        // The last older leaf may have been the named successor's own, which a recovery has just ended.
+        let (roll, is_named) = (Roll::of(group), |it: &AccountId| named.contains(it));
+        let seated = roll.successor(&named, &[]);
+        let awaited = named.iter().copied().find(|it| roll.contains(*it));
+        next.admins.push(seated.filter(is_named).or(awaited).or(seated)?);
         Some(next)
     }
 }

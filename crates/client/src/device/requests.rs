@@ -362,7 +362,7 @@ impl Device {
         self.look_ahead(now_ms);
     }
 
-    /// Whether they hold this group's, and nothing in it calls for a rejoin.
+    /// Whether they hold this group's, nothing in it calls for a rejoin, and nothing is queued behind it.
     #[cfg(feature = "native")]
     pub(crate) fn may_leave_backlog(&self, id: GroupId) -> bool {
         let (hold, Some(group)) = (&self.inbox.hold, self.groups.get(&id)) else { return false };
@@ -370,6 +370,7 @@ impl Device {
             && !self.awaits_hold()
             && hold.would_cover(group, &self.cx)
             && !group.view(id).has_unproved_keys()
+            && !group.has_operations()
     }
 
     /// Whether the relays have yet to confirm a change to the hold.
