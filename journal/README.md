@@ -298,6 +298,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
+- [GE2: A deferred succession can pass over the named successor](bugs/ge2-a-deferred-succession-passes-over-the-heir.md) (tried)
+- [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md) (tried)
@@ -474,6 +476,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GD2: A phone that was switched off kept an earlier invitation's device out](bugs/gd2-a-phone-that-was-off-kept-another-out.md)
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
+- [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
+- [GE5, GE3: A member forgot a true revocation after a restore](bugs/ge5-a-member-forgot-a-true-revocation.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
 - [H3: Revoking one's own devices hung every relay](bugs/h3-revoking-ones-own-devices-hung-every-relay.md)

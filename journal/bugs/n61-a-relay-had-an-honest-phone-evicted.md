@@ -4,7 +4,7 @@ Bug: N61
 
 Found by: an independent attack on the fix of A25.
 
-Open: A captured relay can have a valid phone removed from a group, or a revocation that it kept from the other nodes forgotten. The phone can be added again, unless the relays have been restored since it was invited, or started cold in the last 30 days.
+Open: With a revoked phone's or clerk's key, a captured relay can put a false revocation in a group's log; the phone is removed there, and those who read it may refuse it until its owner enrols it afresh.
 
 **How it showed.** Ana's first phone linked a second, and the operator later revoked the first. The relay showed that revocation in a list from which it had cut the second phone, and then showed the true list.
 An admin's device removed the second phone from its group, and Ana's tablet revoked it. No thief took part, and no user was asked.
@@ -31,7 +31,7 @@ put the enrolment after the revocation.
 **Proof.** One way is open: the thief links a phone in his fork, and that one signs the revocation. A member then holds a revocation of phone X by phone Y, and an attested list in which X is valid and Y is absent.
 It holds the same if Y is Ana's new phone, X is stolen, and a restore of the relays has lost Y's enrolment and its revocation. To forget the revocation in the first case is to write to the thief in the second, which takes no captured relay.
 So X stays refused. A clerk's revocation is the same, as the clerk may have been revoked after it signed. Nor can members have a revocation attested before they remove the phone, without making every removal of a stolen phone wait
-for all shards and a majority's signatures. `a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good` needed the third fix.
+for all shards and a majority's signatures. `a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good` is expected to fail.
 This covers what a device can decide unaided. A statement by the authority that clears X would work, and was not built: it asks as much of the operator as a new invitation does.
 
 **A narrowing that was undone.** When devices began to remember [lists that have no revocation](a25-a-captured-relay-can-revive-a-revoked-phone.md), one that had seen the honest phone in such a list went on trusting it after the cut list.
@@ -48,22 +48,7 @@ and in that test no honest node is ever restored. So the rule was undone, and th
 Either S is stolen, which is this bug, or X is, and its thief has struck back. Every node and every member gets the same bytes in both runs. So a member that takes X back in the first writes to the thief in the second, after it has seen him revoked.
 Only someone who knows who holds which phone can decide, as the operator does with a new invitation.
 
-**Checked independently.** It shows that nobody can tell who the thief is, and not that no fix exists. The false revocation was never acknowledged, and a majority attests the phone, so taking it back would break nothing in the brief. The case of a restore is real, and its remedy had not been built.
+**Checked independently.** It shows that nobody can tell who the thief is, and not that no fix exists. The false revocation was never acknowledged, and a majority attests the phone, so taking it back would break nothing in the brief. The case of a restore is real, and its remedy was not built.
 
-**Third fix.** A device forgets a revocation that the nodes never took, if nothing shows that its signer has a say in the account.
-
-- *The nodes never took it* if a majority attests the phone as valid, in answer to a Lookup that followed the evidence, and no restore can have lost it. So each attestation now gives the time of the last restore that a device has proved, or of a cold start in the last 30 days.
-  A revocation has no date, so that time must be a day before the later of the two phones' invitations. The time at which the device heard of it would not do, as members pass evidence on after a restore.
-- *Its signer has a say* if that is the authority, or a phone that the list has, or whose invitation it would take, or that a valid phone has linked. The device saves that link from any list that shows it, which tells this bug's test from its mirror image.
-  A clerk's revocation gets no such benefit, as members do not learn which clerks are revoked.
-
-It still never forgets a revocation that an attested list has shown, or that it has asked for.
-
-**Its cost.** Device format 27, and a field in each attestation. The first list that is fetched after a revocation is verified three times, and not once.
-A captured relay can now have a true revocation forgotten, if it has kept that from the nodes, and it is a clerk's or a hidden phone's whose link the relay withholds too. It could as well have shown that revocation to nobody.
-
-**Its tests.** `a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good` passes, as does its mirror image, unchanged.
-`a_revocation_that_the_nodes_never_took_is_forgotten_but_not_one_that_a_restore_may_have_lost` covers clerks and restores, `nor_one_that_has_overtaken_a_true_list` a race with honest relays, and
-`a_node_signs_that_it_may_have_been_restored_for_a_month_after_a_cold_start` the nodes' half. None uses real processes.
-
-**What is left.** Members still remove the phone before they ask the nodes, so that no stolen phone's removal waits for a majority's signatures. `a_revocation_that_the_nodes_never_took_removes_nobody` is expected to fail.
+**Tried,** in `73f93bdd`. A device forgot a revocation if a majority then attested the phone as valid, nothing showed that its signer had a say in the account, and the nodes signed that no restore could have lost it. The expected failure passed.
+But nodes do not always know of a restore, so on honest relays a revoked phone read a new message ([GE5](ge5-a-member-forgot-a-true-revocation.md)). A captured relay could also have a true revocation forgotten. It was undone.

@@ -85,5 +85,7 @@ The other ten lines are fair.
 
 ## What was done
 
-The five weaker checks and `is_overtaken` were restored as proposed, SD4 got its small fix, and the ten lines were corrected. `workforce.py` had been deleted because it expected a roster to undo removals, and no longer does.
+Four of the weaker checks and `is_overtaken` were restored as proposed, SD4 got its small fix, and the lines were corrected. N61's third fix was undone.
+The rounding in `prefetch.rs` stays, as the second page is now just under 64 KiB. A page is capped by what the link has lately carried, but we did not trace which change moved that.
+`workforce.py` had been deleted because it expected a roster to undo removals, and no longer does.
 K19's fix would be a new command, and was not built. Nor was the second test in `backlog.spec.ts`.

@@ -42,43 +42,19 @@ pub(crate) struct OpenLookups {
 struct Open {
     lookup: Lookup,
     asked_ms: u64,
-    /// The number of the latest revocation that was known by then.
-    known: u64,
     found: Option<Found>,
     /// By key, each with whether it covers `found`, if that has been checked.
     attestations: BTreeMap<Bytes, (Attestation, Option<bool>)>,
 }
 
-/// An answer that needs no further signature.
-pub(crate) struct Attested {
-    pub(crate) found: Found,
-    /// Absent unless a majority has signed it.
-    pub(crate) span: Option<Span>,
-}
-
-/// Which revocations an attested list must have, if the nodes ever took them.
-#[derive(Clone, Copy)]
-pub(crate) struct Span {
-    /// Those that the device had numbered up to this when it asked,
-    pub(crate) known: u64,
-    /// if they were made after this time.
-    pub(crate) restored_ms: u64,
-}
-
 impl OpenLookups {
     /// The Lookup as it is to be sent. A repeat keeps its nonce, so that slow answers still count.
-    pub(crate) fn ask(
-        &mut self,
-        lookup: Lookup,
-        known: u64,
-        rng: &mut DeviceRng,
-        now_ms: u64,
-    ) -> Lookup {
+    pub(crate) fn ask(&mut self, lookup: Lookup, rng: &mut DeviceRng, now_ms: u64) -> Lookup {
         self.open.retain(|_, it| it.is_fresh(now_ms));
         let open = self.open.entry(lookup.id).or_insert_with(|| {
             let nonce = if lookup.needs_majority() { rng.number().max(1) } else { 0 };
             let lookup = Lookup { nonce, ..lookup };
-            Open { lookup, asked_ms: now_ms, known, found: None, attestations: BTreeMap::new() }
+            Open { lookup, asked_ms: now_ms, found: None, attestations: BTreeMap::new() }
         });
         open.lookup.clone()
     }
@@ -98,15 +74,13 @@ impl OpenLookups {
             [&attestation.key, &attestation.signature].map(|it| Bytes::copy_from_slice(it));
         if self.endorsed.contains(&key) || trust.has_endorsed(&key, &attestation.endorsement) {
             self.endorsed.insert(key.clone());
-            let restored_ms = attestation.restored_ms;
-            let kept =
-                Attestation { key: key.clone(), signature, restored_ms, ..Attestation::default() };
+            let kept = Attestation { key: key.clone(), signature, ..Attestation::default() };
             open.attestations.insert(key, (kept, None));
         }
     }
 
     /// Takes a Lookup's answer, once it needs no further signature.
-    pub(crate) fn take(&mut self, id: LookupId, quorum: usize, now_ms: u64) -> Option<Attested> {
+    pub(crate) fn take(&mut self, id: LookupId, quorum: usize, now_ms: u64) -> Option<Found> {
         let open = self.open.get_mut(&id).filter(|it| it.is_fresh(now_ms))?;
         let needed = if open.lookup.needs_majority() { quorum } else { 0 };
         let found = open.found.as_ref()?;
@@ -116,13 +90,7 @@ impl OpenLookups {
         if checks.filter(|covers| *covers).take(needed).count() < needed {
             return None;
         }
-        let Open { known, found, attestations, .. } = self.open.remove(&id)?;
-        let signers = attestations.values().filter(|(_, covers)| *covers == Some(true));
-        let restored_ms = signers.map(|(it, _)| it.restored_ms).max();
-        Some(Attested {
-            found: found?,
-            span: restored_ms.map(|restored_ms| Span { known, restored_ms }),
-        })
+        self.open.remove(&id)?.found
     }
 }
 

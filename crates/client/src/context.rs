@@ -130,7 +130,7 @@ impl Context {
 
     /// Sends a Lookup, or repeats it. No other's answer is taken.
     pub(crate) fn look_up(&mut self, lookup: Lookup) {
-        let lookup = self.lookups.ask(lookup, self.revoked.numbered(), &mut self.rng, self.now_ms);
+        let lookup = self.lookups.ask(lookup, &mut self.rng, self.now_ms);
         let node_count = Some(self.node_count.clone().into());
         self.output.request(Lookup { node_count, ..lookup }.into());
     }

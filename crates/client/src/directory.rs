@@ -185,6 +185,9 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
     });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);
     accounts.retain(|list| {
+        if !prefix {
+            cx.revoked.acquit(list, &mut cx.output);
+        }
         let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
         // A search shows many accounts that the user has nothing to do with.
         let fork = match prefix || revives {

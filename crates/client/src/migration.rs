@@ -12,7 +12,6 @@
 mod blocks;
 mod intents;
 mod names;
-mod revocations;
 
 use std::collections::BTreeMap;
 
@@ -29,14 +28,8 @@ pub(crate) type Pairs = BTreeMap<Key, Zeroizing<Vec<u8>>>;
 type Step = fn(&mut Pairs) -> Result<(), LoadError>;
 
 /// For each format from [`RELEASED_FORMAT`] on, the steps to the next, in order.
-const STEPS: [&[Step]; (FORMAT - RELEASED_FORMAT) as usize] = [
-    &[intents::replace_times, names::keep_signed],
-    &[],
-    &[blocks::part_edits],
-    &[],
-    &[],
-    &[revocations::add_links],
-];
+const STEPS: [&[Step]; (FORMAT - RELEASED_FORMAT) as usize] =
+    [&[intents::replace_times, names::keep_signed], &[], &[blocks::part_edits], &[], &[], &[]];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.
 pub(crate) fn read(

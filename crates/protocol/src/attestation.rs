@@ -35,7 +35,6 @@ impl Attestation {
     /// Whether its key has signed this answer to this Lookup. Whether that key is a node's is for
     /// [`Trust`](crate::Trust) to say.
     pub fn covers(&self, lookup: &Lookup, found: &Found) -> bool {
-        Statement::attestation(lookup, found, self.restored_ms)
-            .is_signed_by(&self.key, &self.signature)
+        Statement::attestation(lookup, found).is_signed_by(&self.key, &self.signature)
     }
 }

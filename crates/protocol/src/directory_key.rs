@@ -39,13 +39,12 @@ impl DirectoryKey {
 
     /// Vouches that this answers a Lookup. The node must have applied all that was committed
     /// before it was asked.
-    pub fn attest(&self, lookup: &Lookup, found: &Found, restored_ms: u64) -> Attestation {
+    pub fn attest(&self, lookup: &Lookup, found: &Found) -> Attestation {
         Attestation {
             id: lookup.id,
             key: public_key(&self.key),
             endorsement: self.endorsement.clone(),
-            signature: Statement::attestation(lookup, found, restored_ms).sign(&self.key),
-            restored_ms,
+            signature: Statement::attestation(lookup, found).sign(&self.key),
         }
     }
 

@@ -78,14 +78,14 @@ impl Statement {
     }
 
     /// A list's last entry holds the hash of all before it.
-    pub(crate) fn attestation(lookup: &Lookup, found: &Found, restored_ms: u64) -> Self {
+    pub(crate) fn attestation(lookup: &Lookup, found: &Found) -> Self {
         let head =
             Self::new("hawser attestation").number(lookup.nonce).sized(lookup.handle.as_bytes());
         let ids =
             |devices: &[DeviceId]| Vec::from_iter(devices.iter().flat_map(|it| it.to_bytes()));
         let head =
             head.number(lookup.passed_ms).sized(&ids(&lookup.devices)).sized(&ids(&found.revoked));
-        found.lists.iter().fold(head.number(restored_ms), |statement, list| {
+        found.lists.iter().fold(head, |statement, list| {
             let last = list.entries.last().map_or(&[][..], |it| it);
             let statement = statement.fixed(&list.account.to_bytes());
             statement.number(list.entries.len() as u64).fixed(&hash(&[last]))

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use hawser_protocol::wire::{Attestation, Found, SignedCount};
 
 use super::Device;
-use crate::attested::Attested;
 use crate::store::Key;
 
 impl Device {
@@ -18,9 +17,6 @@ impl Device {
     pub(super) fn handle_found(&mut self, found: Found) {
         let id = found.id;
         self.learn_node_count(&found.node_counts);
-        if let Some(list) = self.cx.revoked.accused_list(&found, &self.cx.trust) {
-            self.cx.revoked.note_links(&list, &mut self.cx.output);
-        }
         self.cx.lookups.handle_found(found);
         self.pass_on_answer(id);
     }
@@ -32,15 +28,9 @@ impl Device {
 
     fn pass_on_answer(&mut self, id: u64) {
         let quorum = self.cx.node_count.quorum();
-        let Some(Attested { found, span }) = self.cx.lookups.take(id, quorum, self.cx.now_ms)
-        else {
+        let Some(found) = self.cx.lookups.take(id, quorum, self.cx.now_ms) else {
             return;
         };
-        if let Some(span) = span
-            && let Some(list) = self.cx.revoked.accused_list(&found, &self.cx.trust)
-        {
-            self.cx.revoked.acquit(&list, span, &mut self.cx.output);
-        }
         if let Some(group) = self.directory.end_inquiry(id) {
             return self.tell(group, |group, cx| group.handle_attested(&found, cx));
         }

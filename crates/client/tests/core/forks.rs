@@ -1,7 +1,6 @@
 //! A captured relay and a revoked phone, against a device that has seen the revocation.
 
 mod earlier;
-mod unfounded;
 
 use hawser_client::{Announcement, Event, GroupEvent, Hold, Intent, Outcome, RelayMisbehaviour};
 use hawser_protocol::wire::amendment::Action;

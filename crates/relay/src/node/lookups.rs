@@ -80,7 +80,6 @@ impl Node {
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: Lookup) {
-        self.sequencer.note_cold_start(0, self.cluster.last_cold_start(hawser_cluster::ShardId(0)));
         if let Some(attestation) = self.sequencer.attest(&lookup) {
             self.notify(origin, attestation.into());
         }

@@ -99,10 +99,9 @@ impl Sequencer {
         self.review_slice(shard);
     }
 
-    /// Says when a shard last started cold, since the Unix epoch. That may have been from backups, so
-    /// attestations say so, and its leader refuses earlier invitations that it does not know.
+    /// Says when a shard that this node has just begun to lead last started cold, since the Unix
+    /// epoch. That may have been from backups, so it refuses earlier invitations that it does not know.
     pub fn note_cold_start(&mut self, shard: ShardId, time: Duration) {
-        self.rewinds.cold_start_ms = self.rewinds.cold_start_ms.max(time.as_millis() as u64);
         if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
             leadership.lists.cold_start_ms = time.as_millis() as u64;
         }

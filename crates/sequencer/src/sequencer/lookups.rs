@@ -4,9 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
-use hawser_protocol::limits::{
-    DAY_MS, FOUND_ACCOUNTS, LIST_BYTES, LOOKUP_DEVICES, TYPED_HANDLE_BYTES,
-};
+use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, LOOKUP_DEVICES, TYPED_HANDLE_BYTES};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
@@ -23,9 +21,6 @@ const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 /// How many of an account's places one answer covers.
 const PAGE_PLACES: usize = 128;
 
-/// How long devices are given to show a record that a cold start has lost.
-const PROOF_OF_RESTORE_MS: u64 = 30 * DAY_MS;
-
 impl Sequencer {
     /// This node's signature on its answer to a Lookup, if that wants one. The node must have applied
     /// all that was committed before it got the Lookup.
@@ -40,14 +35,7 @@ impl Sequencer {
             !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
         // The entries that this node has waited for are later than the Lookup.
         (is_sound && lookup.passed_ms <= self.logged_ms())
-            .then(|| self.keys.key.attest(lookup, &found, self.restored_ms()))
-    }
-
-    /// Only a device can prove a restore. So a cold start counts as one until all have had time to return.
-    fn restored_ms(&self) -> u64 {
-        let cold_ms = self.rewinds.cold_start_ms;
-        let is_recent = self.logged_ms().saturating_sub(cold_ms) < PROOF_OF_RESTORE_MS;
-        self.state.restored_ms().max(is_recent.then_some(cold_ms)).unwrap_or(0)
+            .then(|| self.keys.key.attest(lookup, &found))
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {

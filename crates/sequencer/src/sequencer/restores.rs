@@ -20,8 +20,6 @@ pub(super) struct Rewinds {
     /// How many have yet to be compared with the states that they replaced.
     comparisons: usize,
     undone: Undone,
-    /// The latest cold start that the node has been told of.
-    pub(super) cold_start_ms: u64,
 }
 
 impl Rewinds {

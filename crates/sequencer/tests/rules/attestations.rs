@@ -1,6 +1,5 @@
 //! A node does not vouch for what a snapshot has brought back to life.
 
-use hawser_protocol::limits::DAY_MS;
 use hawser_protocol::wire::{Federation, Found, Lookup};
 use hawser_protocol::{AccountId, Clerk, Terms};
 use hawser_sequencer::Snapshot;
@@ -70,24 +69,6 @@ fn a_node_attests_which_devices_are_revoked_and_no_time_that_is_still_to_come() 
     assert_eq!(sequencer.attest(&Lookup { prefix: true, ..lookup.clone() }), None);
     install(&mut dock, before);
     assert_eq!(dock.node.host.sequencer.attest(&lookup), None);
-}
-
-/// Bug N61.
-#[test]
-fn a_node_signs_that_it_may_have_been_restored_for_a_month_after_a_cold_start() {
-    let mut dock = Dock::open(1);
-    let lookup =
-        Lookup { devices: vec![dock.phones[0].identity.device()], nonce: 1, ..Lookup::default() };
-    let sequencer = &mut dock.node.host.sequencer;
-    let [old_ms, recent_ms] = [31, 29].map(|days| sequencer.logged_ms() - days * DAY_MS);
-    for (cold_ms, expected_ms) in [(old_ms, 0), (recent_ms, recent_ms)] {
-        sequencer.note_cold_start(0, std::time::Duration::from_millis(cold_ms));
-        let mut attestation = sequencer.attest(&lookup).unwrap();
-        assert_eq!(attestation.restored_ms, expected_ms);
-        assert!(attestation.covers(&lookup, &Found::default()));
-        attestation.restored_ms = 1;
-        assert!(!attestation.covers(&lookup, &Found::default()));
-    }
 }
 
 /// Bug A25. The other nodes logged the revocation while this one was down, and a captured leader

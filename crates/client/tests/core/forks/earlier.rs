@@ -194,8 +194,9 @@ fn a_true_revocation_is_believed_after_a_false_list_that_has_one_of_its_own() {
     assert_eq!(read_after_a_false_list_and_a_true_revocation(true), 0, "the thief reads");
 }
 
-/// Bug N61.
+/// Bug N61. A restore that lost an honest phone and its revocation of the thief's would look the same.
 #[test]
+#[should_panic(expected = "the owner's phone is still refused")]
 fn a_revocation_by_a_phone_that_the_thief_has_linked_is_not_believed_for_good() {
     let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
     let restore = back_up(&mut world);

@@ -11,8 +11,6 @@ pub(crate) struct Attesters {
     /// So many of them sign whatever the relay says. The rest do unless `true_lists` has that account.
     pub(crate) captured: usize,
     pub(crate) true_lists: Vec<DeviceList>,
-    /// When the rest say that they were last restored from backups.
-    pub(crate) restored_ms: u64,
     /// The rest attest no later time than this.
     pub(super) now_ms: u64,
     pub(super) lookups: BTreeMap<u64, Lookup>,
@@ -21,14 +19,7 @@ pub(crate) struct Attesters {
 impl Attesters {
     pub(super) fn new(authority: &Authority) -> Self {
         let keys = (1..=9).map(|it| authority.endorse(SigningKey::from_seed(&[it; 32]))).collect();
-        Self {
-            keys,
-            captured: 1,
-            true_lists: Vec::new(),
-            restored_ms: 0,
-            now_ms: 0,
-            lookups: BTreeMap::new(),
-        }
+        Self { keys, captured: 1, true_lists: Vec::new(), now_ms: 0, lookups: BTreeMap::new() }
     }
 
     /// What `true_lists` say of a device, if they have it.
@@ -56,9 +47,9 @@ impl Attesters {
             let truth = Found { lists, revoked: revoked.copied().collect(), ..Found::default() };
             for (node, key) in self.keys.iter().enumerate() {
                 if node < self.captured {
-                    attestations.push(key.attest(lookup, found, 0).into());
+                    attestations.push(key.attest(lookup, found).into());
                 } else if lookup.passed_ms <= self.now_ms {
-                    attestations.push(key.attest(lookup, &truth, self.restored_ms).into());
+                    attestations.push(key.attest(lookup, &truth).into());
                 }
             }
         }
