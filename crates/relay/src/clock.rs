@@ -4,9 +4,6 @@
 //! whose wall clock is behind its own logs, and therefore wrong, votes for an estimate instead: the
 //! logs' time plus what has elapsed since. That is still only one vote, and the monotonic clock of a
 //! node with a sound wall clock has no part in it.
-//!
-//! It may be the logs that are wrong, after most clocks were ahead. Their time cannot go back, so
-//! while no clock is ahead of it an estimate runs at half speed, and real time catches up.
 
 use std::time::{Duration, Instant};
 
@@ -35,14 +32,12 @@ pub(crate) struct LocalClock {
     /// The latest time in the logs, and that time advanced by the steps since.
     logged: Duration,
     estimate: Duration,
-    /// What `awake` was at the last vote.
-    voted: Duration,
 }
 
 impl LocalClock {
     pub(crate) fn new(instant: Instant) -> Self {
-        let (awake, logged, estimate, voted) = Default::default();
-        Self { instant, went_back: None, awake, wall_ms: 0, logged, estimate, voted }
+        let (awake, logged, estimate) = Default::default();
+        Self { instant, went_back: None, awake, wall_ms: 0, logged, estimate }
     }
 
     /// Takes the machine's clocks, and returns an instant that never decreases.
@@ -70,15 +65,10 @@ impl LocalClock {
         self.awake
     }
 
-    /// This node's vote on the time as of the last reading, given the logs' latest time, and the
-    /// latest of the nodes' votes if a majority is in touch.
-    pub(crate) fn vote(&mut self, logged_ms: u64, fastest: Option<Duration>) -> Duration {
+    /// This node's vote on the time as of the last reading, given the logs' latest time.
+    pub(crate) fn vote(&mut self, logged_ms: u64) -> Duration {
         let [wall, logged] = [self.wall_ms, logged_ms].map(Duration::from_millis);
         let is_wrong = wall + SKEW_MAX < logged;
-        let elapsed = self.awake - std::mem::replace(&mut self.voted, self.awake);
-        if is_wrong && fastest.is_some_and(|it| it < self.estimate) {
-            self.estimate -= elapsed / 2;
-        }
         if std::mem::replace(&mut self.logged, logged) != logged {
             // An entry is dated before it commits, so an estimate that restarted from each would stall.
             self.estimate = if is_wrong { self.estimate.max(logged) } else { logged };
@@ -108,7 +98,7 @@ mod tests {
         let mut clock = LocalClock::new(start);
         let mut vote = |elapsed_ms, wall_ms, logged_ms| {
             clock.read(Now { instant: start + ms(elapsed_ms), wall_ms });
-            clock.vote(logged_ms, None).as_millis()
+            clock.vote(logged_ms).as_millis()
         };
         assert_eq!(vote(0, 50_000, 50_000), 50_000);
         assert_eq!(vote(400, 50_100, 50_000), 50_100);
@@ -116,19 +106,5 @@ mod tests {
         assert_eq!(vote(600, 107, 50_450), 50_600);
         assert_eq!(vote(9_000_000, 207, 50_450), 50_600);
         assert_eq!(vote(9_000_100, 307, 50_450), 50_700);
-    }
-
-    /// Bug SE3.
-    #[test]
-    fn real_time_catches_up_with_logs_that_are_ahead_of_every_clock() {
-        let start = Instant::now();
-        let (mut clock, mut logged_ms) = (LocalClock::new(start), 60_000);
-        for wall_ms in (0..=125_000).step_by(100) {
-            clock.read(Now { instant: start + Duration::from_millis(wall_ms), wall_ms });
-            let fastest = Some(Duration::from_millis(logged_ms));
-            logged_ms = logged_ms.max(clock.vote(logged_ms, fastest).as_millis() as u64);
-            assert!(logged_ms >= 59_000 + wall_ms / 2, "the time stalled at {logged_ms}");
-        }
-        assert_eq!(logged_ms, 125_000);
     }
 }

@@ -15,9 +15,7 @@ use hawser_protocol::wire::{Grant, Invitation};
 use hawser_protocol::{
     AccountId, Authority, DeviceId, Ending, InvitationState, Terms, Trust, handle,
 };
-use hawser_relay::admin::{
-    AccountQuery, AccountReport, DeviceReport, InvitationReport, Order, Status,
-};
+use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
 use hawser_relay::federation::{Member, load_authority};
 use serde_json::{Value, json};
 
@@ -55,7 +53,7 @@ impl Accounts {
             if status.ready {
                 return Ok(Self { node: node.clone(), console });
             }
-            console.check_deadline()?;
+            console.check_deadline().context("no node is ready, so no account has been changed")?;
             ensure!(began.elapsed() < TIMEOUT, "no node is ready; see `hawser admin status`");
             sleep(10 * POLL_INTERVAL);
         }
@@ -102,7 +100,7 @@ impl Accounts {
             term_ms: millis(invitee.valid_for),
             serial,
             is_recovery,
-            ..Terms::new(account, &name, self.issue_time_ms(&view)?)
+            ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
         };
         super::node_count::check_folder(&self.console.directory.federation, &view)?;
         let federation = self.console.directory.federation.for_devices();
@@ -119,19 +117,6 @@ impl Accounts {
             false if is_lost(&report) => Err(taken(&name, &report)),
             false => self.invite(invitee),
         }
-    }
-
-    /// Now, or the cluster's time if that is later, as the relays judge an invitation by theirs. That
-    /// takes the word of a majority, or one captured node could make an invitation last.
-    fn issue_time_ms(&self, view: &Status) -> Result<u64> {
-        let own_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        if view.time_ms <= own_ms {
-            return Ok(own_ms);
-        }
-        let survey = self.console.survey(&[]);
-        let mut times = Vec::from_iter(survey.statuses().map(|it| it.time_ms));
-        times.sort_unstable();
-        Ok(times.into_iter().nth_back(survey.0.len() / 2).unwrap_or(0).max(own_ms))
     }
 
     pub(super) fn people(&self) -> Result<()> {

@@ -98,15 +98,15 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
         if let Some(clerk) = &clerk {
             saved_in = invite(&mut plan, &args, clerk, session).await?;
         }
-        if let Err(error) = fill_groups(&mut plan, session).await {
-            drop(tell_of_queued(session).await);
-            return Err(
-                cut_short(error).context("not every group is filled yet; run this again to finish")
-            );
-        }
     }
     if !args.dry_run && args.app.is_some() && saved_in.is_none() && args.invitations().exists() {
         InvitationFile::open(&args.invitations(), args.app.as_deref())?.save()?;
+    }
+    if acts && let Err(error) = fill_groups(&mut plan, session).await {
+        drop(tell_of_queued(session).await);
+        return Err(
+            cut_short(error).context("not every group is filled yet; run this again to finish")
+        );
     }
     for (object, text) in plan.people.iter().map(|it| it.report(!args.dry_run)) {
         session.say(object, text)?;

@@ -401,9 +401,8 @@ fn the_clusters_time_is_right_as_soon_as_every_clock_is() {
 
 /// Bug SE3.
 #[test]
-fn invitations_work_and_status_warns_after_the_clocks_were_ahead() {
+fn status_warns_after_the_clocks_were_ahead() {
     let fleet = mend_a_fast_clock();
-    Member::enrol(&fleet, "bram", 0);
     let said = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
     assert!(said.contains("ahead of most nodes' clocks"), "{said}");
 }
@@ -419,6 +418,8 @@ fn the_commands_on_accounts_give_up_at_the_operators_timeout() {
         let output = fleet.hawser(&[&["admin", "--timeout=100ms"], words].concat());
         assert_eq!(output.status.code(), Some(5), "{output:?}");
     }
+    let said = fleet.hawser(&["admin", "--timeout=100ms", "offboard", "ana"]).stderr;
+    assert!(String::from_utf8(said).unwrap().contains("no account has been changed"));
 }
 
 /// Bug N68.

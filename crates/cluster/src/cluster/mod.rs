@@ -291,11 +291,6 @@ impl Cluster {
         Duration::from_secs(if is_doubted { self.clock.lag.as_secs() / 60 * 60 } else { 0 })
     }
 
-    /// The latest time that any node's clock shows, while a majority's can be read.
-    pub fn fastest_clock(&self) -> Option<Duration> {
-        self.clock.confirmed.then(|| self.clock.time() + self.clock.lag)
-    }
-
     /// Whether [`wall_time`](Self::wall_time) may be about to leap, as agreeing takes a moment.
     pub fn time_may_leap(&self, now: Instant) -> bool {
         self.clock.may_leap(now)

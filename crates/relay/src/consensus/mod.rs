@@ -135,7 +135,7 @@ impl Consensus {
             self.window.hear(progress, self.clock.awake());
             commands
         });
-        let vote = self.clock.vote(self.window.progress.logged_ms, self.cluster.fastest_clock());
+        let vote = self.clock.vote(self.window.progress.logged_ms);
         self.cluster.handle_wall_clock(now.instant, vote);
 
         // Commands are judged by counts of events, and credit by their sizes.

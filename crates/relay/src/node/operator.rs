@@ -25,9 +25,9 @@ impl Node {
         report
     }
 
-    /// Refuses every invitation from before now that no device has used, until this node restarts.
-    pub fn void_invitations(&mut self) {
-        self.sequencer.void_invitations(self.now);
+    /// Refuses every invitation from before now, or before `passed_ms`, that no device has used.
+    pub fn void_invitations(&mut self, passed_ms: u64) {
+        self.sequencer.void_invitations(self.now, passed_ms);
     }
 
     /// Counts the halted groups that this node leads.

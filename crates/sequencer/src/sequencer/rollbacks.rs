@@ -12,8 +12,9 @@ use crate::origin::Now;
 impl Sequencer {
     /// Refuses every invitation and link from before now that no device has used, as a restore reopens
     /// those that were used since the backup. The node logs that in each shard as soon as it leads it.
-    pub fn void_invitations(&mut self, now: Now) {
-        (self.now, self.invitations_voided_ms) = (now, now.wall_ms);
+    /// The cluster's time may be behind `passed_ms`.
+    pub fn void_invitations(&mut self, now: Now, passed_ms: u64) {
+        (self.now, self.invitations_voided_ms) = (now, now.wall_ms.max(passed_ms));
         (0..self.state.layout.shards()).for_each(|shard| self.log_voiding(shard));
     }
 
@@ -25,7 +26,8 @@ impl Sequencer {
 
     /// Logs that in the shard itself, since a later leader may be behind with shard 0.
     pub(super) fn log_voiding(&mut self, shard: ShardId) {
-        let decree = Decree::VoidInvitations(self.voided_ms(shard));
+        // Nothing undoes a voiding, so it must not be dated by a clock that was ahead.
+        let decree = Decree::VoidInvitations(self.voided_ms(shard).min(self.now.wall_ms));
         if !self.state.decrees(shard).include(&decree) {
             self.propose(shard, Action::Decree(decree));
         }

@@ -58,7 +58,11 @@ pub(super) fn obey(
         }
         Order::VoidInvitations => {
             tracing::info!("an operator voided the open invitations");
-            Some(Response::json(&shared.visit(|node| node.void_invitations())?))
+            // Without a majority the cluster's time stands still, perhaps at a backup's last entry.
+            let knows_time = shared.visit_consensus(|it| it.cluster_mut().knows_time())?;
+            let own = std::time::UNIX_EPOCH.elapsed().ok().filter(|_| !knows_time);
+            let passed_ms = own.unwrap_or_default().as_millis() as u64;
+            Some(Response::json(&shared.visit(move |node| node.void_invitations(passed_ms))?))
         }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");
