@@ -291,6 +291,11 @@ impl Cluster {
         Duration::from_secs(if is_doubted { self.clock.lag.as_secs() / 60 * 60 } else { 0 })
     }
 
+    /// The latest time that any node's clock shows, while a majority's can be read.
+    pub fn fastest_clock(&self) -> Option<Duration> {
+        self.clock.confirmed.then(|| self.clock.time() + self.clock.lag)
+    }
+
     /// Whether [`wall_time`](Self::wall_time) may be about to leap, as agreeing takes a moment.
     pub fn time_may_leap(&self, now: Instant) -> bool {
         self.clock.may_leap(now)
@@ -466,6 +471,12 @@ impl Cluster {
     pub fn resume(&mut self) {
         let waits = |it: &Replica| it.awaits_operator(&self.context);
         self.context.is_vouched_for |= self.shards.iter().any(waits);
+    }
+
+    /// Has no cold start wait for these nodes, by uid, merely because the configuration lists them.
+    /// Like [`Self::resume`], it holds on this node alone, until it restarts.
+    pub fn go_without(&mut self, uids: impl IntoIterator<Item = u64>) {
+        self.context.not_members.extend(uids);
     }
 
     /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
