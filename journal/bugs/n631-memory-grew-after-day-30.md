@@ -16,4 +16,4 @@ The longer run also failed on p99, which rose from 455 to 582 ms, and in it one 
 **At `8c198bde`,** `make month` failed on both counts, and lost nothing. Memory went from 512 to 529 MB on days 31 to 35, which is when the devices that were away for 29 days return. The typical p99 of each five days was 508, 754, 877, 877, 496, 664 and 877 ms, with p50 level.
 That shows no trend, but the last is over the limit of 1.25 times the first. One of its fourteen restarts of a region stalled sends for 17 s, where the others took 2 to 6. That was not traced.
 
-**Test.** None fails reliably. `SEED=877840753 audit/promises/load.sh BINARIES steady-month` repeats the plan.
+**Test.** None fails reliably. `SEED=877840753 audit/promises/load.sh BINARIES steady-month` repeats the plan, and `verdict.py` puts a rise of p99 down to this bug if it stays under a second.

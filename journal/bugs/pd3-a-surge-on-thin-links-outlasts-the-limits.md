@@ -4,7 +4,7 @@ Bug: PD3
 
 Found by: `SEED=405874706 audit/promises/surge.sh BINARIES`, at `5af2dfa2`.
 
-Open: If a region loses power during a surge of several times what the links between relays carry, messages can wait for over two minutes, and additions and removals for up to 80 s; nothing is lost.
+Open: If a region loses power during a surge of several times what the links between relays carry, messages can wait for over two minutes, and additions and removals for nearly as long; nothing is lost.
 
 **How it showed.** Sends stalled for 131 s, and a removal took 80 s. At `ea738072` the same seed had 125 s and 44 s, and an addition of 53 s. The backlog cleared by itself both times.
 
@@ -14,3 +14,5 @@ It offers far more than the links carry, so messages must wait. Why changes wait
 **Not reached.** The limits stay as they are.
 
 **Test.** `surge.sh`. `verdict.py` puts down to this bug only that script's stalls of under 160 s, and its changes that took under 100 s.
+
+At `8c198bde`, two runs on a busy machine had changes of 104 and 110 s. `verdict.py` reports those as new.

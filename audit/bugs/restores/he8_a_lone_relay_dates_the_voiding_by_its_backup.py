@@ -28,7 +28,7 @@ def story(make, label, kind, is_alone, times_out):
             stolen.run("groups", timeout=0.3)
 
     (thread := threading.Thread(target=dial)).start()
-    note("resume:", world.admin(*["--timeout=100ms"] * times_out, "resume", "--cancel-invitations"))
+    note("resume:", world.admin(*["--timeout=1ms"] * times_out, "resume", "--cancel-invitations"))
     world.order("wait"), done.set(), thread.join()
     answer = stolen.run("status")
     expect("D126", f"{label}: the revoked phone is refused", answer.code == 3, answer)
