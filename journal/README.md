@@ -295,6 +295,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
 - [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md) (not reached)
 - [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md) (not reached)
+- [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md) (not reached)
+- [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
+- [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md) (not reached)
+- [EE5: A stranger's group stands in for one that no device of hers has seen](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
@@ -338,6 +342,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
+- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 
 ### Fixed
@@ -415,6 +420,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
 - [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
+- [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
+- [EE6: A blocked person's second addition erased an earlier request](bugs/ee6-a-second-addition-erased-a-request.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
 - [F7: One flipped bit stopped every group](bugs/f7-one-flipped-bit-stopped-every-group.md)
@@ -546,7 +553,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JD1: A change was never called off if the new nodes could not write](bugs/jd1-a-failing-archive-was-never-called-off.md)
 - [JD2: A change that blocked only other leaders than shard 0's was never called off](bugs/jd2-only-one-leader-could-call-a-change-off.md)
 - [JE1: A spoilt Welcome that was over 30 days old cost the messages that were still kept](bugs/je1-an-old-spoilt-welcome-lost-kept-messages.md)
-- [JE3: A command still aborted as it exited](bugs/je3-a-command-still-aborted-as-it-exited.md)
+- [JE3, EE7: A command still aborted as it exited](bugs/je3-a-command-still-aborted-as-it-exited.md)
 - [JE6: The load generator raised two false alarms](bugs/je6-the-load-generator-raised-two-false-alarms.md)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md)
 - [K2: A captured relay with a revoked clerk's key can seat readers in that clerk's scope](bugs/k2-a-captured-relay-with-a-revoked-clerks.md)
@@ -998,7 +1005,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VE1: An earlier release's block failed on a second addition](bugs/ve1-an-old-block-failed-on-a-second-addition.md)
 - [VE3: A stranger's request stood in for a group that the device had yet to join](bugs/ve3-a-request-stood-in-for-an-unjoined-group.md)
 - [VE4: On a disk that was really full, the web app gave no way to delete messages](bugs/ve4-a-full-disk-left-only-erase.md)
-- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md)
 - [VE6: A contact who had changed phones was taken for a stranger](bugs/ve6-a-contact-with-another-phone-was-a-stranger.md)
 - [VE7: The bindings made groups with blank names](bugs/ve7-the-bindings-made-groups-with-blank-names.md)
 - [VE8: Half a surrogate pair raised a foreign error](bugs/ve8-half-a-surrogate-pair-raised-a-foreign-error.md)

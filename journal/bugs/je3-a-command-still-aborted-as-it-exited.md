@@ -1,6 +1,6 @@
 # A command still aborted as it exited
 
-Bug: JE3
+Bug: JE3, EE7
 
 Found by: the independent check of the record at `8c198bde`.
 
@@ -8,8 +8,8 @@ Found by: the independent check of the record at `8c198bde`.
 
 **Cause.** As [N514](n514-a-command-aborted-as-it-exited.md), but the late thread was making its first dial.
 
-**Fix.** `.cargo/config.toml` builds AWS-LC without its jitter source, which is what was freed at the exit. That covers every thread, in the bindings too.
+**A wrong guess.** We built AWS-LC without its jitter source, and did not rerun the script. An independent test did, and 16 of 16 commands still aborted (EE7). Another of that library's destructors has the same effect.
 
-**Cost.** Seeds come from the operating system, and not from the processor's jitter. A Rust program that uses our crates from another workspace must set `AWS_LC_SYS_NO_JITTER_ENTROPY=1` itself, so N514's fix stays.
+**Fix.** `hawser` flushes its output and ends by `_exit`, so no C destructor runs. We have not tried whether a program that uses the bindings can meet this.
 
 **Test.** [`je3_a_command_aborts_as_it_exits.py`](../../audit/bugs/record/je3_a_command_aborts_as_it_exits.py).

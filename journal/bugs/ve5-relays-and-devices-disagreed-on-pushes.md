@@ -4,6 +4,8 @@ Bug: VE5
 
 Found by: the independent test of the clients at `8c198bde`.
 
+Open: If somebody else adds you to a group whose admin you have blocked, its messages can in some cases still wake your phone, though they are never shown.
+
 **How it showed.** Ana had blocked Sam. No push came from his group if her inviter had added her, or if he had become its admin since, although the app showed both.
 One came for a group that it left unseen, if the adder shared only a group that she had never accepted.
 

@@ -88,3 +88,19 @@ Every promise held in all six runs. By the medians, the fixes add 0.8 ms at p99,
 
 The ranges overlap, so the changes show no cost here. The longest catch-up fell from 71.7 s to 0.43 s only because [waits now leave out time offline](../decisions/waits-leave-out-time-offline.md).
 The load generator's devices have no store, so they do not fetch commits ahead, and that cost is not in these figures.
+
+## The fixes after 414cbc76
+
+`harbor-day` over WebSocket, alternately and with no warm-up run, on an otherwise idle 32-core AMD EPYC. Each commit was built with `--profile bench`, and ran its own load generator. Every promise held in all six runs.
+
+| Run | Commit | Waited | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Join p50 | Longest removal | Clients' CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `414cbc76` | 32 | 8.5 ms | 20.0 ms | 336.9 s | 24,844 | 371 ms | 467 ms | 558 s |
+| 2 | `95ca3a0f` | 5 | 82.9 ms | 102 ms | 380.5 s | 21,991 | 880 ms | 544 ms | 636 s |
+| 3 | `414cbc76` | 3 | 8.3 ms | 16.8 ms | 325.9 s | 25,685 | 374 ms | 469 ms | 543 s |
+| 4 | `95ca3a0f` | 10 | 83.1 ms | 103 ms | 386.9 s | 21,626 | 857 ms | 542 ms | 643 s |
+| 5 | `414cbc76` | 11 | 8.6 ms | 18.5 ms | 337.5 s | 24,800 | 357 ms | 469 ms | 559 s |
+| 6 | `95ca3a0f` | 6 | 82.9 ms | 103 ms | 380.9 s | 21,963 | 872 ms | 540 ms | 637 s |
+
+**A message takes 74 ms longer at the median, and the goal of 100 ms at p99 is now missed,** by up to 59 ms in groups of over 1,000. That is about [one round trip to the nearest region](../decisions/a-majority-confirms-each-batch.md), though we did not measure that fix alone.
+By the medians, the relays take 13% more CPU and the clients 14%. The largest relay's memory rose from 996 to 1,163 MB, the log from 71 to 101 MB, and the disks' contents from 2.4 to 4.2 GB. No range overlaps.

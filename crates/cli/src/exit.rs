@@ -1,7 +1,6 @@
 //! How a failure leaves the program: what it says, what it advises, and the exit code.
 
 use std::io::ErrorKind;
-use std::process::ExitCode;
 
 use hawser_client::native::Error;
 use hawser_client::{CommandError, Failure, LoadError};
@@ -105,9 +104,9 @@ pub(crate) fn is_queued(error: &anyhow::Error) -> bool {
     judge(error).0 == 4
 }
 
-pub(crate) fn report(error: &anyhow::Error, json: bool) -> ExitCode {
+pub(crate) fn report(error: &anyhow::Error, json: bool) -> u8 {
     if error.is::<Unread>() {
-        return ExitCode::SUCCESS;
+        return 0;
     }
     let (code, advice) = judge(error);
     let problem = format!("{error:#}");
@@ -121,7 +120,7 @@ pub(crate) fn report(error: &anyhow::Error, json: bool) -> ExitCode {
         );
         advice.iter().for_each(|advice| eprintln!("{advice}"));
     }
-    code.into()
+    code
 }
 
 fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {

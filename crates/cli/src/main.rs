@@ -19,7 +19,6 @@ mod relay;
 mod size;
 
 use std::ffi::OsString;
-use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -63,7 +62,14 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
+fn main() {
+    let code = exit_code();
+    drop(std::io::Write::flush(&mut std::io::stdout()));
+    // This skips C's destructors. After its own, AWS-LC aborts if a thread that is still running draws a number.
+    signal_hook::low_level::exit(code.into())
+}
+
+fn exit_code() -> u8 {
     let Cli { command, options } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && has_option("--json") => {
@@ -78,7 +84,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let json = options.json;
-    run(command, options).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
+    run(command, options).map_or_else(|error| exit::report(&error, json), |()| 0)
 }
 
 /// The arguments that may be options.

@@ -182,7 +182,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Name(args) => devices::name(args, session).await,
         Enrolled::Create(args) => groups::create(args, session).await,
         Enrolled::Groups => groups::list(session).await,
-        Enrolled::Show(which) => groups::show(which.find(session).await?, session).await,
+        Enrolled::Show(which) => groups::show(which.find_to_read(session).await?, session).await,
         Enrolled::Requests => requests::list(session).await,
         Enrolled::Accept(which) => requests::accept(which.find(session).await?, session).await,
         Enrolled::Decline(args) => requests::decline(args, session).await,

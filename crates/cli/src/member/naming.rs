@@ -21,6 +21,12 @@ impl Which {
     /// A name that fits two groups picks neither. From here on, the session waits for no other group.
     pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
         self.check(session).await?;
+        self.pick(session).await
+    }
+
+    /// The same, for a command that only shows what the device has.
+    pub(super) async fn find_to_read(&self, session: &Session) -> Result<GroupId> {
+        self.check(session).await?;
         self.pick_to_read(session).await
     }
 

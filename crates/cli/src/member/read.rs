@@ -42,7 +42,7 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let (group, client) = (args.which.find(session).await?, &session.client);
+    let (group, client) = (args.which.find_to_read(session).await?, &session.client);
     if !args.follow {
         session.freshen().await?;
     }

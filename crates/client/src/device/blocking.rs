@@ -237,6 +237,7 @@ impl Device {
         if let Some(adder) = self.later_adder(id, epoch).filter(|_| is_news) {
             let consent = self.classify(id, (group.place_since(self.account()), epoch), adder);
             self.inbox.provisional.insert(id);
+            self.keep_earlier_request(id);
             self.tell(id, |group, cx| group.credit_to_later_adder(consent, cx));
         }
         if self.judge_request(id) == Some(Verdict::Leave) {
