@@ -276,6 +276,7 @@ Measurements, soaks and independent checks.
 - [Changed checks and new proofs were reviewed again](runs/changed-checks-and-new-proofs-were-reviewed-again.md)
 - [Changed checks and the open bugs' arguments were reviewed](runs/changed-checks-and-open-arguments-were-reviewed.md)
 - [The fourth fixes after 414cbc76, and what is left of them](runs/the-fourth-fixes-after-414cbc76.md)
+- [The fifth fixes after 414cbc76, and what is left of them](runs/the-fifth-fixes-after-414cbc76.md)
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 - [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
@@ -315,6 +316,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
+- [LE4: A relay asked for the operator after only a minority's faults](bugs/le4-a-relay-asked-for-the-operator-needlessly.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
