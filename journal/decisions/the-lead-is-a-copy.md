@@ -1,5 +1,8 @@
 # An unsaved copy of the keys reads and sends ahead of a backlog
 
+**Deleted since.** [K12](../bugs/k12-a-device-that-sends-ahead-of-its.md) turned it off in every app, yet it kept 1,300 lines, hooks in nine more files of a group, and three of the ten functions that decided whether to encrypt.
+Release `414cbc76` had it on, so [its ledger is still read](../../crates/client/src/group/sent_ahead.rs): forgetting that would use keys twice. `sent_ahead.rs` in the client's tests holds it to that.
+
 **The problem.** A device decrypted its whole backlog before it showed the newest message or sent one. In a trial of `a4df72f` that took 17 s for 200,000 messages and 173 s for 2,000,000.
 No speed-up of that would do: 2,000,000 records take two minutes to cross a link of 50 Mbit/s. But the newest message needs only the commits before it, and those are about one record in 500.
 
@@ -54,7 +57,7 @@ slowed it far more than fourfold. Drawing 50 rows took 1.1 s in the one run that
 - The simulator also found that a backup from before its group's creation was logged began to fetch commits and never asked for them, which held up all its suspended groups.
   With poison, it found that the lead reported the acknowledgement of a message that was the device's own, and not its user's.
 
-**The cost.** Commits are applied twice, and once more by each command that ends before the reader has caught up. SECURITY.md has [the rest](../../SECURITY.md#reading-ahead-of-a-backlog).
+**The cost.** Commits are applied twice, and once more by each command that ends before the reader has caught up. Forward secrecy waits for the backlog, and evidence of a hidden revocation comes late.
 
 **Tests.** `lead.rs` in the client's tests kills a device at every write, and has lying relays, poison and backups. With six guards taken out at once, the six tests that are meant for them failed. In every simulated run a third of the phones lead at three records.
 With `HAWSER_HARSH=lead` all do, and half of their connections bring the reader nothing. The existing checks of order and delivery are unchanged, and `check/previews.rs` holds previews and early acknowledgements against the log.

@@ -239,15 +239,7 @@ export interface Stretch {
     correcting: boolean;
     cancellable: boolean;
     withdrawn: boolean;
-    /** It is in the log, beyond a backlog that is still being read. */
-    acknowledged: boolean;
   }[];
-}
-
-/** The newest messages, read ahead of a long backlog. */
-export interface Preview {
-  rows: Message[];
-  unsent: Stretch["unsent"];
 }
 
 export interface Member {
@@ -299,7 +291,6 @@ export interface Queries {
   overview(_: object): Overview;
   group(_: In): Group | null;
   /** Asking has the device read ahead, if the backlog is long. */
-  preview(args: { group: string }): Preview | null;
   timeline(_: In<{ around: number | null }>): Stretch;
   /** The agreement codes of the latest epochs, from this one on. */
   codes(_: In<{ since: number }>): { epoch: number; code: string }[];

@@ -101,7 +101,6 @@ test("a reply waits until a long backlog has been read", async ({ harbor, phone 
   await ada.say("I can");
   const newest = async () => (await eve(["read", GROUP, "-n1"]))[0].text;
   expect(await newest()).toBe("Who can take berth 4?");
-  await expect(ada.page.getByRole("log", { name: "Newest messages" })).toHaveCount(0);
 
   await ada.offline(() => deviceWorker(ada.page).evaluate("withholding = false"));
   await expect.poll(newest).toBe("I can");

@@ -30,12 +30,6 @@ pub struct Config {
     /// saved their commits, which might otherwise expire unread. It takes an eighth of that once
     /// a group has gone unread for days.
     pub prefetch_after_bytes: u32,
-    /// With a backlog of more records than this, a device sends before it has read them, and can
-    /// [preview](crate::Device::preview) the newest. By default it never does.
-    // This spares the wait for a backlog. It is off because a skipped message may be the only evidence of
-    // a revocation, and a relay can pass off deleted messages as the newest. Turn it on only where the
-    // relays are trusted. See journal/bugs/k12-a-device-that-sends-ahead-of-its.md.
-    pub lead_after_records: u64,
     /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
     /// pinged sooner just after a message, and later while the device is
     /// [asleep](crate::Device::set_awake) with a push subscription.
@@ -106,7 +100,6 @@ impl Default for Config {
             reads_pages: false,
             credit_bytes: 1 << 20,
             prefetch_after_bytes: 64 << 10,
-            lead_after_records: u64::MAX,
             idle_ping_ms: 20_000,
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),

@@ -5,7 +5,6 @@
 //! its own to save. All members list messages in one order, so all who hold a message read it alike.
 
 mod message_view;
-mod preview;
 #[cfg(test)]
 mod tests;
 mod timer;

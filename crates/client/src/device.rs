@@ -284,9 +284,6 @@ impl Device {
         if self.inbox.review_ms.take_if(|due_ms| *due_ms <= self.cx.now_ms).is_some() {
             self.stirred.extend(self.inbox.requests());
         }
-        let is_leading =
-            |id: &&_| self.groups.get(*id).is_some_and(|it| it.lead_deadline().is_some());
-        self.stirred.extend(self.unsettled.iter().filter(is_leading));
         self.settle();
     }
 
@@ -490,7 +487,7 @@ impl Device {
         self.apply_answers(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
-        self.cx.uploads.retain(id, |message| group.needs_file(message), &mut self.cx.output);
+        self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
         let list =
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
         list(&mut self.unsettled, !group.is_settled());
@@ -501,9 +498,8 @@ impl Device {
         if group.take_need_for_other_relay() && group.consent.request().is_none() {
             self.connection.try_elsewhere(&mut self.cx.rng, self.cx.now_ms);
         }
-        let (deadline, lead_ms) = (group.deadline(self.cx.now_ms), group.lead_deadline());
+        let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
-        self.wake_by(lead_ms.filter(|_| self.cx.connected));
     }
 
     fn is_waiting_for_room(&self) -> bool {

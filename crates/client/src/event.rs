@@ -12,7 +12,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::wire::{Certificate, Policy, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
-use serde::{Deserialize, Serialize};
 
 pub use self::misbehaviour::RelayMisbehaviour;
 pub use self::transfer::{FetchError, Task, Transfer};
@@ -115,12 +114,6 @@ pub enum GroupEvent {
         /// The log's time.
         time_ms: u64,
     },
-    /// A message of this device is in the log, beyond a backlog that has yet to be read. Its
-    /// [`GroupEvent::Saved`] comes after that.
-    Acknowledged(Acknowledgement),
-    /// These messages have been added to the group's [`Preview`](crate::Preview). The first on a
-    /// connection has all of it, and means that the newest messages can be shown.
-    Previewed(Vec<Received>),
     /// A message of this device will never be sent.
     Failed {
         /// Which.
@@ -248,19 +241,6 @@ pub struct Received {
     /// If it was delayed: the edits, deletions and reactions that are about it, and have already been
     /// received. They should be applied again.
     pub overtaken_by: Vec<Received>,
-}
-
-/// Where the log has a message of this device.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Acknowledgement {
-    /// Which.
-    pub id: MessageId,
-    /// The epoch that it was logged for.
-    pub epoch: u64,
-    /// Its place in the log.
-    pub record: u64,
-    /// The log's time.
-    pub time_ms: u64,
 }
 
 /// A group that may not be the one that the device was in before a gap, or before it was removed.

@@ -48,7 +48,6 @@ mod output;
 mod peer;
 pub mod people_list;
 pub mod preferences;
-mod preview;
 mod push;
 mod retention;
 mod retry_timer;
@@ -74,16 +73,15 @@ pub use device::{Arrival, Device, FrameQueue, VerifyJob};
 pub use display_names::DisplayNames;
 pub use error::CommandError;
 pub use event::{
-    Acknowledgement, Change, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent,
-    Listing, LookupId, MessageId, Peer, Person, Received, RelayMisbehaviour, Task, Transfer,
-    Trouble, UnverifiedRejoin, Upload, Via,
+    Change, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Listing, LookupId,
+    MessageId, Peer, Person, Received, RelayMisbehaviour, Task, Transfer, Trouble,
+    UnverifiedRejoin, Upload, Via,
 };
 pub use group::{GroupView, Status};
 pub use handle_set::HandleSet;
 pub use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 pub use intent::{Hold, Intent, IntentId, Outcome, PolicyEdit};
 pub use label::Label;
-pub use preview::{PREVIEW_RECORDS, Preview};
 pub use push::PushStatus;
 pub use shared::Shared;
 pub use storage::Storage;

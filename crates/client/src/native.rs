@@ -51,7 +51,6 @@ mod links;
 mod lock;
 mod overdue;
 mod presence;
-mod preview;
 mod push;
 mod reader;
 mod seal;

@@ -26,7 +26,6 @@ use crate::store::{LoadError, decode, encode};
 pub use cause::{Cause, RollChange};
 pub use operations::Operations;
 pub use timeline_writer::TimelineWriter;
-pub(crate) use timeline_writer::{LATEST_MS, message};
 
 /// The version of a stored entry. It follows the group and the time, where release 0.1.0, whose
 /// entries had no version, put an `Option`'s tag of 0 or 1.

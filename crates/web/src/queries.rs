@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::conversation::Conversation;
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
 use hawser_client::{Device, GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
@@ -19,8 +18,6 @@ use crate::rows;
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
-/// And of a preview, which is drawn while the device is at its busiest.
-const PREVIEW_ROWS: usize = 50;
 /// How many kinds of reaction to a message are listed, and how many people for each.
 const REACTIONS: usize = 12;
 const REACTORS: usize = 200;
@@ -170,33 +167,6 @@ pub(crate) fn timeline(
     }))
 }
 
-/// The newest messages, if they have been read ahead of a backlog. Their positions are their records.
-pub(crate) fn preview(phone: &Phone, group: GroupId) -> Result<Value, Missing> {
-    let device = &phone.device;
-    let Some(preview) = device.group(group).and_then(|it| it.preview()) else {
-        return Ok(Value::Null);
-    };
-    let mut newest = Conversation::new(group);
-    for (record, entry) in preview.entries(group, device.id()) {
-        newest.push(record, entry);
-    }
-    let (items, queued) = (newest.items(), Queued::of(device, group));
-    let rows = items[items.len().saturating_sub(PREVIEW_ROWS)..].iter().map(|item| {
-        let Some(record) = item.said().and_then(|said| said.reply_to) else {
-            return Ok(rows::row(item, None, &queued, device.person()));
-        };
-        let quoted = newest
-            .message(record)
-            .map_or_else(|| phone.history.message(group, record), |it| Ok(Some(it)))?;
-        let mut row = rows::row(item, quoted, &queued, device.person());
-        if let Some(position) = row.pointer_mut("/quote/position") {
-            *position = record.into();
-        }
-        Ok(row)
-    });
-    Ok(json!({ "rows": rows.collect::<Result<Value, Missing>>()?, "unsent": unsent(phone, group) }))
-}
-
 /// The user's messages that the timeline does not have yet.
 fn unsent(phone: &Phone, group: GroupId) -> Value {
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
@@ -211,7 +181,6 @@ fn unsent(phone: &Phone, group: GroupId) -> Value {
                 "hold": view.hold(id).map(Hold::name),
                 "correcting": view.can_cancel(id) && phone.notes.correcting.contains(&(group.to_string(), id)),
                 "cancellable": view.can_cancel(id),
-                "acknowledged": view.acknowledgement(id).is_some(),
                 "withdrawn": !view.means_to_send(id),
             }))
         })

@@ -27,9 +27,6 @@ pub(crate) enum Request {
         group: String,
         around: Option<Position>,
     },
-    Preview {
-        group: String,
-    },
     Codes {
         group: String,
         since: u64,
@@ -283,11 +280,6 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Overview {} => queries::overview(phone),
         Request::Group { group } => queries::group(phone, group.parse()?),
         Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
-        Request::Preview { group } => {
-            let group = group.parse()?;
-            phone.device.preview(group, now_ms);
-            queries::preview(phone, group)?
-        }
         Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
             queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)

@@ -107,15 +107,6 @@ pub enum Event {
         /// The epoch that the commit starts.
         epoch: u64,
     },
-    /// The device showed another's message ahead of its backlog. It must still decrypt it in order.
-    Previewed {
-        /// Whose, as the device authenticated it.
-        sender: DeviceId,
-        /// What `Plan::stamp` read from the plaintext.
-        stamp: Stamp,
-        /// The plaintext.
-        content: Content,
-    },
     /// The relays have told the device that they lack a record which it had been shown.
     RolledBack,
 }

@@ -18,7 +18,7 @@
 //! | `days`, `edge`, `terms` | Up to 800 days pass; a record is minutes from expiry; devices expire |
 //! | `churn`, `people`, `phones` | More changes of members; removals of people; more faults of phones |
 //! | `behind` | Every phone fetches commits first, and a third of them read no record until many have expired |
-//! | `lead` | Every phone reads and sends ahead of even a short backlog. Without `--hostile`, half of all connections bring no record, and end within seconds |
+//! | `stalls` | Without `--hostile`, half of all connections bring no record, and end within seconds |
 //! | `backups` | Phones are put back from backups |
 //! | `strict` | Nothing may be logged that a device could read after its revocation was confirmed |
 //! | `poison` | With `--hostile`: a member keeps spoiling commits |

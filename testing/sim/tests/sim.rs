@@ -179,13 +179,13 @@ fn every_promise_holds_when_phones_save_commits_that_then_expire() {
 }
 
 #[test]
-fn every_promise_holds_when_phones_read_and_send_ahead_of_their_backlogs() {
+fn every_promise_holds_when_backlogs_are_suspended_and_connections_stall() {
     let mut soak = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
-    soak.args(["soak", "--from=0", "--seeds=40"]).env("HAWSER_HARSH", "lead,phones,backups,strict");
+    soak.args(["soak", "--from=0", "--seeds=40"])
+        .env("HAWSER_HARSH", "stalls,behind,phones,backups,strict");
     let output = soak.output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(report.contains("40 run, 0 failed"), "{report}");
-    assert!(report.contains("device: messages acknowledged ahead of a backlog"), "{report}");
 }
 
 #[test]

@@ -21,8 +21,8 @@ import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
 import { Composer, Leftover } from "./Composer";
 import { findMessage, type Intent, intents } from "./intents";
-import { Messages } from "./Messages";
 import { Request } from "./Request";
+import { Timeline } from "./Timeline";
 
 const STATUS: Partial<Record<Group["status"], string>> = {
   creating: "Being made…",
@@ -117,7 +117,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           that has the keys is online.
         </p>
       )}
-      <Messages {...{ group, at, sent, posting }} onChoose={setChosen} />
+      <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />
       {isLeaveQueued(group) ? (
         <p className="closed" role="status">
           <UserX /> {LEAVING}

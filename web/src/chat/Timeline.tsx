@@ -30,8 +30,6 @@ interface Props {
   /** Goes up when the user sends. */
   sent: number;
   posting: boolean;
-  /** Whether the user was looking at the newest messages, with unread ones before them. */
-  followsPreview: boolean;
   onChoose: (message: Message) => void;
 }
 
@@ -40,12 +38,12 @@ type Anchor = { position: number; offset: number } | null;
 
 const isIncoming = (row: Row) => row.kind === "message" && !row.mine;
 
-export function Timeline({ group, at, sent, posting, followsPreview, onChoose }: Props) {
+export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   /** The view has jumped past unread messages, and the reader has not chosen to pass those. */
-  const [isAhead, setIsAhead] = useState(followsPreview || (at !== null && group.unread > 0));
+  const [isAhead, setIsAhead] = useState(at !== null && group.unread > 0);
   const sentBefore = useRef(sent).current;
   const [firstUnread, setFirstUnread] = useState(group.unread > 0 ? group.read + 1 : null);
-  const [around, setAround] = useState(followsPreview ? null : (at ?? firstUnread));
+  const [around, setAround] = useState(at ?? firstUnread);
   const [marked, setMarked] = useState(at);
   const [following, setFollowing] = useState(around === null);
   const stretch = useQuery("timeline", { group: group.id, around });
@@ -58,8 +56,6 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
   /** The reader has seen all up to here, or has chosen to pass it. */
   const seen = useRef(group.unread > 0 ? group.read : (group.last?.position ?? 0));
   const see = (position = 0) => void (seen.current = Math.max(seen.current, position));
-  /** The first stretch has yet to come, and the preview has shown its end. */
-  const isFromPreview = useRef(followsPreview);
   const last = stretch?.rows.at(-1)?.position ?? 0;
   const backlog = usePlace(group);
   const mention = useMention(group.id, view, stretch);
@@ -123,8 +119,6 @@ export function Timeline({ group, at, sent, posting, followsPreview, onChoose }:
 
   const stopAtUnseen = () => {
     if (anchor.current || !stretch || stretch === stale.current) return;
-    if (isFromPreview.current) see(last);
-    isFromPreview.current = false;
     const index = stretch.rows.findIndex((it) => it.position > seen.current && isIncoming(it));
     const isCutOff = stretch.earlier && stretch.rows[0].position > seen.current;
     const { scrollHeight, clientHeight } = view.current!;

@@ -1,6 +1,6 @@
 // The user's messages that the timeline does not have yet.
 
-import { Check, Clock, X } from "lucide-react";
+import { Clock, X } from "lucide-react";
 import { useLayoutEffect, useRef, useState } from "react";
 import { call } from "../app/device";
 import { count } from "../app/words";
@@ -68,9 +68,9 @@ export function Unsent({
   group: Group;
   unsent: Stretch["unsent"];
 }) {
-  const changes = unsent.filter((it) => it.text === null && !it.acknowledged).length;
+  const changes = unsent.filter((it) => it.text === null).length;
   const bubble = (queued: Queued) => {
-    const { id, text, file, progress, hold, withdrawn, acknowledged } = queued;
+    const { id, text, file, progress, hold, withdrawn } = queued;
     if (queued.correcting) return <Correction key={id} {...{ group, queued }} />;
     const follows = unsent.some((it) => it.correcting && it.id < id);
     return (
@@ -79,7 +79,7 @@ export function Unsent({
           <div className="bubble">
             {file && (
               <Cover {...{ file, progress }}>
-                {!withdrawn && !acknowledged && (
+                {!withdrawn && (
                   <button
                     className="icon"
                     aria-label={`Stop sending ${file.name}`}
@@ -92,18 +92,16 @@ export function Unsent({
             )}
             <Words text={text!} />
             <span className="meta">
-              {acknowledged
-                ? "Sent"
-                : rejected
-                  ? "Not confirmed as sent"
-                  : withdrawn
-                    ? "Cancelling"
-                    : hold
-                      ? HOLDS[hold]
-                      : follows
-                        ? "Waiting for your correction"
-                        : "Sending"}{" "}
-              {acknowledged ? <Check size={14} /> : <Clock size={12} />}
+              {rejected
+                ? "Not confirmed as sent"
+                : withdrawn
+                  ? "Cancelling"
+                  : hold
+                    ? HOLDS[hold]
+                    : follows
+                      ? "Waiting for your correction"
+                      : "Sending"}{" "}
+              <Clock size={12} />
             </span>
           </div>
           {!file && queued.cancellable && (

@@ -3,8 +3,7 @@
 //! Every answer waits behind the records that are on their way. So once the relay has suspended any
 //! group, every group's missing commits are fetched before the suspended ones are followed again.
 //! The commits that are nearest to expiring go first, since the connection may end at any moment.
-//! Long backlogs also wait while a group's newest messages are read ahead, or a reply is sent.
-//! A group's own waits for the answer to a leave, which tells the application whether to store it.
+//! A group's backlog also waits for the answer to a leave, which tells the application whether to store it.
 //!
 //! The relays keep commits for years, so none of that is worth a user's wait. While something is queued
 //! behind a backlog, other groups fetch commits only for a lookahead.
@@ -63,8 +62,6 @@ impl Device {
         }
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
-        let mut groups = self.unsettled.iter().filter_map(|id| self.groups.get(id));
-        let is_lead_urgent = groups.any(|it| it.is_lead_urgent());
         let is_awaited = |id: &GroupId| self.groups.get(id).is_some_and(|it| it.may_have_backlog());
         let is_user_waiting = self.operations.iter().any(is_awaited);
         for is_accepted in [true, false] {
@@ -91,13 +88,12 @@ impl Device {
                 else {
                     continue;
                 };
-                let must_wait = (is_lead_urgent && group.yields_to_leads()) || group.awaits_leave();
-                if fetching == 0 && !must_wait {
+                if fetching == 0 && !group.awaits_leave() {
                     group.resume_feed();
                     self.advance_group(id);
                 }
             }
         }
-        self.awaits_commits = fetching > 0 || is_lead_urgent;
+        self.awaits_commits = fetching > 0;
     }
 }

@@ -149,15 +149,6 @@ impl Device {
         Ok(id)
     }
 
-    /// Has a group's newest messages read ahead of its backlog, if that is
-    /// [long](crate::Config::lead_after_records). Call it when the user opens the group, connected or
-    /// not. [`GroupEvent::Previewed`](crate::GroupEvent::Previewed) then comes until it has caught up.
-    pub fn preview(&mut self, group: GroupId, now_ms: u64) {
-        self.set_time(now_ms);
-        self.tell(group, |group, _| group.want_preview());
-        self.settle();
-    }
-
     /// Asks the relay whether these people are members, if the device has a backlog in the group.
     /// The answers come to [`GroupView::has_found`].
     pub fn look_for_members(

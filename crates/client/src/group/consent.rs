@@ -289,7 +289,7 @@ impl Group {
 
     /// Tells the user that the seat has ended.
     pub(super) fn note_removal(&mut self, epoch: u64, by: Option<DeviceId>, cx: &mut Scope) {
-        self.lead.ledger.end_before(u64::MAX, &mut self.outbox, cx);
+        self.sent_ahead.end_before(u64::MAX, &mut self.outbox, cx);
         self.past.ended = Some(epoch);
         if !matches!(self.consent, Consent::Pending(_)) {
             self.past.kept = self.past.ended;

@@ -49,7 +49,7 @@ impl Group {
 
     /// Fetches no more commits, unless something needs them now. Returns whether it has stopped.
     pub(crate) fn stop_prefetch(&mut self) -> bool {
-        !self.has_operations() && !self.lead.is_preview_wanted && self.prefetch.stop()
+        !self.has_operations() && self.prefetch.stop()
     }
 
     /// Whether commits are being fetched, and backlogs should wait for them.
@@ -127,9 +127,7 @@ impl Group {
     }
 
     pub(crate) fn handle_range(&mut self, range: Range, shelf: &mut Shelf, cx: &mut Scope) {
-        if !range.commits {
-            self.lead.handle_range(range);
-        } else if let Some(epoch) = self.roster().map(Roster::epoch) {
+        if let Some(epoch) = self.roster().map(Roster::epoch).filter(|_| range.commits) {
             if self
                 .prefetch
                 .later_seat
@@ -148,7 +146,7 @@ impl Group {
 
     pub(super) fn commits_refused(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if self.prefetch.handle_refusal(refusal, &self.feed, cx) {
-            self.forget_saved_commits(cx);
+            self.prefetch.saved.clear(cx);
         } else if refusal.reason() == Reason::NotAMember {
             // The seat may have been forgotten since the Gap, which the answer to a Follow settles.
             self.prefetch.replays_until.take().into_iter().for_each(|_| self.feed.restart());
@@ -224,7 +222,7 @@ impl Group {
             if commits.is_empty() {
                 self.end_replay(cx);
             } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
-                self.forget_saved_commits(cx);
+                self.prefetch.saved.clear(cx);
                 // The commits are asked for again after the next Gap, which another relay may send.
                 self.prefetch.replays_until = None;
                 self.feed.restart();
@@ -256,12 +254,24 @@ impl Group {
         self.roster().map(Roster::epoch) > epoch
     }
 
-    /// The page of saved commits that [`Self::replay`] or the lead is waiting for.
+    /// The page of saved commits that [`Self::replay`] is waiting for.
     pub(super) fn wanted_commit_page(&self) -> Option<u64> {
-        match self.prefetch.replays_until {
-            Some(_) => self.prefetch.saved.missing_page(),
-            None => self.lead.wanted_page(&self.prefetch.saved),
+        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
+    }
+
+    /// Takes a page of saved commits from the store, or the news that it is not there.
+    pub(super) fn take_commit_page(
+        &mut self,
+        first_epoch: u64,
+        page: Option<&[u8]>,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        match page {
+            Some(page) => self.prefetch.saved.load_page(first_epoch, page),
+            None => self.prefetch.saved.clear(cx),
         }
+        self.replay(shelf, cx);
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {
@@ -282,7 +292,7 @@ impl Group {
         self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
         self.skipped = Some(next);
         self.restart_at(next);
-        self.lead.ledger.end_before(next, &mut self.outbox, cx);
+        self.sent_ahead.end_before(next, &mut self.outbox, cx);
     }
 
     /// Whether it has met a commit that shows an earlier one to have expired. A message of its own

@@ -35,10 +35,9 @@ pub(super) struct Feed {
     is_suspended: bool,
     /// Whether the relay is no longer to do so, as commits have had their turn.
     takes_whole_backlog: bool,
-    /// If so, even a device without a store has a long backlog suspended.
-    pub(super) is_preview_wanted: bool,
-    /// Of the last record that the lead has acted on. A rollback must show if it has lost that.
-    pub(super) lead_stamp: Stamp,
+    /// Of the last record that had been read when anything was [sent ahead](super::sent_ahead). A
+    /// rollback must show if it has lost that.
+    pub(super) sent_ahead_stamp: Stamp,
     pub(super) repeat: RetryTimer,
 }
 
@@ -92,23 +91,11 @@ impl Feed {
         self.is_suspended
     }
 
-    /// Has the relay stop sending the backlog. The records on their way are still taken.
-    pub(super) fn suspend(&mut self, cx: &mut Scope) {
-        if self.head > Some(self.cursor) && !std::mem::replace(&mut self.is_suspended, true) {
-            cx.device.output.request(Unfollow { group: cx.group }.into());
-        }
-    }
-
     /// Asks for the whole backlog, however long it is. Progress is still counted from where it began.
     pub(super) fn resume(&mut self) {
         let backlog = self.backlog;
         self.restart();
         (self.takes_whole_backlog, self.backlog) = (true, backlog);
-    }
-
-    /// Counts the records before this one as part of the backlog.
-    pub(super) fn extend_to(&mut self, next: u64) {
-        self.head = self.head.map(|head| head.max(next));
     }
 
     /// Starts afresh on a new connection.
@@ -158,10 +145,10 @@ impl Feed {
     pub(super) fn follow(&mut self, cx: &Scope) -> Follow {
         (self.following, self.followed_ms) = (true, cx.device.now_ms);
         let config = &cx.device.config;
-        let is_limited = (config.persistent || self.is_preview_wanted) && !self.takes_whole_backlog;
+        let is_limited = config.persistent && !self.takes_whole_backlog;
         let limit = cx.device.first_step_bytes(config.prefetch_after_bytes).max(1);
         let backlog_bytes = if is_limited { limit } else { 0 };
-        let last = std::cmp::max_by_key(self.lead_stamp, self.last, |it| it.time_ms);
+        let last = std::cmp::max_by_key(self.sent_ahead_stamp, self.last, |it| it.time_ms);
         Follow { group: cx.group, next: self.cursor, last, backlog_bytes, ..Follow::default() }
     }
 

@@ -162,13 +162,12 @@ impl Member {
     pub(super) fn post(
         &mut self,
         outbox: &mut Outbox,
-        logged: usize,
         held_by: Option<IntentId>,
         is_waiting: bool,
         cx: &mut Scope,
-    ) -> bool {
+    ) {
         if outbox.first().is_none() {
-            return false;
+            return;
         }
         if !self.roster.policy().may_post(cx.device.identity.account()) {
             // The commit that set this policy closed the window, so no earlier copy can get in.
@@ -184,7 +183,7 @@ impl Member {
                 .ok()
                 .map(Into::into)
         };
-        outbox.post(&self.roster, logged, held_by, seal, cx)
+        outbox.post(&self.roster, held_by, seal, cx);
     }
 
     /// Notes that the leaf key was replaced at this time.

@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::alert::alert;
 use super::content::Content;
 use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
+use super::sent_ahead::Logged;
 use crate::context::Scope;
-use crate::event::{Acknowledgement, Failure, GroupEvent, MessageId};
+use crate::event::{Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
 use crate::mentions::disambiguate;
 use crate::retry_timer::RetryTimer;
@@ -172,25 +173,20 @@ impl Outbox {
 
     /// Posts what may be in flight, up to the first pending message that waits for the intent
     /// `held_by`, or for its file. Intent 0 holds every pending message of the user's. `seal`
-    /// encrypts for the roster's epoch, given the authenticated data and the content. The first
-    /// `logged` are in the log already. Returns whether it has posted any.
+    /// encrypts for the roster's epoch, given the authenticated data and the content.
     pub(super) fn post(
         &mut self,
         roster: &Roster,
-        logged: usize,
         held_by: Option<IntentId>,
         mut seal: impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
-    ) -> bool {
-        self.posted = self.posted.max(logged);
-        let posted_before = self.posted;
+    ) {
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        let mut bytes: usize =
-            self.pending_messages.iter().take(self.posted).skip(logged).map(size).sum();
+        let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
         let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
-        let unlogged = number(logged)..number(self.pending_messages.len());
-        let most = logged + self.flight.size(unlogged, cx.device.now_ms, cx.device.busy_ms);
+        let unlogged = number(0)..number(self.pending_messages.len());
+        let most = self.flight.size(unlogged, cx.device.now_ms, cx.device.busy_ms);
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
@@ -199,8 +195,7 @@ impl Outbox {
             if self.is_draining && self.posted > 0 && pending.fingerprints.is_empty() {
                 break;
             }
-            if pending.needs_key_for_blank(roster.epoch()) && self.posted >= logged + FLIGHT_BLANKS
-            {
+            if pending.needs_key_for_blank(roster.epoch()) && self.posted >= FLIGHT_BLANKS {
                 break;
             }
             let until_ms = match cx.device.uploads.clearance(cx.group, pending.id) {
@@ -225,29 +220,13 @@ impl Outbox {
         }
         if let Some(until_ms) = self.flight.queued_until_ms() {
             self.repeat.arm(&mut cx.device.rng, until_ms.max(cx.device.now_ms));
-        } else if self.posted > logged {
+        } else if self.posted > 0 {
             cx.device.arm(&mut self.repeat);
         }
-        self.posted > posted_before
-    }
-
-    /// How many of the numbers before this one have yet to be read in the log.
-    pub(super) fn count_before(&self, sequence: u64) -> u64 {
-        sequence.saturating_sub(1).saturating_sub(self.counters.taken)
-    }
-
-    /// The pending message that this copy of the device encrypted so, and what it put in it.
-    pub(super) fn recognise(&self, message: &MessageBody) -> Option<(MessageId, Content)> {
-        let index = usize::try_from(self.count_before(message.sequence)).ok()?;
-        let pending = self.pending_messages.get(index)?;
-        let summary = Summary::of(&message.ciphertext);
-        let is_blank = summary.tag != Some(pending.tag);
-        let content = || if is_blank { Content::Blank } else { pending.content.clone() };
-        pending.was_sealed_as(summary).then(|| (pending.id, content()))
     }
 
     /// The log has taken a pending message.
-    pub(super) fn note_progress(&mut self, sequence: u64) {
+    fn note_progress(&mut self, sequence: u64) {
         if self.flight.note_record(sequence) {
             self.rewind();
         }
@@ -338,15 +317,15 @@ impl Outbox {
         Echo { content: Some(content), sealed_here }
     }
 
-    /// Ends the first pending message, which the lead found to be in the log. The reader will not
-    /// see its record, and the lead may not have either.
-    pub(super) fn end_logged(&mut self, at: Option<Acknowledgement>, cx: &mut Scope) {
+    /// Ends the first pending message, which was [sent ahead](super::sent_ahead) and is in the log.
+    /// The device will not read its record.
+    pub(super) fn end_logged(&mut self, at: Option<Logged>, cx: &mut Scope) {
         let is_copied = self.is_copied();
         let Some(PendingMessage { id, refused, .. }) = self.pending_messages.pop_front() else {
             return;
         };
         let event = match (at, refused) {
-            (Some(Acknowledgement { epoch, record, time_ms, .. }), _) => {
+            (Some(Logged { epoch, record, time_ms, .. }), _) => {
                 GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), time_ms }
             }
             (None, Some(denial)) => {

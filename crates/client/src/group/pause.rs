@@ -18,7 +18,6 @@ impl Group {
     /// Stops the group's records, and every request that would be repeated.
     pub(super) fn pause(&mut self, cx: &mut Scope) {
         self.feed.unfollow(cx);
-        self.lead.discard(&mut self.outbox);
         self.rewind();
         self.repeats().into_iter().for_each(RetryTimer::reset);
     }

@@ -3,7 +3,7 @@
 //! A message can be decrypted only after every earlier commit has been applied. The relays keep
 //! commits after the rest of the log has expired, and a device that meets a Gap fetches them a page at
 //! a time, [saves](super::saved_commits) and [applies](super::expiry) them. A device with a long
-//! backlog fetches them first too, for the lookahead and the lead.
+//! backlog fetches them first too, for the lookahead.
 
 use hawser_protocol::limits::RANGE_BYTES;
 use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
@@ -108,10 +108,6 @@ impl Prefetch {
 
     pub(super) fn is_fetching(&self) -> bool {
         self.is_fetching
-    }
-
-    pub(super) fn is_failing(&self) -> bool {
-        self.is_fetching && !self.goes_first()
     }
 
     /// Asks for the next page if one is needed. A group that `has_quota` gets small pages, as it is

@@ -175,10 +175,7 @@ impl Group {
             return;
         }
         if refusal.subject() == Subject::ReadRange {
-            if !self.lead.handle_refusal(refusal, cx) {
-                self.commits_refused(refusal, cx);
-            }
-            return;
+            return self.commits_refused(refusal, cx);
         }
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
@@ -199,9 +196,7 @@ impl Group {
         }
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
-            (Subject::Post, _) => {
-                self.outbox.refused(refusal, self.lead.epoch().or(epoch).unwrap_or_default(), cx)
-            }
+            (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
             (Subject::Follow | Subject::Enter | Subject::Create, _) => {
                 self.seat_refused(refusal, denial, cx);
             }

@@ -77,17 +77,6 @@ impl SavedCommits {
         Some(commits_after(epoch, first_epoch, self.resident.get(&first_epoch)?))
     }
 
-    /// The page that holds the commit which ends this epoch.
-    pub(super) fn page_after(&self, epoch: u64) -> Option<u64> {
-        let (first_epoch, page) = self.index.range(..=epoch.saturating_add(1)).next_back()?;
-        (page.last_epoch > epoch).then_some(*first_epoch)
-    }
-
-    /// Empty if the page is not in memory.
-    pub(super) fn resident_page(&self, first_epoch: u64) -> &[u8] {
-        self.resident.get(&first_epoch).map_or(&[], |page| page)
-    }
-
     /// The first page, if it is not in memory.
     pub(super) fn missing_page(&self) -> Option<u64> {
         self.index.keys().next().copied().filter(|first| !self.resident.contains_key(first))
@@ -131,7 +120,7 @@ impl SavedCommits {
 }
 
 /// Those of an encoded page's commits that follow this epoch.
-pub(super) fn commits_after(epoch: u64, first_epoch: u64, page: &[u8]) -> Vec<Record> {
+fn commits_after(epoch: u64, first_epoch: u64, page: &[u8]) -> Vec<Record> {
     let page = Range::decode(page).unwrap_or_default();
     let later = (first_epoch..).zip(page.records).filter(|(begun, _)| *begun > epoch);
     later.map(|(_, record)| record).collect()

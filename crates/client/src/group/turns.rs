@@ -52,10 +52,6 @@ impl Turns {
         self.summons.take_if(|offered_in| *offered_in.get_or_insert(epoch) < epoch || is_in_vain);
     }
 
-    pub(super) fn has_turn(&self) -> bool {
-        self.turn.is_some()
-    }
-
     pub(super) fn rewind(&mut self) {
         self.asked = None;
     }
@@ -136,7 +132,7 @@ impl Group {
             _ => return,
         };
         if self.feed.has_head() {
-            let first_pending = self.lead.ledger.first_unlogged(&self.outbox);
+            let first_pending = self.outbox.first_in_order();
             self.intents.send_early(roster, first_pending, self.turns.summons.is_some(), cx);
         }
     }

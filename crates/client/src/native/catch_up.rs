@@ -27,8 +27,6 @@ pub enum CatchUp {
     All,
     /// One group, however far behind the others are.
     Group(GroupId),
-    /// One group, or every group, as far as a [preview](super::Client::preview) if its backlog is long.
-    Newest(Option<GroupId>),
     /// Every group's commits, and all of a group whose keys cannot follow them, as after a restore.
     Keys,
     /// The Welcomes that are waiting, and not the messages after them.
@@ -42,36 +40,23 @@ pub enum CatchUp {
 impl CatchUp {
     /// The groups that this still has to wait for.
     pub fn pending(self, device: &Device) -> impl Iterator<Item = GroupView<'_>> {
-        let named = if let Self::Group(id) | Self::Newest(Some(id)) = self {
-            device.group(id)
-        } else {
-            None
-        };
+        let named = if let Self::Group(id) = self { device.group(id) } else { None };
         let others = device.groups().filter(move |group| match self {
-            Self::All | Self::Newest(None) => true,
-            Self::Group(_) | Self::Newest(Some(_)) | Self::Account => false,
+            Self::All => true,
+            Self::Group(_) | Self::Account => false,
             Self::Names => {
                 !(is_read(*group) || group.has_latest_name() || group.trouble().is_some())
             }
             Self::Keys => group.has_unproved_keys() && group.trouble().is_none(),
             Self::Welcomes => group.status() == Status::Joining,
         });
-        let is_previewed = move |group: &GroupView| {
-            matches!(self, Self::Newest(_)) && group.preview().is_some_and(|it| it.is_current())
-        };
-        named
-            .into_iter()
-            .chain(others)
-            .filter(move |it| !is_caught_up(device, *it) && !is_previewed(it))
+        named.into_iter().chain(others).filter(move |it| !is_caught_up(device, *it))
     }
 
-    /// Asks for the previews or the commits that this waits for.
+    /// Asks for the commits that this waits for.
     pub(super) fn begin(self, device: &mut Device, now_ms: u64) {
         if let Self::Names | Self::Keys = self {
             device.look_ahead(now_ms);
-        } else if let Self::Newest(_) = self {
-            let groups = Vec::from_iter(self.pending(device).map(|it| it.id()));
-            groups.into_iter().for_each(|group| device.preview(group, now_ms));
         }
     }
 
@@ -80,24 +65,18 @@ impl CatchUp {
         // What holds up a group's work, such as full disks, may hold up the account's too.
         let is_rest_done = || match self {
             Self::All => device.is_settled() || device.groups().any(is_busy),
-            Self::Group(id) | Self::Newest(Some(id)) => {
-                device.is_account_settled() || device.group(id).is_some_and(is_busy)
-            }
+            Self::Group(id) => device.is_account_settled() || device.group(id).is_some_and(is_busy),
             Self::Welcomes | Self::Names => true,
-            Self::Newest(None) | Self::Keys => {
-                device.is_account_settled() || device.groups().any(is_busy)
-            }
+            Self::Keys => device.is_account_settled() || device.groups().any(is_busy),
             Self::Account => device.is_account_settled(),
         };
         let needs_offers = match self {
-            Self::All | Self::Welcomes | Self::Newest(None) => true,
-            Self::Group(id) | Self::Newest(Some(id)) => {
-                device.group(id).is_none_or(|it| it.status() == Status::Removed)
-            }
+            Self::All | Self::Welcomes => true,
+            Self::Group(id) => device.group(id).is_none_or(|it| it.status() == Status::Removed),
             Self::Keys | Self::Names | Self::Account => false,
         };
         let is_checking = match self {
-            Self::Group(id) | Self::Newest(Some(id)) => device.is_checking_place(id),
+            Self::Group(id) => device.is_checking_place(id),
             // A new block has yet to end that person's requests.
             _ => matches!(self, Self::Account) && device.awaits_place_checks(),
         };

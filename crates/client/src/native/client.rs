@@ -121,9 +121,7 @@ impl Client {
             Question::Seats(session.device.lookup("", false, now_ms), on, reply)
         });
         asking.await?;
-        if matches!(on, CatchUp::All | CatchUp::Newest(None) | CatchUp::Keys)
-            && self.may_be_restored().await?
-        {
+        if matches!(on, CatchUp::All | CatchUp::Keys) && self.may_be_restored().await? {
             self.handle.read(|store| store.set_note(RESTORED, 0)).await?;
         }
         Ok(())
@@ -244,16 +242,10 @@ impl Client {
     }
 
     /// Waits until the relays have saved what a ticket stands for, and returns the entry that
-    /// says so. It is done whether or not anyone waits. A message that is sent behind a long backlog
-    /// enters the timeline only after that.
+    /// says so. It is done whether or not anyone waits.
     pub async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
         let ending = move |store: &Store| store.ending(ticket.group, ticket.operation);
-        let ended = tokio::select! {
-            biased;
-            ended = self.handle.read_until(ending) => ended?,
-            Some(entry) = self.acknowledgement(ticket) => entry,
-        };
-        match ended {
+        match self.handle.read_until(ending).await? {
             Entry { kind: Kind::Failed { reason, .. }, .. } => Err(Error::Refused(reason)),
             Entry { kind: Kind::Partial { reason }, .. } => Err(Error::Partial(reason)),
             Entry { kind: Kind::Unknown { reason, .. }, .. } => Err(Error::Unknown(reason)),

@@ -298,8 +298,6 @@ impl DeviceSession {
         }
         state.headway = self.trickle.headway(&self.device);
         state.announcements = self.device.announcements().len();
-        let groups = self.device.groups();
-        state.acknowledged = groups.filter_map(|it| Some((it.id(), it.last_logged()?))).collect();
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());

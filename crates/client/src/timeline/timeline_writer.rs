@@ -16,7 +16,7 @@ use crate::intent::Outcome;
 use crate::mentions::disambiguate;
 
 /// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
-pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
+const LATEST_MS: u64 = 253_370_764_800_000;
 
 /// Writes a device's timeline.
 ///
@@ -191,8 +191,6 @@ impl TimelineWriter {
             GroupEvent::Overtaken { messages, .. } => Kind::Overtaken { count: messages.len() },
             &GroupEvent::Declined { kept } => Kind::Declined { kept },
             GroupEvent::Progress { .. }
-            | GroupEvent::Acknowledged(_)
-            | GroupEvent::Previewed(_)
             | GroupEvent::Requested(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)
@@ -299,7 +297,7 @@ fn by_account(Person { account, person }: Person) -> (AccountId, String) {
     (account, person)
 }
 
-pub(crate) fn message(received: &Received) -> Message {
+fn message(received: &Received) -> Message {
     let Received { author, record, epoch, payload, .. } = received;
     let (sender, payload) = (author.clone(), payload.clone());
     Message { sender, record: Some(*record), epoch: Some(*epoch), payload }

@@ -1,4 +1,4 @@
-//! The messages that a device shows ahead of its backlog, and the wait for the newest.
+//! The wait of a returning device for the newest message.
 
 use hawser_workload::{Arrival, Time};
 
@@ -9,7 +9,6 @@ use super::scope::Scope;
 use super::seat::Seat;
 use crate::event::Event;
 use crate::histogram::Wait;
-use crate::violation::Promise;
 
 pub(super) fn check(
     scope: &mut Scope<'_>,
@@ -30,21 +29,13 @@ pub(super) fn check(
     // When each message was shown, and by when the relay had accepted it.
     let mut shown = Vec::new();
     for seen in seat.events {
-        let (Event::Decrypted { sender, stamp, content, .. }
-        | Event::Previewed { sender, stamp, content }) = seen.event
-        else {
+        let Event::Decrypted { sender, stamp, content, .. } = seen.event else {
             continue;
         };
         let message = messages.find(sender, stamp.n).map(|index| &messages.all[index]);
         let is_right = message.filter(may_read).is_some_and(|it| it.content == content);
         if is_right {
             shown.extend(message.filter(|_| sender != device).map(|it| (seen.t, it.first_seen)));
-        } else if matches!(seen.event, Event::Previewed { .. }) && !scope.setting.is_behind {
-            let n = stamp.n;
-            let what = format_args!(
-                "{device} previewed message {n} of {sender}, which is wrong or not for it"
-            );
-            scope.flag(Promise::EveryMessage, what);
         }
     }
 

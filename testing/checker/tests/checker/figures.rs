@@ -110,38 +110,10 @@ fn is_about(figure: &Value, expected_ms: f64) {
 }
 
 #[test]
-fn the_newest_message_is_shown_by_a_true_preview_of_it_or_else_with_the_backlog() {
-    let mut run = Run::sound(&FAR);
+fn the_newest_message_is_shown_with_the_backlog() {
+    let run = Run::sound(&FAR);
     let newest = |run: &Run| run.whole().json()["catch_up_wait_ms"]["newest"].clone();
     is_spread_of(&newest(&run), vec![300.0; 5], 0.001);
-
-    // Each returning device previews the first message of its backlog, and later all of it.
-    let mut previews = Vec::new();
-    for device in (0..200).map(DeviceId) {
-        let Some(kept) = run.plan.devices()[device.index()].kept_back else { continue };
-        let from = run.plan.sessions(device)[0].from;
-        let after = |ms| from + Duration::from_millis(ms);
-        let own = run.lines.iter().filter(|it| (it.device, it.group) == (device, kept.group));
-        let backlog = own.filter(|it| (from..=after(300)).contains(&it.t)).filter_map(|line| {
-            let Event::Decrypted { sender, stamp, content, .. } = line.event else { return None };
-            Some(Event::Previewed { sender, stamp, content })
-        });
-        for (n, event) in backlog.enumerate() {
-            let t = after(if n == 0 { 50 } else { 100 });
-            previews.push(Line { t, device, group: kept.group, event });
-        }
-    }
-    run.lines.extend(previews);
-    run.lines.sort_by_key(|line| line.t);
-    is_spread_of(&newest(&run), vec![100.0; 5], 0.001);
-    assert!(run.whole().held() && run.in_parts().held());
-
-    for line in &mut run.lines {
-        if let Event::Previewed { content, .. } = &mut line.event {
-            *content = hawser_checker::Content::of(b"something else");
-        }
-    }
-    assert!(!run.whole().held());
 }
 
 #[test]

@@ -260,8 +260,6 @@ impl Phone {
             seat.run_operations(self.number, &mut self.device, &self.around)
         {
             self.set_online(false);
-            // This is the group that its user will have open on returning.
-            self.device.preview(self.around.names.group_id(group), self.around.clock.now_ms());
             self.around.counters.finish_one();
         }
     }

@@ -181,10 +181,7 @@ impl Seat {
         notes: &mut Notes,
     ) {
         match event {
-            GroupEvent::Received(message) => self.received(&message, false, around, notes),
-            GroupEvent::Previewed(all) => {
-                all.iter().for_each(|it| self.received(it, true, around, notes))
-            }
+            GroupEvent::Received(message) => self.received(&message, around, notes),
             GroupEvent::Saved { epoch: None, .. } => {
                 self.note_failure(notes, "a gap hides the epoch of its message".into());
                 around.counters.finish_one();
@@ -279,7 +276,6 @@ impl Seat {
             // A gap is noted when it ends.
             GroupEvent::Gap { .. } => self.lapsed = true,
             GroupEvent::CommitRefused { commit: None, .. }
-            | GroupEvent::Acknowledged(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Overtaken { .. }
             | GroupEvent::Troubled(_)
@@ -305,19 +301,10 @@ impl Seat {
         around.counters.finish_one();
     }
 
-    fn received(
-        &self,
-        message: &Received,
-        is_preview: bool,
-        around: &Surroundings,
-        notes: &mut Notes,
-    ) {
+    fn received(&self, message: &Received, around: &Surroundings, notes: &mut Notes) {
         let Some(sender) = around.honest([message.sender]).next() else { return };
         let (epoch, content) = (message.epoch, Content::of(&message.payload));
         match around.plan.stamp(sender, self.group, &message.payload) {
-            Some(stamp) if is_preview => {
-                self.note(notes, Event::Previewed { sender, stamp, content })
-            }
             Some(stamp) => self.note(notes, Event::Decrypted { sender, stamp, epoch, content }),
             None => self.note_failure(
                 notes,

@@ -163,8 +163,6 @@ impl Diary {
     fn count_in_group(&self, event: &GroupEvent, coverage: &mut Coverage) {
         coverage.hit(match event {
             GroupEvent::Received(_) => "device: messages decrypted",
-            GroupEvent::Previewed(_) => "device: previews of the newest messages",
-            GroupEvent::Acknowledged(_) => "device: messages acknowledged ahead of a backlog",
             GroupEvent::Saved { .. } => "device: messages acknowledged",
             GroupEvent::Failed { failure: Failure::Refused(_), .. } => "device: messages refused",
             GroupEvent::Failed { .. } => "device: messages given up with the seat",

@@ -174,11 +174,6 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
     let (mut unended, mut seated) = (letters.iter_mut(), true);
     // In a gap, the record from which the log has its next message.
     let mut next = None;
-    // A device that is revoked also ends those before one that it has had acknowledged out of order.
-    let mut after_saved = 0;
-    let precedes_acknowledged = |id| {
-        diary.seen_in(group).any(|(_, it)| matches!(it, GroupEvent::Acknowledged(it) if it.id > id))
-    };
     for (_, event) in diary.seen_in(group) {
         let (id, fate) = match event {
             &GroupEvent::Gap { from, .. } => {
@@ -192,14 +187,11 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
                 continue;
             }
             &GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), .. } => {
-                (next, after_saved) = (next.and(Some(record + 1)), record + 1);
+                next = next.and(Some(record + 1));
                 (id, Fate::Saved { epoch, record })
             }
             &GroupEvent::Saved { id, epoch: told, record, .. } => {
-                let from = next.or_else(|| {
-                    (diary.revoked && precedes_acknowledged(id)).then_some(after_saved)
-                });
-                let logged = from.and_then(|from| epochs.ledger.next_message(group, device, from));
+                let logged = next.and_then(|from| epochs.ledger.next_message(group, device, from));
                 let fits = |(_, epoch): &_| record.is_none() && told.is_none_or(|it| it == *epoch);
                 let Some((record, epoch)) = logged.filter(fits) else {
                     broken!(OneLog, "in {group}, {device} saw {event:?} of {logged:?} in the log");

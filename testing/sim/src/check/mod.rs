@@ -10,7 +10,6 @@ mod files;
 mod intents;
 mod ledger;
 mod messages;
-mod previews;
 mod progress;
 mod roll;
 
@@ -55,7 +54,6 @@ fn check(diaries: &[&Diary], ledger: &Ledger, drained_ms: Option<u64>) -> Verdic
             ensure!(fresh, SameSecrets, "epoch {number} of {group} has another's secret");
         }
         messages::check(&epochs, diaries, drained_ms)?;
-        previews::check(&epochs, diaries)?;
         intents::check(&epochs, diaries, drained_ms.is_some())?;
         if let Some(now_ms) = drained_ms {
             epochs.check_complete(diaries, now_ms)?;

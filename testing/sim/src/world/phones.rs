@@ -102,13 +102,9 @@ impl World {
             region: self.shape.region(index) as u32,
             credit_bytes: self.shape.credit_bytes,
             reads_pages: true,
-            prefetch_after_bytes: match crate::harsh::on("behind") || crate::harsh::on("lead") {
+            prefetch_after_bytes: match crate::harsh::on("behind") {
                 true => 0,
                 false => Config::default().prefetch_after_bytes,
-            },
-            lead_after_records: match reads_ahead(index) {
-                true => 2,
-                false => Config::default().lead_after_records,
             },
             key_packages: Some(self.shape.key_packages),
             unaccepted: Some(self.shape.quota(index)),
@@ -252,7 +248,7 @@ impl World {
                 let notices = phone.device.decode_frame(link.id, &frame);
                 let mut notices = Vec::from_iter(notices.map(|it| it.expect("a gateway made it")));
                 let is_ready = notices.iter().any(|it| matches!(it.kind, Some(Kind::Ready(_))));
-                if is_ready && crate::harsh::on("lead") && !self.shape.hostile {
+                if is_ready && crate::harsh::on("stalls") && !self.shape.hostile {
                     phone.hangs_up_ms =
                         self.dice.of([None, None, Some(500), Some(5000)]).map(|ms| now_ms + ms);
                 }
@@ -291,9 +287,6 @@ impl World {
                     match notice {
                         Kind::Seat(seat) => {
                             _ = phone.diary.offers.insert((seat.group, seat.record))
-                        }
-                        Kind::Head(head) if reads_ahead(index) && head.next % 2 == 0 => {
-                            phone.device.preview(head.group, now_ms);
                         }
                         Kind::Range(range) if range.commits && !range.records.is_empty() => {
                             self.coverage.hit("device: commits are fetched ahead of messages");
@@ -343,9 +336,7 @@ impl World {
         let now_ms = self.phone_ms(index);
         let phone = &mut self.phones[index];
         while let Some(key) = phone.device.poll_read() {
-            if !reads_ahead(index) {
-                self.coverage.hit("recovery: saved commits are read after a gap");
-            }
+            self.coverage.hit("recovery: saved commits are read after a gap");
             phone.device.handle_read(&key, phone.store.get(&key).map(Vec::as_slice), now_ms);
         }
         if let Some(batch) = phone.device.poll_batch() {
@@ -388,11 +379,6 @@ impl World {
     fn phone_ms(&self, phone: usize) -> u64 {
         self.true_ms().saturating_add_signed(self.phones[phone].clock_ms)
     }
-}
-
-/// Whether a phone reads and sends ahead of backlogs as short as those of a simulated run.
-fn reads_ahead(index: usize) -> bool {
-    index % 3 == 1 || crate::harsh::on("lead")
 }
 
 /// No group has this id. Like one that does, it has no zero half, and so is as long when encoded.

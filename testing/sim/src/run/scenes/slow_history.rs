@@ -3,7 +3,6 @@
 use super::*;
 
 const PHONES: usize = 30;
-/// This phone has the default settings, so it reads its backlog before it sends.
 const SENDER: usize = 3;
 /// Each of a relay's ten devices then has a turn every 1.6 s, as on the slowest of forty VMs.
 const FULL_LINK: Duration = Duration::from_millis(160);
@@ -23,8 +22,7 @@ fn acknowledgement_wait_s(backlog: usize) -> u64 {
     say(world, SENDER, group, "hello", 0);
     let mut is_acknowledged = || {
         run_for(world, 1000);
-        seen(world, SENDER)
-            .any(|it| matches!(it, GroupEvent::Acknowledged(_) | GroupEvent::Saved { .. }))
+        seen(world, SENDER).any(|it| matches!(it, GroupEvent::Saved { .. }))
     };
     let wait_s = (1..600).find(|_| is_acknowledged()).expect("it is acknowledged in the end");
     println!("{wait_s} s behind {backlog} messages");
