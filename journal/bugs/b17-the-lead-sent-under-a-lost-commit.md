@@ -13,4 +13,4 @@ The device now asks for that proof even if the Head shows no new commit, and bef
 
 **Cost.** A lead that starts from saved commits applies them after one round trip, and no longer during it.
 
-**Test.** `nothing_is_sent_under_a_saved_commit_that_the_relays_have_lost`.
+**Test.** one that was deleted with [the lead](../decisions/the-lead-is-a-copy.md).

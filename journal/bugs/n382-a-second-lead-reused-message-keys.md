@@ -11,4 +11,4 @@ reader reached the epoch, skipped them itself, and so had the ledger forget them
 
 **Fix.** A lead in the reader's epoch also skips every key that the reader has.
 
-**Test.** `a_second_lead_reuses_no_key_once_the_reader_has_passed_what_the_first_sent`.
+**Test.** one that was deleted with [the lead](../decisions/the-lead-is-a-copy.md).

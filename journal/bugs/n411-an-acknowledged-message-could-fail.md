@@ -12,4 +12,4 @@ So it lost its record and time. After a reboot, a removal or a decline it ended 
 **A wrong first fix** ended every acknowledged message behind the cursor. That would have called one saved although the reader had found something else in its record, as after a rollback.
 The second ended them after the event of the removal, which the simulator refused in one seed of 1,500.
 
-**Tests.** `an_acknowledged_message_ends_as_saved_although_the_reader_never_gets_to_its_record`, `an_acknowledged_message_is_not_saved_by_a_record_that_the_reader_finds_empty`.
+**Tests.** `a_message_that_was_logged_ahead_ends_as_saved_although_its_record_is_never_read`, one that was deleted with [the lead](../decisions/the-lead-is-a-copy.md).

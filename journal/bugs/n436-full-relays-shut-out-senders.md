@@ -74,7 +74,7 @@ So evictions are back. Two earlier tries had failed for a reason in the load gen
 |---|---|---|
 | The simulated send behind 1,000 and 1,100 records, of which 20 s is asked | Over 20 s | 14 and 11 s |
 | The nodes have the revocation | | The thief reads nothing |
-| Only the backlog has it: `by_default_a_sender_heeds_evidence_that_only_a_long_backlog_has` | The thief reads nothing | **The thief reads the message** |
+| Only the backlog has it: `a_sender_heeds_evidence_that_only_a_long_backlog_has` | The thief reads nothing | **The thief reads the message** |
 
 The last row is K12's own case. The owner revokes through the captured relay, which tells no other node, and her message to the group is all the evidence there is. The nodes then truly sign that nobody is revoked.
 That relay could also end the backlog early, but it need not even do that. On real relays, `the_newest_lines_and_a_reply_wait_for_a_long_backlog` failed too.

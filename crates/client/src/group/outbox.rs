@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use super::alert::alert;
 use super::content::Content;
 use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
-use super::sent_ahead::Logged;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
@@ -83,6 +82,15 @@ pub(super) struct Counters {
     taken: u64,
     /// Another copy of the device may have had the pending messages up to this one.
     copied_through: MessageId,
+}
+
+/// Where the log has a message of this device.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Logged {
+    pub(super) id: MessageId,
+    epoch: u64,
+    pub(super) record: u64,
+    time_ms: u64,
 }
 
 /// What a record in this device's name turned out to be.

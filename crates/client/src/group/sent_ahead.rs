@@ -8,23 +8,13 @@ use std::collections::BTreeMap;
 
 use hawser_mls::PendingCommit;
 use hawser_protocol::wire::Stamp;
-use serde::{Deserialize, Serialize};
 
-use super::outbox::Outbox;
+use super::outbox::{Logged, Outbox};
 use super::pending_commits::PendingCommits;
 use super::{Group, Membership};
 use crate::context::Scope;
 use crate::event::{MessageId, RelayMisbehaviour};
 use crate::store::{LoadError, Part, decode, encode};
-
-/// Where the log has a message of this device.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Logged {
-    id: MessageId,
-    pub(super) epoch: u64,
-    pub(super) record: u64,
-    pub(super) time_ms: u64,
-}
 
 #[derive(Default)]
 pub(super) struct SentAhead {
