@@ -62,6 +62,7 @@ mod store;
 mod submissions;
 pub mod timeline;
 mod uploads;
+mod wait;
 
 pub use absence::{Absence, NotMembers};
 pub use account::Announcement;
@@ -86,3 +87,4 @@ pub use push::PushStatus;
 pub use shared::Shared;
 pub use storage::Storage;
 pub use store::{Batch, LoadError, page_key_prefix};
+pub use wait::Wait;

@@ -388,12 +388,15 @@ impl Device {
 
     /// Every group that it knows, including those that it is no longer in, but for declined requests.
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
-        self.groups.iter().filter(|(_, it)| !it.is_hidden()).map(|(id, group)| group.view(*id))
+        self.groups
+            .iter()
+            .filter(|(_, it)| !it.is_hidden())
+            .map(|(id, group)| group.view(*id, &self.cx))
     }
 
     /// One group.
     pub fn group(&self, id: GroupId) -> Option<GroupView<'_>> {
-        self.groups.get(&id).map(|group| group.view(id))
+        self.groups.get(&id).map(|group| group.view(id, &self.cx))
     }
 
     fn take_group(

@@ -142,7 +142,7 @@ impl Device {
 
     pub(super) fn advance_files(&mut self) {
         let Context { uploads, output, rng, now_ms, .. } = &mut self.cx;
-        let ready = |id| self.groups.get(&id).is_some_and(|group| group.view(id).is_caught_up());
+        let ready = |id| self.groups.get(&id).is_some_and(|group| group.is_caught_up());
         uploads.advance(ready, output, rng, *now_ms);
         self.downloads.advance(&mut self.cx);
         self.repeat_by(self.cx.uploads.repeat.deadline());

@@ -102,7 +102,7 @@ impl Device {
                 Consent::Pending(_) => PushLevel::AllIfKept,
                 Consent::Withdrawn { .. } => PushLevel::Nothing,
             };
-            PushCursor { group: *id, next: group.view(*id).cursor(), level: level.into() }
+            PushCursor { group: *id, next: group.view(*id, &self.cx).cursor(), level: level.into() }
         });
         self.push.report(cursors.collect(), &mut self.cx)
     }

@@ -369,7 +369,7 @@ impl Device {
         hold.exists()
             && !self.awaits_hold()
             && hold.would_cover(group, &self.cx)
-            && !group.view(id).has_unproved_keys()
+            && !group.view(id, &self.cx).has_unproved_keys()
             && !group.has_operations()
     }
 

@@ -325,7 +325,7 @@ impl Group {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
-        let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group).epoch());
+        let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group, cx.device).epoch());
         epoch.into_iter().for_each(|epoch| ask_to_leave(epoch, cx));
         self.feed.unfollow(cx);
         // A founder's seat begins at record 0, which its cursor may not have passed.

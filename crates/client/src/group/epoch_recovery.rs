@@ -434,19 +434,18 @@ impl Group {
             self.escrow.expire(cx).into_iter().chain(self.delayed.deadline(cx)).min();
     }
 
-    /// Queues this device's request, or an answer to another's, if one is due. Nothing is given while
-    /// a member is known to be going. Returns whether the pending messages in flight are in the
+    /// Queues this device's request, or an answer to another's, if one is due. An answer that is
+    /// no longer permitted is withdrawn. Returns whether the pending messages in flight are in the
     /// way.
-    pub(super) fn speak_for_epoch_recovery(&mut self, cx: &mut Scope) -> bool {
+    pub(super) fn speak_for_epoch_recovery(&mut self, may_answer: bool, cx: &mut Scope) -> bool {
         let Membership::Member(_) = self.membership else { return false };
-        let is_held = self.first_hold().is_some() || self.awaits_attestation();
-        if is_held
+        if !may_answer
             && self.outbox.pending(AHEAD).is_some_and(|it| matches!(it.content, Content::Answer(_)))
         {
             self.outbox.withdraw(AHEAD, Reason::Halted.because("a member may be going"), cx);
         }
         let wants = self.delayed.is_due(cx.device.now_ms);
-        let asker = self.escrow.due(cx.device.now_ms).filter(|_| !is_held);
+        let asker = self.escrow.due(cx.device.now_ms).filter(|_| may_answer);
         if !(wants || asker.is_some()) {
             return false;
         }
@@ -463,7 +462,7 @@ impl Group {
         };
         match content {
             Some(content) => !self.outbox.push_ahead(content, cx),
-            None => self.speak_for_epoch_recovery(cx),
+            None => self.speak_for_epoch_recovery(may_answer, cx),
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hawser_mls::{Limits, Padding};
+use hawser_mls::Limits;
 use hawser_protocol::limits::GENERATION_GAP;
-use hawser_protocol::wire::{Create, MessageBody, Reason, Revocation};
+use hawser_protocol::wire::{Create, MessageBody, Revocation};
 use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -12,16 +12,14 @@ use super::content::Content;
 use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
 use super::revoked::RevokedMembers;
+use super::send::{SendFacts, SendPermit};
 use super::skips::Skips;
 use super::unlisted::UnlistedMembers;
 use crate::context::Scope;
-use crate::event::{Entered, Failure, GroupEvent, Via};
-use crate::intent::IntentId;
+use crate::event::{Entered, GroupEvent, Via};
 use crate::roster::Roster;
 use crate::shelf::Pedigree;
 
-/// Hides the exact length of short messages, at 16 bytes each on average.
-const PADDING: Padding = Padding::Block(32);
 /// Soon, yet spread widely enough that a large group which has been reseated hardly notices.
 const LAST_RESORT_ROTATION_MS: u64 = 4 * 60 * 60 * 1000;
 /// The most keys of one sender that are derived to get past its messages that have expired.
@@ -162,28 +160,17 @@ impl Member {
     pub(super) fn post(
         &mut self,
         outbox: &mut Outbox,
-        held_by: Option<IntentId>,
+        facts: &SendFacts,
         is_waiting: bool,
         cx: &mut Scope,
     ) {
-        if outbox.first().is_none() {
-            return;
-        }
-        if !self.roster.policy().may_post(cx.device.identity.account()) {
-            // The commit that set this policy closed the window, so no earlier copy can get in.
-            let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
-            outbox.fail_messages(&failure, cx);
-        }
-        let seal = |data: &[u8], content: &Content, cx: &mut Scope| {
+        let seal = |permit: SendPermit, data: &[u8], content: &Content, cx: &mut Scope| {
             let plaintext = &content.to_plaintext(is_waiting)[..];
-            let rng = cx.device.rng.rng();
             let leaked = hawser_protocol::planted("leak").then(|| [data, plaintext].concat());
-            self.keys
-                .encrypt(plaintext, leaked.as_deref().unwrap_or(data), PADDING, rng)
-                .ok()
-                .map(Into::into)
+            let data = leaked.as_deref().unwrap_or(data);
+            permit.encrypt(&mut self.keys, plaintext, data, &mut cx.device.rng)
         };
-        outbox.post(&self.roster, held_by, seal, cx);
+        outbox.post(&self.roster, facts, seal, cx);
     }
 
     /// Notes that the leaf key was replaced at this time.

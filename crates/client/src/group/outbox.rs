@@ -6,22 +6,25 @@
 //! therefore leave from the front, by the log's word, or all together when a commit has closed the
 //! window.
 
+mod pending;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hawser_protocol::limits::{GENERATION_GAP, PAYLOAD_BYTES};
+use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::packed::Summary;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Queued, Reason, Record, Refusal};
-use hawser_protocol::{Denial, Purpose, Window, tagged_data};
+use hawser_protocol::{Denial, Purpose};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::pending::{AHEAD, PendingMessage};
 use super::alert::alert;
 use super::content::Content;
 use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
+use super::send::{Blocked, Class, Forbidden, SendFacts, SendPermit, UserMessage, permit};
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;
-use crate::mentions::disambiguate;
 use crate::retry_timer::RetryTimer;
 use crate::roster::Roster;
 use crate::store::Part;
@@ -42,36 +45,6 @@ pub(super) const REORDERING: u32 = 4 * FLIGHT_PENDING_MESSAGES as u32;
 /// A blank takes the place of a ciphertext only among the first so many in flight. A lost flight and
 /// its blanks then skip no more keys than readers allow.
 const FLIGHT_BLANKS: usize = GENERATION_GAP as usize - FLIGHT_PENDING_MESSAGES;
-/// A pending message remembers this many of its ciphertexts, which is more than a window has
-/// epochs.
-const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
-
-/// The id of the one pending message that goes ahead of all others. Nobody is told how it ends.
-pub(super) const AHEAD: MessageId = 0;
-
-type Fingerprint = [u8; 16];
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct PendingMessage {
-    pub(super) id: MessageId,
-    pub(super) content: Content,
-    /// It waits for the additions and removals among the intents up to this one.
-    pub(super) after: IntentId,
-    /// Random, and on each of its ciphertexts, so that any copy of the device knows it in the log.
-    /// A blank in its place bears the complement.
-    pub(super) tag: u64,
-    pub(super) queued_ms: u64,
-    /// Its newest ciphertext, with that one's epoch.
-    sealed: Option<(u64, Bytes)>,
-    /// The ciphertexts that this copy of the device made of it.
-    pub(super) fingerprints: Vec<Fingerprint>,
-    /// Set once the relay has refused it for good. A blank then goes in its place.
-    #[serde(with = "crate::store::denial")]
-    pub(super) refused: Option<Denial>,
-    /// The user is still revising it.
-    #[serde(skip)]
-    pub(super) is_paused: bool,
-}
 
 /// The outbox's share of the group's header.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -179,16 +152,22 @@ impl Outbox {
         self.pending_messages.iter().take(FLIGHT_PENDING_MESSAGES + 1).all(is_free)
     }
 
-    /// Posts what may be in flight, up to the first pending message that waits for the intent
-    /// `held_by`, or for its file. Intent 0 holds every pending message of the user's. `seal`
+    /// Posts what may be in flight, up to the first pending message that has no permit. `seal`
     /// encrypts for the roster's epoch, given the authenticated data and the content.
     pub(super) fn post(
         &mut self,
         roster: &Roster,
-        held_by: Option<IntentId>,
-        mut seal: impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
+        facts: &SendFacts,
+        mut seal: impl FnMut(SendPermit, &[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) {
+        if self.pending_messages.is_empty() {
+            return;
+        }
+        if let Err(Blocked::Never(right)) = permit(facts, Class::User(UserMessage::default())) {
+            // The commit that set this policy closed the window, so no earlier copy can get in.
+            self.fail_messages(&Failure::Refused(right.denial()), cx);
+        }
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
@@ -197,31 +176,34 @@ impl Outbox {
         let most = self.flight.size(unlogged, cx.device.now_ms, cx.device.busy_ms);
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
-            if pending.id != AHEAD && held_by.is_some_and(|intent| intent <= pending.after) {
-                break;
-            }
             if self.is_draining && self.posted > 0 && pending.fingerprints.is_empty() {
                 break;
             }
             if pending.needs_key_for_blank(roster.epoch()) && self.posted >= FLIGHT_BLANKS {
                 break;
             }
-            let until_ms = match cx.device.uploads.clearance(cx.group, pending.id) {
-                _ if pending.refused.is_some() => None,
-                _ if pending.is_paused => break,
-                Clearance::NoFile => None,
-                Clearance::Until(until_ms) => Some(until_ms),
-                Clearance::NotYet => break,
+            let clearance = cx.device.uploads.clearance(cx.group, pending.id);
+            let permit = match permit(facts, pending.class(&clearance)) {
+                Ok(permit) => permit,
+                Err(Blocked::Never(right @ Forbidden::Moderating)) => {
+                    (pending.refused, pending.sealed) = (Some(right.denial()), None);
+                    continue;
+                }
+                Err(Blocked::Wait(_) | Blocked::Never(Forbidden::Posting)) => break,
             };
             let sequence = self.counters.taken + 1 + self.posted as u64;
-            let Some(ciphertext) = pending.seal(roster, sequence, &mut seal, cx) else { break };
+            let Some(ciphertext) = pending.seal(permit, roster, sequence, &mut seal, cx) else {
+                break;
+            };
             bytes += ciphertext.len();
             let mentions = alert(&pending.content, roster).filter(|_| pending.refused.is_none());
             let (alert, mentions) = (mentions.is_some(), mentions.unwrap_or_default());
             let post = Post { group: cx.group, ciphertext, alert, mentions };
-            match until_ms {
-                Some(until_ms) => cx.device.request(DatedPost { post, until_ms }, &mut self.repeat),
-                None => cx.device.request(post, &mut self.repeat),
+            match clearance {
+                Clearance::Until(until_ms) if pending.refused.is_none() => {
+                    cx.device.request(DatedPost { post, until_ms }, &mut self.repeat)
+                }
+                _ => cx.device.request(post, &mut self.repeat),
             }
             self.flight.note_posted(sequence, cx.device.now_ms);
             self.posted += 1;
@@ -478,7 +460,7 @@ impl Outbox {
     }
 
     /// The same for every pending message that takes the right to post.
-    pub(super) fn fail_messages(&mut self, failure: &Failure, cx: &mut Scope) {
+    fn fail_messages(&mut self, failure: &Failure, cx: &mut Scope) {
         let kept =
             self.pending_messages.pop_front_if(|it| it.content.purpose() != Purpose::Message);
         if kept.is_none() || !self.pending_messages.is_empty() {
@@ -506,76 +488,4 @@ fn report(id: MessageId, event: GroupEvent, cx: &mut Scope) {
     if id != AHEAD {
         cx.event(event);
     }
-}
-
-impl PendingMessage {
-    fn new(id: MessageId, content: Content, after: IntentId, cx: &mut Scope) -> Self {
-        let (sealed, fingerprints, refused, is_paused) = Default::default();
-        // A change is dated by the device's clock, whose error it may learn only later.
-        let is_change = super::content::Change::of(&content).is_some();
-        let queued_ms = if is_change { cx.device.now_ms } else { cx.device.log_ms() };
-        let tag = cx.device.rng.number();
-        Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused, is_paused }
-    }
-
-    /// Whether this copy of the device made that ciphertext of it.
-    fn was_sealed_as(&self, summary: Summary) -> bool {
-        self.fingerprints.iter().any(|it| it.starts_with(&summary.digest))
-    }
-
-    /// Its ciphertext goes too, or that would be sent as the blank.
-    pub(super) fn blank_out(&mut self) {
-        (self.content, self.sealed) = (Content::Blank, None);
-    }
-
-    fn epoch(&self) -> Option<u64> {
-        self.sealed.as_ref().map(|(epoch, _)| *epoch)
-    }
-
-    /// Whether it has used a key already, and its blank is still to be made.
-    fn needs_key_for_blank(&self, epoch: u64) -> bool {
-        self.refused.is_some() && !self.fingerprints.is_empty() && self.epoch() != Some(epoch)
-    }
-
-    /// The ciphertext for this epoch, made only if there is none yet.
-    fn seal(
-        &mut self,
-        roster: &Roster,
-        sequence: u64,
-        seal: &mut impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
-        cx: &mut Scope,
-    ) -> Option<Bytes> {
-        let epoch = roster.epoch();
-        if self.epoch() != Some(epoch) {
-            if self.content.needs_admin() && !roster.policy().is_admin(cx.device.identity.account())
-            {
-                self.refused =
-                    Some(Reason::Forbidden.because("only admins may delete others' messages"));
-            }
-            if let (Content::Payload(payload), []) = (&mut self.content, &self.fingerprints[..]) {
-                let handles = roster.everyone().map(|it| it.person);
-                *payload = disambiguate(payload.clone(), handles, PAYLOAD_BYTES);
-            }
-            let (content, tag) = match self.refused {
-                Some(_) => (&Content::Blank, !self.tag),
-                None => (&self.content, self.tag),
-            };
-            let data = tagged_data(sequence, tag, cx.device.id);
-            let data =
-                self.content.purpose().vouch(data, cx.group, epoch, cx.device.identity.key());
-            let ciphertext = seal(&data, content, cx)?;
-            if self.fingerprints.len() == FINGERPRINTS {
-                self.fingerprints.remove(0);
-            }
-            self.fingerprints.push(fingerprint(&ciphertext));
-            self.sealed = Some((epoch, ciphertext));
-            cx.touch(Part::PendingMessage(self.id));
-        }
-        self.sealed.as_ref().map(|(_, ciphertext)| ciphertext.clone())
-    }
-}
-
-fn fingerprint(ciphertext: &[u8]) -> Fingerprint {
-    let digest = hawser_mls::hash(&[ciphertext]);
-    std::array::from_fn(|index| digest[index])
 }

@@ -298,6 +298,8 @@ impl DeviceSession {
         }
         state.headway = self.trickle.headway(&self.device);
         state.announcements = self.device.announcements().len();
+        let groups = self.device.groups();
+        state.waits = groups.filter_map(|it| Some((it.id(), it.next_wait()?))).collect();
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());

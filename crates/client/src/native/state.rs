@@ -7,7 +7,7 @@ use hawser_protocol::GroupId;
 use super::Error;
 use super::clock::BootClock;
 use crate::timeline::Position;
-use crate::{Transfer, Trouble};
+use crate::{Transfer, Trouble, Wait};
 
 /// How a [`Client`](super::Client) stands, for a status line or a progress bar.
 #[derive(Debug, Clone, Default)]
@@ -34,6 +34,8 @@ pub struct State {
     pub headway: BTreeMap<GroupId, u64>,
     /// How many groups' backlogs the timeline has only in part, whichever process is fetching them.
     pub partial_backlogs: usize,
+    /// The groups whose next message [waits](crate::GroupView::next_wait), and what for.
+    pub waits: BTreeMap<GroupId, Wait>,
     /// The groups that are in [trouble](crate::GroupView::trouble).
     pub troubled: BTreeMap<GroupId, Trouble>,
     /// The files that the device is sending or fetching.
@@ -82,7 +84,7 @@ impl State {
     pub(super) fn differs_from(&self, other: &Self) -> bool {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
-            || self.dial_failures != other.dial_failures
+            || (&self.dial_failures, &self.waits) != (&other.dial_failures, &other.waits)
             || (&self.transfers, self.relays_full) != (&other.transfers, other.relays_full)
             || (&self.troubled, self.partial_backlogs) != (&other.troubled, other.partial_backlogs)
     }

@@ -50,6 +50,18 @@ fn a_cycle_is_found_through_a_child_and_a_re_export() {
     assert_eq!(cycles(&imports), ["a::inner uses b", "b uses a"]);
 }
 
+/// MLS encrypts no message without being told its padding.
+#[test]
+fn a_device_encrypts_a_message_only_by_consuming_a_permit() {
+    let paths = files("crates/client/src", "rs").into_iter();
+    let others = paths.filter(|path| !path.ends_with("send/permit.rs"));
+    let faults = others.filter(|path| {
+        let code = read(path);
+        code.contains("hawser_mls::Padding") || code.contains("Padding::")
+    });
+    assert_none(faults.map(|path| path.display().to_string()));
+}
+
 #[test]
 fn each_module_opens_with_its_contract_is_short_and_is_named_for_one_idea() {
     let paths = [workspace_files("rs"), files("fuzz", "rs")].concat();

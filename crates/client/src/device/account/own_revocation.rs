@@ -48,7 +48,7 @@ impl Device {
         for id in Vec::from_iter(self.groups.keys().copied()) {
             for heir in &heirs {
                 if let Some(group) = self.groups.get_mut(&id)
-                    && group.view(id).is_caught_up()
+                    && group.view(id, &self.cx).is_caught_up()
                     && group.can_add_sibling()
                     && group.is_due(&heir.certificate.grant, self.cx.now_ms.max(self.cx.log_ms()))
                     && self.account.list().has_first_claim(heir)

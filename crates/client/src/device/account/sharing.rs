@@ -74,7 +74,7 @@ impl Device {
                 let group = self.groups.get_mut(&id).filter(|_| !order.groups.contains_key(&id));
                 let Some(group) = group.filter(|it| it.can_add_sibling()) else { continue };
                 let addition = match order.stage {
-                    _ if group.view(id).is_staying(other) => None,
+                    _ if group.view(id, &self.cx).is_staying(other) => None,
                     Stage::AwaitingPackages => continue,
                     Stage::Standing if group.is_founded_by(self.cx.id) => continue,
                     _ => group.add_sibling(other, &mut self.cx.scope(id)),
