@@ -12,7 +12,7 @@ use super::content::Content;
 use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
 use super::revoked::RevokedMembers;
-use super::send::{SendFacts, SendPermit};
+use super::send::permit::{SendFacts, SendPermit};
 use super::skips::Skips;
 use super::unlisted::UnlistedMembers;
 use crate::context::Scope;

@@ -21,7 +21,7 @@ pub(super) use self::pending::{AHEAD, PendingMessage};
 use super::alert::alert;
 use super::content::Content;
 use super::flight::{FLIGHT_PENDING_MESSAGES, Flight};
-use super::send::{Blocked, Class, Forbidden, SendFacts, SendPermit, UserMessage, permit};
+use super::send::permit::{Blocked, Class, Forbidden, SendFacts, SendPermit, UserMessage, permit};
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
 use crate::intent::IntentId;

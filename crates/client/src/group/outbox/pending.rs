@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Scope;
 use crate::event::MessageId;
 use crate::group::content::{Change, Content};
-use crate::group::send::{Class, SendPermit, UserMessage};
+use crate::group::send::permit::{Class, SendPermit, UserMessage};
 use crate::intent::IntentId;
 use crate::mentions::disambiguate;
 use crate::roster::Roster;

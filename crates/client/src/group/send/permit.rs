@@ -22,30 +22,30 @@ const PADDING: Padding = Padding::Block(32);
 /// All of a group's state that bears on encrypting. By default nothing is in the way.
 #[derive(Debug, Clone, Copy, Default)]
 pub(in crate::group) struct SendFacts {
-    pub(super) is_offline: bool,
-    pub(super) is_paused: bool,
-    pub(super) is_rolled_back: bool,
-    pub(super) is_unconfirmed: bool,
-    pub(super) is_creating: bool,
+    pub(in crate::group) is_offline: bool,
+    pub(in crate::group) is_paused: bool,
+    pub(in crate::group) is_rolled_back: bool,
+    pub(in crate::group) is_unconfirmed: bool,
+    pub(in crate::group) is_creating: bool,
     /// It has none for the current epoch, or does not believe the tree.
-    pub(super) lacks_keys: bool,
-    pub(super) has_backlog: bool,
+    pub(in crate::group) lacks_keys: bool,
+    pub(in crate::group) has_backlog: bool,
     /// Another copy of the device may have used its message keys.
-    pub(super) may_be_copy: bool,
-    pub(super) has_revoked_member: bool,
+    pub(in crate::group) may_be_copy: bool,
+    pub(in crate::group) has_revoked_member: bool,
     /// The log says that a member is to be removed.
-    pub(super) has_departing_member: bool,
+    pub(in crate::group) has_departing_member: bool,
     /// The earliest of the user's additions and removals that has not ended.
-    pub(super) first_change: Option<(IntentId, Hold)>,
-    pub(super) is_checking_members: bool,
-    pub(super) right: Right,
+    pub(in crate::group) first_change: Option<(IntentId, Hold)>,
+    pub(in crate::group) is_checking_members: bool,
+    pub(in crate::group) right: Right,
     /// It has that right only because a succession was deferred, and is about to complete that.
-    pub(super) may_lose_right: bool,
+    pub(in crate::group) may_lose_right: bool,
 }
 
 /// What the group's policy lets this device send.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Right {
+pub(in crate::group) enum Right {
     None,
     /// None yet, but the last admin is departing, and the commit of that may give it one.
     Undecided,
@@ -167,7 +167,7 @@ impl SendPermit {
 }
 
 impl Blocked {
-    pub(super) fn wait(self) -> Option<Wait> {
+    pub(in crate::group) fn wait(self) -> Option<Wait> {
         if let Self::Wait(wait) = self { Some(wait) } else { None }
     }
 }

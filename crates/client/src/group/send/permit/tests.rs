@@ -1,3 +1,5 @@
+//! Every class of message against every reason.
+
 use super::*;
 
 const PLAIN: UserMessage =
