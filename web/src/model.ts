@@ -1,5 +1,7 @@
 // What the page, the worker and the Rust core (crates/web) say to each other.
 
+import type { Ratchet, Sealed } from "./wal";
+
 export type Bytes = Uint8Array<ArrayBuffer>;
 
 export interface Overview {
@@ -375,7 +377,9 @@ export interface Commands {
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;
+  /** Starts a disappearing message’s lifetime. */
   shown(_: In<{ position: number }>): void;
+  sawMention(_: In<{ position: number }>): void;
   read(_: In<{ position: number }>): void;
   limit(_: { bytes: number | null }): null;
   mute(_: In<{ muted: boolean }>): void;
@@ -428,6 +432,9 @@ export type News =
   | { news: "changed" }
   | { news: "rejected"; why: string }
   | { news: "drafts"; drafts: Drafts }
+  /** At a start, the worker asks for the write-ahead log, and then begins a new one. */
+  | { news: "wantsLog" }
+  | { news: "newLog"; ratchet: Ratchet }
   | { news: "standing"; standing: Standing };
 
 /**
@@ -440,4 +447,6 @@ export type Order =
   | { order: "start"; how: Start }
   | { order: "network" }
   | { order: "shown" }
-  | { order: "call"; ticket: string; name: keyof Calls; args: object };
+  | { order: "log"; records: Sealed[] }
+  /** `logged` is the number of its record in the write-ahead log, if it has one. */
+  | { order: "call"; ticket: string; name: keyof Calls; args: object; logged?: number };

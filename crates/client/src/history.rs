@@ -275,10 +275,17 @@ impl History {
         if self.segment_mut(id)?.mark_shown(position, now_ms) {
             self.settle(id);
         }
-        if self.reminders(id).mentions.remove(&position) {
+        self.mark_mention_seen(group, position);
+        Ok(())
+    }
+
+    /// Only the second of those, for a message whose file may not have been opened.
+    pub fn mark_mention_seen(&mut self, group: GroupId, position: Position) {
+        if let Some(&id) = self.ids(group).get(self.place(group, position))
+            && self.reminders(id).mentions.remove(&position)
+        {
             self.revised.insert(id);
         }
-        Ok(())
     }
 
     /// What waits to be read in a group.

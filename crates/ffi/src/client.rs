@@ -243,6 +243,7 @@ impl Client {
     }
 
     /// The file of the message at this position, from the device's copy or else from the relays.
+    /// A disappearing one's lifetime starts once it has been both fetched and marked as read.
     pub async fn fetch_file(&self, position: u64) -> Result<Vec<u8>> {
         call(self.0.file(position)).await
     }

@@ -191,6 +191,10 @@ pub(crate) enum Request {
         group: String,
         position: Position,
     },
+    SawMention {
+        group: String,
+        position: Position,
+    },
     Mute {
         group: String,
         muted: bool,
@@ -469,6 +473,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Shown { group, position } => {
             phone.history.mark_shown(group.parse()?, position)?;
+            Value::Null
+        }
+        Request::SawMention { group, position } => {
+            phone.history.mark_mention_seen(group.parse()?, position);
             Value::Null
         }
         Request::Mute { group, muted } => {

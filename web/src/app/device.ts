@@ -1,4 +1,4 @@
-// The page's line to the worker. The page holds no keys, and only the data that it is showing.
+// The page's line to the worker. The page holds none of the device's keys, and only the data that it is showing.
 
 import { useEffect, useState, useSyncExternalStore } from "react";
 import type {
@@ -13,6 +13,7 @@ import type {
   Standing,
   Start,
 } from "../model";
+import { log, readLog, restartLog, unlog } from "./logging";
 import { Signal } from "./signal";
 
 type Result<Name extends keyof Calls> = ReturnType<Calls[Name]>;
@@ -41,6 +42,8 @@ export function start(how: Start = "wait") {
       if (news.news === "answer") awaited.get(news.ticket)?.(news);
       if (news.news === "standing") stand(news.standing);
       if (news.news === "drafts") savedDrafts.set(news.drafts);
+      if (news.news === "wantsLog") post({ order: "log", records: readLog() });
+      if (news.news === "newLog") restartLog(news.ratchet);
       if (news.news === "message") alerts.set(news);
     }
     if (data.some(({ news }) => news === "changed")) changes.set(changes.get() + 1);
@@ -65,11 +68,12 @@ export function call<Name extends keyof Calls>(name: Name, args: Args<Name>) {
   if (!["running", "empty"].includes(standing.get().is)) {
     return Promise.reject<Result<Name>>(new Error(STOPPED));
   }
-  const ticket = String(++tickets);
-  post({ order: "call", ticket, name, args });
+  const [ticket, logged] = [String(++tickets), log(name, args)];
+  post({ order: "call", ticket, name, args, logged });
   return new Promise<Result<Name>>((resolve, reject) => {
     awaited.set(ticket, ({ value, error }) => {
       awaited.delete(ticket);
+      if (logged !== undefined && error !== STOPPED) unlog(logged);
       if (error === undefined) resolve(value as Result<Name>);
       else reject(new Error(error));
     });

@@ -48,7 +48,7 @@ class Draft {
     const since = this.typed.get().slice(this.returned ? this.returned.length + 1 : 0);
     this.returned = join(this.returned, held.text);
     this.typed.set(join(this.returned, since));
-    this.saveSoon();
+    this.save();
   }
 
   restore(all: Record<string, Bytes>) {

@@ -83,7 +83,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
           )}
           {file &&
             (onChoose ? (
-              <Attachment {...{ group, position, file, progress }} />
+              <Attachment {...{ group, position, file, progress }} unshown={message.unshown} />
             ) : (
               <Cover file={file} photo={false} />
             ))}
@@ -98,7 +98,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
           ) : (
             <Words text={text} />
           )}
-          {message.unshown && <Shown {...{ group, position }} />}
+          {message.unshown && !file && <Shown {...{ group, position }} />}
           <span className="meta">
             {message.expiresMs && <Timer size={12} role="img" aria-label="Will disappear" />}
             {message.edited && "edited "}

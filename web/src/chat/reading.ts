@@ -44,7 +44,7 @@ export function useMention(group: string, view: RefObject<HTMLElement | null>, r
     return whenSeen(row, () => {
       setSeen(position);
       setAfter(Math.max(after, position));
-      call("shown", { group, position }).catch(console.warn);
+      call("sawMention", { group, position }).catch(console.warn);
     });
   }, [position, rows]);
   // Until the query is answered again, it still names the one that has just been seen.

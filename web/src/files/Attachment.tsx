@@ -1,5 +1,7 @@
 // A photo or a file in a message. A photo's frame has its size from the start, so that nothing moves
 // when the picture comes.
+//
+// One that is to disappear counts as shown once its picture is on the screen, or it has been downloaded.
 
 import { Download, FileText, RotateCw, X } from "lucide-react";
 import { type ReactNode, useEffect, useMemo, useRef, useState } from "react";
@@ -7,6 +9,7 @@ import { call } from "../app/device";
 import { isPhoto, sentence, size } from "../app/words";
 import type { Enclosure, Progress } from "../model";
 import { Sheet } from "../parts/Sheet";
+import { Shown } from "../parts/Shown";
 import { attempt } from "../parts/Toasts";
 import { download, obtain, useAddress } from "./copies";
 import { asPicture } from "./picture";
@@ -23,14 +26,16 @@ interface Props {
   position: number;
   file: Enclosure;
   progress: Progress;
+  unshown: boolean;
 }
 
-export function Attachment({ group, position, file, progress }: Props) {
+export function Attachment({ group, position, file, progress, unshown }: Props) {
   /** `null` once it has proved to be no picture. */
   const [picture, setPicture] = useState<Blob | null | undefined>(isPhoto(file) ? undefined : null);
   const [busy, setBusy] = useState(false);
   const [failure, setFailure] = useState("");
   const [viewing, setViewing] = useState(false);
+  const [isDrawn, setIsDrawn] = useState(false);
   const cancelled = useRef(false);
   const frame = useRef<HTMLDivElement>(null);
   const address = useAddress(picture);
@@ -40,8 +45,10 @@ export function Attachment({ group, position, file, progress }: Props) {
     try {
       const eager = asked || file.size <= EAGER_BYTES;
       const bytes = await (eager ? obtain(group, position) : call("copy", { position }));
-      if (bytes && picture === null) download(file.name, bytes);
-      else if (bytes) {
+      if (bytes && picture === null) {
+        download(file.name, bytes);
+        await call("shown", { group, position });
+      } else if (bytes) {
         const photo = asPicture(bytes, PHOTO_PIXELS);
         if (asked || !photo || asPicture(bytes, EAGER_PIXELS)) setPicture(photo);
       }
@@ -79,6 +86,7 @@ export function Attachment({ group, position, file, progress }: Props) {
               src={address}
               alt={`Photo: ${file.name}`}
               decoding="async"
+              onLoad={() => setIsDrawn(true)}
               onError={() => setPicture(null)}
             />
           </button>
@@ -86,6 +94,7 @@ export function Attachment({ group, position, file, progress }: Props) {
           control
         )}
       </Cover>
+      {unshown && isDrawn && <Shown {...{ group, position }} />}
       {failure && (
         <small className="trouble" role="alert">
           {failure}

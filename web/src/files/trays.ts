@@ -28,6 +28,8 @@ export class Files {
   async add(list: FileList) {
     this.preparing.set(this.preparing.get() + 1);
     for (const file of [...list]) await attempt(prepare(file).then((it) => this.attach(it)));
+    // The write-ahead log holds no files, so none can be sent until the vault has it.
+    await Promise.all(this.saving.values());
     this.preparing.set(this.preparing.get() - 1);
   }
 

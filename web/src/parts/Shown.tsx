@@ -30,12 +30,12 @@ export function whenSeen(element: Element, onSeen: () => unknown) {
   };
 }
 
-/** Starts a disappearing message's lifetime, once the element around this can be read. */
+/** Starts a disappearing message's lifetime, once the bubble around this can be read. */
 export function Shown({ group, position }: { group: string; position: number }) {
   const marker = useRef<HTMLSpanElement>(null);
   useEffect(() => {
     const tell = () => call("shown", { group, position }).catch(console.warn);
-    return whenSeen(marker.current!.parentElement!, tell);
+    return whenSeen(marker.current!.closest(".bubble")!, tell);
   }, [group, position]);
   return <span ref={marker} hidden />;
 }

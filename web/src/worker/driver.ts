@@ -4,8 +4,10 @@
 // than an idle one. If anything fails, the device is dropped, and what is on disk is still whole.
 
 import { Core, describe } from "../../core/core";
-import type { Answer, Args, News, Order } from "../model";
+import type { Answer, Args, DraftPart, News, Order } from "../model";
+import type { Sealed } from "../wal";
 import { type Action, Links } from "./links";
+import { replay } from "./replay";
 import { Displaced } from "./seeds";
 import type { Batch, Saved, Store } from "./store";
 import { type Job, Verifiers } from "./verifiers";
@@ -29,6 +31,7 @@ const seed = () => crypto.getRandomValues(new Uint8Array(32));
 type Call = Extract<Order, { order: "call" }>;
 
 const isSearch = (order: Order) => order.order === "call" && order.name === "search";
+const hasWords = (order: Order) => order.order === "call" && order.logged !== undefined;
 
 /** Why a call failed, if the device can go on. After a panic, nothing in memory can be trusted. */
 function explain(error: unknown): string {
@@ -51,6 +54,7 @@ export class Driver {
   /** The search that has more to read. */
   private search: Call | null = null;
   private wake = () => {};
+  private takeLog = (_: Sealed[]) => {};
 
   constructor(
     private store: Store,
@@ -66,20 +70,25 @@ export class Driver {
   }
 
   obey(order: Order) {
+    if (order.order === "log") return this.takeLog(order.records);
     this.orders.push(order);
     this.wake();
   }
 
   /** Ends only by failing. */
   async run(saved: Saved | null): Promise<never> {
+    const news: News[] = [];
     if (saved) {
       this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
       const outline = await this.store.outline();
       if (outline) this.core.restore(...outline);
+      await this.recoverWords();
       this.reconnect();
       saved = null;
     }
-    this.tell([this.standing(), { news: "drafts", drafts: await this.store.drafts() }]);
+    news.push({ news: "newLog", ratchet: this.store.stageRatchet() });
+    await this.save(news);
+    this.tell([...news, this.standing(), { news: "drafts", drafts: await this.store.drafts() }]);
     try {
       for (;;) {
         await this.turn();
@@ -89,6 +98,17 @@ export class Driver {
       this.links.closeAll();
       this.verifiers.stop();
     }
+  }
+
+  /** Takes what the last page logged and its worker never saved. */
+  private async recoverWords() {
+    const records = await new Promise<Sealed[]>((take) => {
+      this.takeLog = take;
+      this.tell([{ news: "wantsLog" }]);
+    });
+    await replay(records, this.store, (name, args) =>
+      this.call({ order: "call", ticket: "", name, args }),
+    );
   }
 
   private async turn() {
@@ -109,6 +129,8 @@ export class Driver {
         });
         continue;
       }
+      // A draft is saved by itself, so that one for which there is no room fails alone.
+      if (order.order === "call" && order.name === "draft") await this.save(news);
       if (order.order === "call") news.push(...(await this.call(order)));
       if (order.order === "network") this.reconnect();
       if (order.order === "shown") this.core?.expect_news(now());
@@ -122,7 +144,7 @@ export class Driver {
     if (!core) return;
     for (const began = performance.now(); !core.is_behind();) {
       for (let job; (job = core.poll_job());) this.verifiers.start(job as Job);
-      if (performance.now() - began > ROUND_MS) break;
+      if (performance.now() - began > ROUND_MS || this.orders.some(hasWords)) break;
       if (core.deliver(now())) continue;
       // A save costs as much as a thousand messages, so it waits for those that are being verified.
       if (!core.has_arrivals()) break;
@@ -149,6 +171,7 @@ export class Driver {
       core.handle_saved();
       news.push({ news: "changed" });
     }
+    await this.store.saveStaged();
     for (let action; (action = core.poll_action());) this.links.act(action as Action);
     for (const item of JSON.parse(core.poll_news()) as News[]) {
       if (item.news === "answer") news.push(...this.forward(item));
@@ -176,8 +199,9 @@ export class Driver {
   }
 
   private async call(order: Call): Promise<News[]> {
-    const { ticket, name, args } = order;
+    const { ticket, name, args, logged } = order;
     const done: Answer = { news: "answer", ticket };
+    const endRecord = () => logged !== undefined && this.store.stageRatchet(logged);
     if (name === "copy") {
       const { position } = args as Args<"copy">;
       this.core?.handle_copy_taken(position);
@@ -195,18 +219,25 @@ export class Driver {
       }
       if (!this.core) throw new Error("this browser has not joined yet");
       if (name === "draft") {
-        await this.store.saveDraft(args as Args<"draft">);
+        const { part, key, value } = args as Args<"draft">;
+        this.store.stageDraft(part, key, value);
+        endRecord();
+        await this.store.saveStaged();
         return [done];
       }
       const core = this.core;
       if (name === "sendFiles") {
-        return [{ ...done, value: await this.sendFiles(core, args as Args<"sendFiles">) }];
+        const value = await this.sendFiles(core, args as Args<"sendFiles">);
+        endRecord();
+        return [{ ...done, value }];
       }
       const ask = () => core.call(JSON.stringify({ [name]: args }), now());
       // A search may read all of history, so everything else gets turns meanwhile.
       const value = await this.answer(core, ask, name === "search" ? 1 : Infinity);
       if (value?.missing) return ((this.search = order), []);
-      if (name === "send") this.dropSentWords(args as Args<"send">);
+      if (name === "send") this.dropSent(args as Args<"send">, "draft", "intent");
+      if (name === "edit") this.dropSent(args as Args<"edit">, "intent");
+      endRecord();
       if (!value?.ticket) return [{ ...done, value }];
       this.awaited.set(value.ticket, [...(this.awaited.get(value.ticket) ?? []), ticket]);
       return [];
@@ -244,14 +275,14 @@ export class Driver {
         if (taken === 0) throw error;
         return { taken, error: explain(error) };
       }
-      if (taken === 0) this.dropSentWords(words);
-      if (key) this.store.dropSentDraft("tray", key);
+      if (taken === 0) this.dropSent(words, "draft", "intent");
+      if (key) this.store.stageDraft("tray", key, null);
     }
     return { taken: files.length };
   }
 
-  private dropSentWords({ group, replaces }: Args<"send">) {
-    if (replaces === undefined) this.store.dropSentDraft("draft", group);
+  private dropSent({ group, replaces }: Args<"send">, ...parts: DraftPart[]) {
+    if (replaces === undefined) parts.forEach((part) => this.store.stageDraft(part, group, null));
   }
 
   private async rest() {

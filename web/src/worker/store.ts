@@ -5,7 +5,8 @@
 // of segments whose ids do. A start reads those summaries, and none of the segments.
 
 import { page_key_prefix } from "../../core/core";
-import { type Args, type Bytes, DRAFT_PARTS, type DraftPart, type Drafts } from "../model";
+import { type Bytes, DRAFT_PARTS, type DraftPart, type Drafts } from "../model";
+import { advance, newRatchet, type Ratchet } from "../wal";
 import { Displaced } from "./seeds";
 import type { Vault } from "./vault";
 
@@ -21,6 +22,8 @@ const [SMALL, PAIRS, LARGE, NOTES, FILE] = ["small/", "pairs/", "large/", "notes
 const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
 /** The size of each copy of a file, by its name. */
 const SIZES = "sizes";
+/** The ratchet of the write-ahead log. */
+const RATCHET = "wal";
 /** The pairs that a start does not read, because the core asks for each when it needs it. */
 const ON_DEMAND = "on-demand/";
 
@@ -47,7 +50,9 @@ const text = (...bytes: number[]) => String.fromCharCode(...bytes);
 const bytesOf = (text: string) => Uint8Array.from(text, (it) => it.charCodeAt(0));
 
 export class Store {
-  private sentDrafts: string[] = [];
+  /** Changes to drafts and the ratchet, which go in the same transaction as the next batch. */
+  private staged = new Map<string, Bytes | null>();
+  private ratchet = newRatchet();
   private notes = "";
   /** The pages that the last batch changed, as the next is likely to change them too. */
   private recent = new Map<string, Page>();
@@ -134,9 +139,8 @@ export class Store {
     for (const [id, segment] of segments) changes.set(numbered(SEGMENT, id), segment);
     const copies = [...new Map(files)];
     for (const [position, file] of copies) if (!file) changes.set(numbered(FILE, position), null);
-    for (const name of this.sentDrafts.splice(0)) if (this.vault.has(name)) changes.set(name, null);
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
-    await this.vault.save(changes);
+    await this.saveWithStaged(changes);
     this.notes = notes;
     for (const [name, value] of changes) if (!value) this.sizes.delete(name);
     if (pages.size > 0) this.recent = pages;
@@ -171,14 +175,31 @@ export class Store {
     return Object.fromEntries(await Promise.all(DRAFT_PARTS.map(read)));
   }
 
-  async saveDraft({ part, key, value }: Args<"draft">): Promise<void> {
-    const name = `${part}/${key}`;
-    if (value || this.vault.has(name)) await this.vault.save(new Map([[name, value]]));
+  /** A sent draft goes as its message is queued, so that one of them is always there. */
+  stageDraft(part: DraftPart, key: string, value: Bytes | null) {
+    this.staged.set(`${part}/${key}`, value);
   }
 
-  /** It goes in the same transaction as its message is queued, so that one of them is always there. */
-  dropSentDraft(part: DraftPart, key: string) {
-    this.sentDrafts.push(`${part}/${key}`);
+  /** The ratchet as the last run left it. */
+  async savedRatchet(): Promise<Ratchet | null> {
+    const saved = await this.vault.read(RATCHET);
+    return saved && JSON.parse(new TextDecoder().decode(saved));
+  }
+
+  /** The next save ends the log up to this record. With none, it ends all of it, and begins another. */
+  stageRatchet(taken?: number): Ratchet {
+    this.ratchet = taken === undefined ? newRatchet() : advance(this.ratchet, taken + 1);
+    this.staged.set(RATCHET, new TextEncoder().encode(JSON.stringify(this.ratchet)));
+    return this.ratchet;
+  }
+
+  /** The device must have no batch left to save, or a draft could go before its message is queued. */
+  saveStaged = () => this.saveWithStaged(new Map());
+
+  private async saveWithStaged(changes: Map<string, Bytes | null>) {
+    const staged = [...this.staged].filter(([name, value]) => value || this.vault.has(name));
+    this.staged.clear();
+    if (changes.size + staged.length > 0) await this.vault.save(new Map([...changes, ...staged]));
   }
 
   /** The file of the message at a position, if it is here. */

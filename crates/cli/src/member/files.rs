@@ -81,7 +81,7 @@ pub(super) async fn save(Save { which, number, to }: Save, session: &Session) ->
     // The time allowed is for the relays, not for this device's own disk.
     let bytes = match client.kept_file(position).await? {
         Some(bytes) => bytes,
-        None => session.ask(client.file(position)).await?,
+        None => session.ask(client.prefetch_file(position)).await?,
     };
     let path = if to.is_dir() {
         write_in(&to, &file.safe_name(), &bytes)
@@ -89,7 +89,7 @@ pub(super) async fn save(Save { which, number, to }: Save, session: &Session) ->
         write_new(&to, &bytes).map(|()| to.clone())
     };
     let path = path.with_context(|| format!("cannot save to {}", to.display()))?;
-    client.mark_shown(group, [position..=position]).await?;
+    client.mark_opened(group, position).await?;
     let shown = path.display().to_string();
     session.say(json!({ "path": shown, "size": bytes.len() }), format!("Saved {shown}"))
 }

@@ -95,12 +95,12 @@ async fn print(group: GroupId, items: impl Iterator<Item = Item>, session: &Sess
             "reply_to": said.reply_to,
             "reactions": said.reactions,
         });
-        if said.is_unshown() && showing::withholds(session) {
+        if showing::starts(said) && showing::withholds(session) {
             session.options.say_aside(showing::WITHHELD)?;
             continue;
         }
         session.say(object, text::said(item.time_ms, said))?;
-        if said.is_unshown() {
+        if showing::starts(said) {
             showing::start(session, group, item.position).await?;
         }
     }

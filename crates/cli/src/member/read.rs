@@ -113,7 +113,7 @@ impl Printer<'_> {
         session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())?;
         self.printed = position;
         // The next line may never be printed, if the command is interrupted.
-        if entry.has_lifetime() {
+        if entry.has_lifetime() && entry.file().is_none() {
             showing::start(session, self.group, position).await?;
         } else if self.start > 0
             && let Some(left_out) = self.unshown(entry).await?
@@ -131,7 +131,7 @@ impl Printer<'_> {
         };
         let Some(record) = record else { return Ok(None) };
         let item = self.session.client.message(self.group, record).await?;
-        Ok(item.filter(|it| it.said().is_some_and(|it| it.is_unshown())).map(|it| it.position))
+        Ok(item.filter(|it| it.said().is_some_and(showing::starts)).map(|it| it.position))
     }
 
     async fn mark(&self) -> Result<(), Error> {

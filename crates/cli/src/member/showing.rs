@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stderr, stdin, stdout};
 
 use anyhow::Result;
+use hawser_client::conversation::MessageView;
 use hawser_client::timeline::Position;
 use hawser_protocol::GroupId;
 
@@ -11,6 +12,11 @@ use super::session::Session;
 /// What is printed in place of words that are [withheld](withholds).
 pub(super) const WITHHELD: &str =
     "(a disappearing message, which is shown only on a terminal or with --json)";
+
+/// Whether printing a message would start its lifetime. A file's starts when it is saved.
+pub(super) fn starts(said: &MessageView) -> bool {
+    said.is_unshown() && said.file.is_none()
+}
 
 /// Whether the words of an unshown message are left out. A pager reads ahead of what it shows, so it
 /// would start lifetimes unseen. Any pipe that a person at a terminal has made may be one.

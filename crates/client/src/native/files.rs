@@ -87,7 +87,18 @@ impl Client {
     }
 
     /// The file of the message at this position, from this device's copy or else from the relays.
+    /// If that message has been read and is to disappear, this starts its lifetime.
     pub async fn file(&self, position: Position) -> Result<Vec<u8>, Error> {
+        let (group, _) = self.attachment(position).await?;
+        let bytes = self.prefetch_file(position).await?;
+        if position <= self.preferences(group).await?.read {
+            self.mark_opened(group, position).await?;
+        }
+        Ok(bytes)
+    }
+
+    /// The same, but it starts no lifetime.
+    pub async fn prefetch_file(&self, position: Position) -> Result<Vec<u8>, Error> {
         let (group, file) = self.attachment(position).await?;
         let mut bytes = Vec::with_capacity(file.size as usize);
         for index in 0..file.parts().count() {

@@ -121,7 +121,7 @@ impl Client {
     }
 
     /// Starts the lifetime of each disappearing message of a group at these positions, unless it has
-    /// started. Call it when their words are shown.
+    /// started. Call it when their words are shown. One whose file has yet to be fetched is passed over.
     pub async fn mark_shown(
         &self,
         group: GroupId,
@@ -129,6 +129,11 @@ impl Client {
     ) -> Result<(), Error> {
         let positions = Vec::from_iter(positions);
         self.handle.read(move |store| store.mark_shown(group, positions, wall_ms())).await
+    }
+
+    /// The same for a message whose file the user has had.
+    pub async fn mark_opened(&self, group: GroupId, position: Position) -> Result<(), Error> {
+        self.handle.read(move |store| store.mark_opened(group, position, wall_ms())).await
     }
 
     /// The same for a message whose words went to something that may not show them, such as a pipe.

@@ -27,6 +27,14 @@ impl Store {
             .ok_or(Error::NoFile)
     }
 
+    /// Whether an entry describes a file of which some part is not here.
+    pub(super) fn lacks_file(&self, position: Position, entry: &Entry) -> Result<bool, Error> {
+        let Some(file) = entry.file() else { return Ok(false) };
+        let count = "SELECT count(*) FROM copies WHERE position = ?";
+        let parts: usize = self.db.query_one(count, [position], |row| row.get(0))?;
+        Ok(parts < file.parts().count())
+    }
+
     /// A damaged part counts as missing, so that it is fetched again.
     pub(in crate::native) fn copy(
         &self,

@@ -260,6 +260,7 @@ impl Store {
     }
 
     /// Starts the lifetimes of a group's messages in these ranges, where they have yet to start.
+    /// It passes over those whose files have yet to be fetched.
     pub(in crate::native) fn mark_shown(
         &self,
         group: GroupId,
@@ -267,7 +268,19 @@ impl Store {
         now_ms: u64,
     ) -> Result<(), Error> {
         let ranges = Vec::from_iter(ranges);
-        self.mending(|| self.start_timers(group, &ranges, |it| it.shown(now_ms)))
+        self.mending(|| self.start_timers(group, &ranges, false, |it| it.shown(now_ms)))
+    }
+
+    /// The same for one whose file the user has had, whether or not a copy was kept.
+    pub(in crate::native) fn mark_opened(
+        &self,
+        group: GroupId,
+        position: Position,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        self.mending(|| {
+            self.start_timers(group, &[position..=position], true, |it| it.shown(now_ms))
+        })
     }
 
     /// The same for one whose words were [passed on](Timer::passed_on).
@@ -277,13 +290,16 @@ impl Store {
         position: Position,
         now_ms: u64,
     ) -> Result<(), Error> {
-        self.mending(|| self.start_timers(group, &[position..=position], |it| it.passed_on(now_ms)))
+        self.mending(|| {
+            self.start_timers(group, &[position..=position], false, |it| it.passed_on(now_ms))
+        })
     }
 
     fn start_timers(
         &self,
         group: GroupId,
         ranges: &[RangeInclusive<Position>],
+        is_opened: bool,
         start: impl Fn(Timer) -> Timer,
     ) -> Result<(), Error> {
         let mut parts = BTreeMap::<BlockId, Vec<_>>::new();
@@ -300,6 +316,8 @@ impl Store {
             let ranges = parts.range(..=(group, position)).next_back().map(|(_, ranges)| ranges);
             if slot.timer.is_some_and(Timer::is_unshown)
                 && ranges.into_iter().flatten().any(|it| it.contains(&position))
+                && (is_opened
+                    || !self.lacks_file(position, &editor.messages.entry(group, position)?)?)
             {
                 let timer = slot.timer.map(&start);
                 editor.messages.index.set(group, position, Some(MessageSlot { timer, ..slot }))?;
