@@ -156,6 +156,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A storage limit trims the oldest entries, and leaves a gap](decisions/a-limit-trims-the-oldest.md)
 - [A backlog is decrypted ahead, and verified in batches on other threads](decisions/a-backlog-is-read-ahead.md)
 - [A disappearing message's lifetime starts when it is shown](decisions/lifetimes-start-when-shown.md)
+- [The page logs its words before the worker has them](decisions/the-page-logs-its-words.md) (WF3)
 - [A message waits for the additions that were asked for before it](decisions/messages-wait-for-additions.md)
 - [A file keeps its place among its sender's messages](decisions/a-file-keeps-its-place.md)
 - [One tab holds the keys, and the database fences out the rest](decisions/one-tab-holds-the-keys.md)
@@ -1037,6 +1038,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WP10: Somebody who has been removed is shown wrong details](bugs/wp10-somebody-who-has-been-removed-is-shown.md)
 - [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md)
 - [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md)
+- [WF2: A disappearing photo or file was erased before it had been fetched](bugs/wf2-a-file-disappeared-before-it-had-come.md)
 - [WT1: Messages disappeared unread in a browser](bugs/wt1-messages-disappeared-unread.md)
 - [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md)
 - [WT3: A double tap cancelled two messages](bugs/wt3-a-double-tap-cancelled-two-messages.md)
