@@ -115,6 +115,8 @@ class OpenIntent {
   save = () => {
     clearTimeout(this.timer);
     this.timer = undefined;
+    // That would put back one that may just have been sent.
+    if (this.sending && !this.current.get()) return;
     const json = this.encoded();
     const saving = call("draft", { part: "intent", key: this.group, value: encode(json) });
     saving.then(() => (this.saved = json), console.warn);
