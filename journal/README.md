@@ -1039,6 +1039,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WP11: Two members are shown different lists of epochs](bugs/wp11-two-members-are-shown-different-lists-of.md)
 - [WP12: Several small displays about people are wrong](bugs/wp12-several-small-displays-about-people-are-wrong.md)
 - [WF2: A disappearing photo or file was erased before it had been fetched](bugs/wf2-a-file-disappeared-before-it-had-come.md)
+- [WF4, WF7, WF8, WF10, WF11, WF13: Six screens of the web app were not true](bugs/wf4-screens-that-were-not-true.md)
+- [WF16: A device that its browser had evicted was said to be kept](bugs/wf16-an-evicted-device-was-said-to-be-kept.md)
 - [WT1: Messages disappeared unread in a browser](bugs/wt1-messages-disappeared-unread.md)
 - [WT2: A queued message that is corrected loses its place in the order](bugs/wt2-a-queued-message-that-is-corrected-loses.md)
 - [WT3: A double tap cancelled two messages](bugs/wt3-a-double-tap-cancelled-two-messages.md)

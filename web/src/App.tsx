@@ -14,6 +14,7 @@ import { Confirm } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
 import { Toasts, toast } from "./parts/Toasts";
 import { Blocked } from "./screens/Blocked";
+import { Broken } from "./screens/Broken";
 import { Details } from "./screens/Details";
 import { Devices } from "./screens/Devices";
 import { Doubt } from "./screens/Doubt";
@@ -69,30 +70,7 @@ function Gate() {
         </Splash>
       );
     case "broken":
-      return (
-        <Splash
-          title="Hawser had to stop"
-          text={`${sentence(standing.why)} Nothing has been deleted.`}
-        >
-          <button className="primary" onClick={() => start()}>
-            Start again
-          </button>
-          {standing.full && (
-            <button className="quiet" onClick={() => start("offline")}>
-              Open offline, to delete messages
-            </button>
-          )}
-          <Confirm
-            className="quiet danger"
-            title="Erase this device?"
-            text="Do this only if starting again never works. Its keys and messages are deleted for good, and you will need a new invitation. It stays in its groups until another device of yours, or your operator, revokes it."
-            verb="Erase"
-            onConfirm={() => start("erase")}
-          >
-            Erase this device
-          </Confirm>
-        </Splash>
-      );
+      return <Broken {...standing} />;
     case "empty":
       return <Welcome />;
     case "running":
@@ -280,7 +258,13 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   const position = (part === "at" && Number(at)) || null;
   return (
     <>
-      <Chat key={position} me={me} group={group} at={position} />
+      <Chat
+        key={position}
+        me={me}
+        group={group}
+        at={position}
+        isHit={Boolean(position && words.trim())}
+      />
       {part === "record" && <SeekRecord group={id} record={Number(at)} read={group.read} />}
     </>
   );

@@ -435,7 +435,7 @@ export type News =
 export type Start = "wait" | "steal" | "erase" | "offline";
 
 export type Order =
-  | { order: "start"; how: Start }
+  | { order: "start"; how: Start; hadDevice: boolean }
   | { order: "network" }
   | { order: "shown" }
   | { order: "log"; records: Sealed[] }

@@ -82,6 +82,11 @@ export class Harbor {
     if (relay.kill("SIGKILL")) await once(relay, "exit");
   }
 
+  /** Hangs every relay with its connections open, or wakes it. */
+  signal(signal: "SIGSTOP" | "SIGCONT") {
+    this.relays.forEach((relay) => relay.kill(signal));
+  }
+
   /** Restarts each relay in turn, with this much of its disk kept from messages. */
   async reserve(mib: number) {
     for (const name of RELAYS) {

@@ -161,6 +161,11 @@ impl Connection {
         self.stall.is_some()
     }
 
+    /// When the relay that accepted the device counts as silent, unless it is heard. Its link is kept.
+    pub(crate) fn silent_ms(&self) -> Option<u64> {
+        self.keepalive.silent_ms().filter(|_| self.ready)
+    }
+
     pub(crate) fn is_current(&self, link: LinkId) -> bool {
         self.current.is_some_and(|current| current.id == link)
     }

@@ -48,6 +48,9 @@ pub(crate) struct Context {
     pub(crate) reach: Reach,
     /// Whether a relay has accepted the device. If not, there is no point in making requests.
     pub(crate) connected: bool,
+    /// Whether its relay has long been silent. No further message is then posted, so that the user
+    /// can still correct or cancel it.
+    pub(crate) is_relay_silent: bool,
     /// How much longer than usual the relay has said that its answers may take.
     pub(crate) busy_ms: u64,
     /// Whether a Turn would probably lapse before a commit came back over the current link.

@@ -187,6 +187,7 @@ impl Device {
                 hello_ms: 0,
                 reach: Default::default(),
                 connected: false,
+                is_relay_silent: false,
                 busy_ms: 0,
                 has_slow_link: false,
                 page_bytes: 0,
@@ -400,6 +401,7 @@ impl Device {
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
         self.notice_disconnection();
+        self.notice_silence();
         for (device, denial) in self.account.take_refused() {
             for (id, group) in &mut self.groups {
                 group.revocation_refused(device, &denial, &mut self.cx.scope(*id));
@@ -478,6 +480,7 @@ impl Device {
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
         self.wake_by(self.connection.deadline());
+        self.wake_by(self.connection.silent_ms().filter(|_| !self.cx.is_relay_silent));
         let reach = &mut self.cx.reach;
         (reach.link, reach.links_made) = self.connection.link_numbers();
         reach.challenged_ms = self.connection.challenged_ms;
@@ -535,6 +538,16 @@ impl Device {
             self.cx.connected = false;
             self.cx.output.drop_requests();
             self.cx.output.event(Event::Disconnected);
+        }
+    }
+
+    fn notice_silence(&mut self) {
+        let is_silent = self.connection.silent_ms().is_some_and(|it| it <= self.cx.now_ms);
+        if std::mem::replace(&mut self.cx.is_relay_silent, is_silent) != is_silent
+            && self.cx.connected
+        {
+            self.cx.output.event(Event::Stalled(self.serving_relay().is_none()));
+            self.stirred.extend(&self.unsettled);
         }
     }
 

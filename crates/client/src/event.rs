@@ -42,7 +42,7 @@ pub enum Event {
     },
     /// The connection is gone. Unless it was told to go offline, the device is making another.
     Disconnected,
-    /// Its relay has lost touch with the others, or is in touch again. See [`Device::serving_relay`].
+    /// Its relay has lost touch with the others or fallen silent, or that has ended. See [`Device::serving_relay`].
     ///
     /// [`Device::serving_relay`]: crate::Device::serving_relay
     Stalled(bool),

@@ -24,7 +24,7 @@ pub enum Wait {
     RolledBack,
     /// The group has been set aside, as for [trouble](crate::GroupView::trouble).
     Paused,
-    /// No relay has accepted the device.
+    /// No relay has accepted the device, or the one that has is silent.
     Offline,
     /// The relays have yet to save the group.
     Creation,

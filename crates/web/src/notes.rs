@@ -41,6 +41,8 @@ pub(crate) struct Notes {
     pub(crate) failures: BTreeMap<Position, String>,
     /// The queued messages that wait because the user is correcting them, each after its group.
     pub(crate) correcting: BTreeSet<(String, MessageId)>,
+    /// By group. Each unread mention up to this position has been on the screen.
+    pub(crate) mentions_seen: BTreeMap<String, Position>,
     pub(crate) deleted: DeletedGroups,
     pub(crate) abandoned: AbandonedGroups,
     /// Whether the last relay that served the device had no key for pushes.

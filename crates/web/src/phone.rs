@@ -130,6 +130,30 @@ impl Phone {
         Ok(sent)
     }
 
+    /// The mention at a position has been on the screen. That counts if all before it have been too.
+    pub(crate) fn see_mention(
+        &mut self,
+        group: GroupId,
+        position: Position,
+    ) -> Result<(), Missing> {
+        self.history.mark_mention_seen(group, position);
+        let seen = self.notes.mentions_seen.entry(group.to_string()).or_default();
+        if self.history.next_mention(group, *seen)? == Some(position) {
+            *seen = position.max(*seen);
+        }
+        Ok(())
+    }
+
+    /// Whether a group has a mention that has been neither read nor seen.
+    pub(crate) fn is_mentioned(&self, group: GroupId) -> Result<bool, Missing> {
+        match self.notes.mentions_seen.get(&group.to_string()) {
+            Some(&seen) if seen > self.notes.preferences(group).read => {
+                Ok(self.history.next_mention(group, seen)?.is_some())
+            }
+            _ => Ok(self.history.unread(group).mentioned),
+        }
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         // A fetch ends between batches, and its copy needs one.
         let copies = (!self.files.copies.is_empty()).then_some(0);

@@ -24,7 +24,7 @@ const REACTORS: usize = 200;
 /// A search that must read from the store more often than this shows its hits as they come.
 const QUIET_STEPS: usize = 1;
 
-pub(crate) fn overview(phone: &Phone) -> Value {
+pub(crate) fn overview(phone: &Phone) -> Result<Value, Missing> {
     let device = &phone.device;
     let latest = |group: &GroupView| {
         let item = phone.history.latest(group.id());
@@ -40,7 +40,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
     let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
     groups.sort_by_cached_key(latest);
     let copies_bytes: u64 = phone.counted_copies().iter().map(|(_, bytes)| bytes).sum();
-    json!({
+    Ok(json!({
         "person": device.person(),
         "device": device.id().to_string(),
         "federation": device.federation().name,
@@ -67,8 +67,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "limitBytes": phone.notes.limit_bytes,
         "push": rows::push(device, &phone.notes),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
-        "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
-    })
+        "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Result<Value, Missing>>()?,
+    }))
 }
 
 /// Why the relays will not have the device until it or they are updated.
@@ -81,14 +81,14 @@ fn lasting_rejection(device: &Device) -> Option<&str> {
     device.rejection().filter(|_| version_mismatch(device).is_none()).map(|it| &*it.detail)
 }
 
-fn summary(phone: &Phone, group: GroupView) -> Value {
+fn summary(phone: &Phone, group: GroupView) -> Result<Value, Missing> {
     let (me, preferences) = (phone.device.person(), phone.notes.preferences(group.id()));
     let unread = phone.history.unread(group.id());
     let queued = Queued::of(&phone.device, group.id());
     let id = group.id().to_string();
     let failures = phone.notes.failures.iter().filter(|it| *it.1 == id).map(|it| *it.0);
     let days = phone.device.retention().target_days();
-    json!({
+    Ok(json!({
         "id": id,
         "failure": failures.max(),
         "name": group.name(),
@@ -99,17 +99,19 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "trouble": group.trouble().map(ToString::to_string),
         "muted": preferences.muted,
         "unread": unread.count,
-        "mentioned": unread.mentioned,
+        "mentioned": phone.is_mentioned(group.id())?,
         "unsent": group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
         "keys": phone.progress(group.id(), Task::Keys),
         "backlog": phone.backlogs.get(&group.id()),
         "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
-    })
+    }))
 }
 
-pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
-    let Some(group) = phone.device.group(id) else { return Value::Null };
-    let (mut about, preferences) = (summary(phone, group), phone.notes.preferences(id));
+pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Value, Missing> {
+    let Some(group) = phone.device.group(id) else { return Ok(Value::Null) };
+    let (mut about, preferences) = (summary(phone, group)?, phone.notes.preferences(id));
+    // The chat marks its count of unread messages, which includes the mentions that have been seen.
+    about["mentioned"] = phone.history.unread(id).mentioned.into();
     about["topic"] = group.topic().into();
     let people = people(group);
     let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
@@ -126,7 +128,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["departed"] = has_left(&phone.device, group).into();
     about["read"] = preferences.read.into();
     about["lifetimeS"] = preferences.lifetime_s.into();
-    about
+    Ok(about)
 }
 
 /// The codes of a group's latest epochs, from this one on.

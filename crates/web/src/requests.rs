@@ -281,8 +281,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Ok(Value::Null)
         };
     Ok(match request {
-        Request::Overview {} => queries::overview(phone),
-        Request::Group { group } => queries::group(phone, group.parse()?),
+        Request::Overview {} => queries::overview(phone)?,
+        Request::Group { group } => queries::group(phone, group.parse()?)?,
         Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
         Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
@@ -468,7 +468,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::SawMention { group, position } => {
-            phone.history.mark_mention_seen(group.parse()?, position);
+            phone.see_mention(group.parse()?, position)?;
             Value::Null
         }
         Request::Mute { group, muted } => {

@@ -3,6 +3,7 @@
 
 import type { Bytes, DraftPart } from "../model";
 import { savedDrafts, standing } from "./device";
+import { Signal } from "./signal";
 
 /** The longest that typing goes unsaved. */
 export const SAVE_MS = 500;
@@ -14,6 +15,13 @@ interface Part {
   /** If this fails the page still has everything, and leaving it asks first. */
   save(): void;
 }
+
+/** Goes up whenever this tab or another finds that the browser holds no device. */
+export const erasures = new Signal(0);
+const tabs = new BroadcastChannel("hawser-erased");
+const forget = () => erasures.set(erasures.get() + 1);
+tabs.onmessage = forget;
+standing.subscribe(() => standing.get().is === "empty" && (forget(), tabs.postMessage(null)));
 
 export const encode = (text: string) => (text ? new TextEncoder().encode(text) : null);
 export const decode = (bytes?: Bytes) => new TextDecoder().decode(bytes);
@@ -32,7 +40,7 @@ export function byGroup<T extends Part>(name: DraftPart, make: (group: string) =
     for (const key of Object.keys(saved)) of(key.split("/")[0]);
     for (const part of all()) part.restore(saved);
   });
-  standing.subscribe(() => standing.get().is === "empty" && parts.clear());
+  erasures.subscribe(() => parts.clear());
   document.addEventListener("visibilitychange", () => unsaved().forEach((it) => it.save()));
   addEventListener("beforeunload", (event) => {
     for (const part of unsaved()) (part.save(), event.preventDefault());

@@ -13,6 +13,7 @@ import type {
   Standing,
   Start,
 } from "../model";
+import { hadDevice, noteErasure, noteStanding } from "./eviction";
 import { log, readLog, restartLog, unlog } from "./logging";
 import { Signal } from "./signal";
 
@@ -34,6 +35,7 @@ const post = (order: Order) => worker?.postMessage(order);
 /** Starts the worker afresh. */
 export function start(how: Start = "wait") {
   worker?.terminate();
+  if (how === "erase") noteErasure();
   stand({ is: "starting" });
   worker = new Worker(new URL("../worker/main.ts", import.meta.url), { type: "module" });
   worker.onerror = () => stand({ is: "broken", why: "part of the app did not load" });
@@ -48,11 +50,12 @@ export function start(how: Start = "wait") {
     }
     if (data.some(({ news }) => news === "changed")) changes.set(changes.get() + 1);
   };
-  post({ order: "start", how });
+  post({ order: "start", how, hadDevice: hadDevice() });
 }
 
 function stand(now: Standing) {
   if (now.is !== "running") awaited.forEach((end) => end({ error: STOPPED }));
+  noteStanding(now);
   standing.set(now);
 }
 

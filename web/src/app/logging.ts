@@ -12,8 +12,8 @@ let ratchet: Ratchet | undefined;
 const nameOf = (number: number) => `${PREFIX}${TAB}/${number}`;
 const names = () => Object.keys(localStorage).filter((name) => name.startsWith(PREFIX));
 
-/** The words still reach the worker if `localStorage` is full or forbidden. */
-function ifPossible<T>(work: () => T): T | undefined {
+/** The app works on if `localStorage` is full or forbidden. */
+export function ifPossible<T>(work: () => T): T | undefined {
   try {
     return work();
   } catch (error) {

@@ -49,7 +49,8 @@ export const gist = ({ text, file }: Pick<Message, "text" | "file">) =>
 export const title = ({ name, unverifiedName }: Summary) =>
   name || (unverifiedName ? `Name not verified: ${unverifiedName}` : "New group");
 
-export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+export const sentence = (text: string) =>
+  `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
 
 /** A relay chooses the time, and may choose one that no calendar has. */
 const date = (timeMs: number) => new Date(Math.min(timeMs, 8e15));

@@ -32,8 +32,16 @@ const STATUS: Partial<Record<Group["status"], string>> = {
   removed: "You are not a member",
 };
 
+interface Props {
+  me: Overview;
+  group: Group;
+  at: number | null;
+  /** Whether that is a hit of the group's own search, to which Back then returns. */
+  isHit: boolean;
+}
+
 /** A group's conversation, opened at a position or else where the reader left off. */
-export function Chat({ me, group, at }: { me: Overview; group: Group; at: number | null }) {
+export function Chat({ me, group, at, isHit }: Props) {
   const [chosen, setChosen] = useState<Message | null>(null);
   const [sent, setSent] = useState(0);
   useClearing(group.id);
@@ -52,7 +60,11 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
   return (
     <>
       <header className="bar">
-        <a className="icon narrow" href="#/" aria-label="Back">
+        <a
+          className="icon narrow"
+          href={isHit ? `#/group/${group.id}/search` : "#/"}
+          aria-label="Back"
+        >
           <ChevronLeft />
         </a>
         <a className="title" href={`#/group/${group.id}/details`} title="Group details">

@@ -53,6 +53,7 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
   const send = () => {
     if (!ready) return;
     const [words, record] = [{ group: group.id, text: text.trim() }, intent?.message.record];
+    if (editing && words.text === intent.message.text) return open.cancel();
     if (editing) return open.send(attempt(call("edit", { ...words, record: record! })));
     onSent();
     return open.send(post({ ...words, replyTo: record }));

@@ -4,6 +4,8 @@
 // A group is read while the view follows its end. So the view stops following rather than scroll
 // past a message that the reader has had no time to see. After a jump past unread messages, it is read
 // only once the reader has gone back to them, or has chosen to pass them.
+//
+// But a reader who writes during a backlog stays with her message, and what rushes past stays unread.
 
 import { ArrowDown, ArrowUp, AtSign } from "lucide-react";
 import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
@@ -13,6 +15,7 @@ import { useNames } from "../app/names";
 import { isInSight, watchSight } from "../app/sight";
 import { day, sameDay } from "../app/words";
 import type { Group, Message, Row } from "../model";
+import { Rushing } from "../parts/Shown";
 import { Announcer } from "./Announcer";
 import { useMention, usePlace } from "./reading";
 import { Bubble, continues, Remark } from "./Rows";
@@ -56,6 +59,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   /** The reader has seen all up to here, or has chosen to pass it. */
   const seen = useRef(group.unread > 0 ? group.read : (group.last?.position ?? 0));
   const see = (position = 0) => void (seen.current = Math.max(seen.current, position));
+  const [isRushing, setIsRushing] = useState(false);
   const last = stretch?.rows.at(-1)?.position ?? 0;
   const backlog = usePlace(group);
   const mention = useMention(group.id, view, stretch);
@@ -79,7 +83,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
     const hasUnreadAbove =
       (stretch.earlier && stretch.rows[0].position > group.read) ||
       stretch.rows.slice(0, index).some((it) => it.position > group.read && isIncoming(it));
-    if (!hasUnreadAbove) setIsAhead(false);
+    if (!hasUnreadAbove && !isRushing) setIsAhead(false);
     if (ended && anchor.current) see(last);
     if (!ended && (index > 0 || !stretch.earlier))
       backlog.scrolled(stretch.rows[index - 1]?.position ?? 0);
@@ -119,6 +123,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
 
   const stopAtUnseen = () => {
     if (anchor.current || !stretch || stretch === stale.current) return;
+    if (isRushing) see(last);
     const index = stretch.rows.findIndex((it) => it.position > seen.current && isIncoming(it));
     const isCutOff = stretch.earlier && stretch.rows[0].position > seen.current;
     const { scrollHeight, clientHeight } = view.current!;
@@ -139,6 +144,15 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
   };
   // A view that follows the end passes nothing by staying there.
   useEffect(() => void (sent > sentBefore && (anchor.current ? skipTo : jump)(null)), [sent]);
+  const writesInBacklog = sent > sentBefore && Boolean(group.backlog);
+  const rush = () => (setIsRushing(true), setIsAhead(true));
+  useEffect(() => void (writesInBacklog && rush()), [sent]);
+  useEffect(
+    () => void (writesInBacklog && group.unsent > 0 && following && rush()),
+    [writesInBacklog],
+  );
+  const hasCaughtUp = !group.backlog && last >= (group.last?.position ?? 0);
+  useEffect(() => void (hasCaughtUp && setIsRushing(false)), [hasCaughtUp]);
   useEffect(() => {
     const resizing = new ResizeObserver(() => view.current && place());
     resizing.observe(view.current!);
@@ -171,38 +185,40 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
       >
         {/* A queued message's buttons appear late, and must come into view. */}
         <div className="rows" onAnimationEnd={place}>
-          {stretch?.rows.map((row, index) => {
-            const before = stretch.rows[index - 1] as Row | undefined;
-            const dawn = before ? !sameDay(before.timeMs, row.timeMs) : !stretch.earlier;
-            const fresh =
-              firstUnread !== null &&
-              before &&
-              before.position < firstUnread &&
-              row.position >= firstUnread;
-            return (
-              <Fragment key={row.position}>
-                {dawn && <p className="day">{day(row.timeMs)}</p>}
-                {fresh && <p className="fresh">New messages</p>}
-                <div
-                  data-position={row.position}
-                  className={row.position === marked ? "marked" : undefined}
-                >
-                  {row.kind === "message" ? (
-                    <Bubble
-                      message={row}
-                      opens={Boolean(fresh) || dawn || !continues(before, row)}
-                      name={names.get(row.from)}
-                      group={group.id}
-                      {...{ posting, onChoose }}
-                      onJump={skipTo}
-                    />
-                  ) : (
-                    <Remark notice={row} group={group.id} posting={posting} />
-                  )}
-                </div>
-              </Fragment>
-            );
-          })}
+          <Rushing value={isRushing && following}>
+            {stretch?.rows.map((row, index) => {
+              const before = stretch.rows[index - 1] as Row | undefined;
+              const dawn = before ? !sameDay(before.timeMs, row.timeMs) : !stretch.earlier;
+              const fresh =
+                firstUnread !== null &&
+                before &&
+                before.position < firstUnread &&
+                row.position >= firstUnread;
+              return (
+                <Fragment key={row.position}>
+                  {dawn && <p className="day">{day(row.timeMs)}</p>}
+                  {fresh && <p className="fresh">New messages</p>}
+                  <div
+                    data-position={row.position}
+                    className={row.position === marked ? "marked" : undefined}
+                  >
+                    {row.kind === "message" ? (
+                      <Bubble
+                        message={row}
+                        opens={Boolean(fresh) || dawn || !continues(before, row)}
+                        name={names.get(row.from)}
+                        group={group.id}
+                        {...{ posting, onChoose }}
+                        onJump={skipTo}
+                      />
+                    ) : (
+                      <Remark notice={row} group={group.id} posting={posting} />
+                    )}
+                  </div>
+                </Fragment>
+              );
+            })}
+          </Rushing>
           {stretch && !stretch.later && <Unsent group={group} unsent={stretch.unsent} />}
         </div>
       </div>

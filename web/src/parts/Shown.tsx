@@ -1,4 +1,4 @@
-import { useEffect, useRef } from "react";
+import { createContext, useContext, useEffect, useRef } from "react";
 import { call } from "../app/device";
 import { isInSight, watchSight } from "../app/sight";
 
@@ -30,12 +30,17 @@ export function whenSeen(element: Element, onSeen: () => unknown) {
   };
 }
 
+/** Whether messages are passing through the view too fast to be read. */
+export const Rushing = createContext(false);
+
 /** Starts a disappearing message's lifetime, once the bubble around this can be read. */
 export function Shown({ group, position }: { group: string; position: number }) {
   const marker = useRef<HTMLSpanElement>(null);
+  const isRushing = useContext(Rushing);
   useEffect(() => {
+    if (isRushing) return;
     const tell = () => call("shown", { group, position }).catch(console.warn);
     return whenSeen(marker.current!.closest(".bubble")!, tell);
-  }, [group, position]);
+  }, [group, position, isRushing]);
   return <span ref={marker} hidden />;
 }

@@ -1,8 +1,8 @@
-import { Ban, ChevronRight, Copy, Pencil, Plus, Smartphone, Trash2 } from "lucide-react";
+import { Ban, ChevronRight, Copy, Pencil, Plus, ShieldX, Smartphone, Trash2 } from "lucide-react";
 import { type FormEvent, useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { linkTo } from "../app/route";
-import { count, moment } from "../app/words";
+import { count, moment, sentence } from "../app/words";
 import type { Overview, OwnDevice } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { NotificationSwitch } from "../parts/Notifications";
@@ -13,6 +13,60 @@ import { StorageLimit } from "../parts/StorageLimit";
 import { attempt, toast } from "../parts/Toasts";
 
 export function Devices({ me }: { me: Overview }) {
+  return (
+    <Page title="You and your devices" back="">
+      <div className="portrait">
+        <Avatar name={me.person} kind="large" />
+        <h2>{me.person}</h2>
+        <p>
+          {me.federation} ·{" "}
+          {me.relay
+            ? `connected to ${me.relay}`
+            : me.revoked
+              ? "can no longer connect"
+              : "not connected"}
+        </p>
+      </div>
+      {me.revoked ? <Revoked me={me} /> : <Valid me={me} />}
+    </Page>
+  );
+}
+
+/** It no longer hears of its person's devices, and can change nothing but what it stores. */
+function Revoked({ me }: { me: Overview }) {
+  return (
+    <>
+      <p className="banner alarm">
+        <ShieldX size={18} /> {sentence(me.rejection ?? "this device has been revoked")} You can
+        still read what it has. To use Hawser here again, erase it, and then link it from another
+        device or use a new invitation.
+      </p>
+      <div className="card">
+        <NotificationSwitch me={me} />
+        <StorageLimit me={me} />
+      </div>
+      <Erase text="Its keys and messages are deleted for good." />
+    </>
+  );
+}
+
+function Erase({ text }: { text: string }) {
+  return (
+    <div className="card">
+      <Confirm
+        className="item danger"
+        title="Erase this device?"
+        text={text}
+        verb="Erase"
+        onConfirm={() => attempt(call("erase", {}))}
+      >
+        <Trash2 /> Erase this device
+      </Confirm>
+    </div>
+  );
+}
+
+function Valid({ me }: { me: Overview }) {
   const [offer, setOffer] = useState<{ code: string; passcode: string; invitation: string }>();
   const own = me.devices.find(({ device }) => device === me.device);
   const others = me.devices.filter(({ device }) => device !== me.device);
@@ -23,14 +77,7 @@ export function Devices({ me }: { me: Overview }) {
     [linked],
   );
   return (
-    <Page title="You and your devices" back="">
-      <div className="portrait">
-        <Avatar name={me.person} kind="large" />
-        <h2>{me.person}</h2>
-        <p>
-          {me.federation} · {me.relay ? `connected to ${me.relay}` : "not connected"}
-        </p>
-      </div>
+    <>
       <DisplayName key={me.displayName} saved={me.displayName} />
       <h3>Devices</h3>
       {others.length > 0 && groups === 0 && (
@@ -70,17 +117,9 @@ export function Devices({ me }: { me: Overview }) {
           <ChevronRight />
         </a>
       </div>
-      <div className="card">
-        <Confirm
-          className="item danger"
-          title="Erase this device?"
-          text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation, and must be added to your groups again."}`}
-          verb="Erase"
-          onConfirm={() => attempt(call("erase", {}))}
-        >
-          <Trash2 /> Erase this device
-        </Confirm>
-      </div>
+      <Erase
+        text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation, and must be added to your groups again."}`}
+      />
       {offer && (
         <Offer
           link={linkTo(offer.code)}
@@ -88,7 +127,7 @@ export function Devices({ me }: { me: Overview }) {
           onClose={() => setOffer(undefined)}
         />
       )}
-    </Page>
+    </>
   );
 }
 
@@ -175,7 +214,9 @@ function DeviceName(props: { device: string; saved: string; onClose: () => void 
             onChange={({ target }) => setName(target.value)}
           />
         </label>
-        <small>Only the device that you are using shows it.</small>
+        <small>
+          Only the device that you are using shows it. Your operator knows it as {device}.
+        </small>
         <button className="primary">Save</button>
       </form>
     </Sheet>

@@ -1,4 +1,5 @@
 import { useEffect, useState } from "react";
+import { erasures } from "../app/composing";
 import { start } from "../app/device";
 import { drafts } from "../app/drafts";
 import { DEVICE_LOCK } from "../model";
@@ -26,7 +27,7 @@ export function Elsewhere() {
           .join("\n")
           .trim(),
       );
-    const stops = drafts.all().map((it) => it.typed.subscribe(show));
+    const stops = [erasures, ...drafts.all().map((it) => it.typed)].map((it) => it.subscribe(show));
     show();
     return () => (clearInterval(timer), stops.forEach((stop) => stop()));
   }, []);

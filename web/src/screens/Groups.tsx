@@ -60,7 +60,7 @@ export function Groups({ me, current, alone, searching }: Props) {
       <SearchBox label="Search" value={words} onChange={setWords} />
       <div className="scroll">
         {words.trim() ? (
-          <Results me={me} words={words.trim()} shown={alone || WIDE.matches} />
+          <Results key={words.trim()} me={me} words={words.trim()} shown={alone || WIDE.matches} />
         ) : me.groups.length > 0 ? (
           me.groups.map((group) => (
             <Line key={group.id} group={group} current={group.id === current} />

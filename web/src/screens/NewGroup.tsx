@@ -1,7 +1,7 @@
 import { useState } from "react";
-import { call } from "../app/device";
+import { call, useQuery } from "../app/device";
 import { go } from "../app/route";
-import { count } from "../app/words";
+import { count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Page, Switch } from "../parts/Page";
 import { Picker } from "../parts/Picker";
@@ -52,6 +52,7 @@ export function NewGroup({ me }: { me: Overview }) {
 
 export function AddPeople({ me, group }: { me: Overview; group: Group }) {
   const [people, setPeople] = useState<string[]>([]);
+  const present = useQuery("presence", { group: group.id, people })?.present ?? [];
   const add = async () =>
     (await attempt(call("add", { group: group.id, people }))) && go(`group/${group.id}`);
   const footer = (
@@ -64,6 +65,9 @@ export function AddPeople({ me, group }: { me: Overview; group: Group }) {
       <p className="hint">
         They join with all their devices, and can read only what is sent afterwards.
       </p>
+      <div role="status">
+        {present.length > 0 && <p className="hint">Already in this group: {some(present)}</p>}
+      </div>
       <Picker me={me} chosen={people} onChange={setPeople} />
     </Page>
   );

@@ -17,7 +17,9 @@ export function GroupSearch({ me, group, words, onType }: Props) {
   return (
     <Page title={`Search ${title(group)}`} back={`group/${group.id}`}>
       <SearchBox label="Search this group" value={words} onChange={onType} />
-      {words.trim() && <GroupHits me={me} group={group.id} words={words.trim()} />}
+      {words.trim() && (
+        <GroupHits key={words.trim()} me={me} group={group.id} words={words.trim()} />
+      )}
     </Page>
   );
 }
@@ -66,6 +68,7 @@ export function Hits({
           </span>
         </a>
       ))}
+      {!hits && <p className="hint">Searching…</p>}
       {searching && <p className="hint">Looking further back…</p>}
       {showMore && (
         <button className="item accent" onClick={showMore}>

@@ -1,13 +1,14 @@
 import { ScanLine } from "lucide-react";
 import { useEffect, useRef, useState } from "react";
 import { call } from "../app/device";
+import { hadDevice, LOST } from "../app/eviction";
 import { findInvitation, go, invitation, useInvitation } from "../app/route";
 import { isSafariTab } from "../app/storage";
 import type { Invitation } from "../model";
 import { Scanner } from "../parts/Qr";
 import { Sheet } from "../parts/Sheet";
 import { Splash } from "../parts/Splash";
-import { attempt } from "../parts/Toasts";
+import { attempt, toast } from "../parts/Toasts";
 import { Install } from "./Install";
 
 /** For a browser with no device yet. */
@@ -27,6 +28,11 @@ function Uninvited() {
       title="Welcome to Hawser"
       text="Group messages that only the group can read. To join, you need an invitation."
     >
+      {hadDevice() && (
+        <p className="banner alarm" role="alert">
+          {LOST}
+        </p>
+      )}
       <button className="primary" onClick={() => setScanning(true)}>
         <ScanLine size={20} /> Scan a QR code
       </button>
@@ -64,6 +70,8 @@ function Invited({ code }: { code: string }) {
     isJoining.current = true;
     isJoining.current = await attempt(call("enrol", { code, passcode, region }));
     if (!isJoining.current && about.locked) return;
+    // That a passcode was wrong is no longer true.
+    if (isJoining.current) toast("");
     invitation.set(null);
     go("");
   };

@@ -3,6 +3,8 @@
 
 /** Its message tells the user what to do. */
 export class Unfit extends Error {}
+/** Firefox on a full disk refuses storage much as a private window does. */
+export class StorageRefused extends Unfit {}
 
 export async function checkFitness() {
   if (!isSecureContext) throw new Unfit("It must be opened at an https:// address.");
@@ -24,7 +26,7 @@ export async function checkFitness() {
   } catch (error) {
     // The app has another way out of that.
     if ((error as Error).name === "QuotaExceededError") throw error;
-    throw new Unfit(
+    throw new StorageRefused(
       "This window cannot store your keys. Use one that is not private, and let this site store cookies and data.",
     );
   }

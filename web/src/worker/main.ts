@@ -4,7 +4,7 @@ import init from "../../core/core";
 import coreUrl from "../../core/core_bg.wasm?url";
 import { DEVICE_LOCK, type News, type Order, type Standing, type Start } from "../model";
 import { Driver } from "./driver";
-import { checkFitness, Unfit } from "./fitness";
+import { checkFitness, StorageRefused, Unfit } from "./fitness";
 import { keepReserve, releaseReserve } from "./reserve";
 import { Displaced } from "./seeds";
 import { Store } from "./store";
@@ -19,7 +19,7 @@ const tell = (news: News[]) => postMessage(news);
 const stand = (standing: Standing) => tell([{ news: "standing", standing }]);
 
 onmessage = ({ data: order }: MessageEvent<Order>) => {
-  if (order.order === "start") void start(order.how);
+  if (order.order === "start") void start(order.how, order.hadDevice);
   else driver?.obey(order);
 };
 
@@ -33,7 +33,7 @@ async function load() {
   return module;
 }
 
-async function start(how: Start) {
+async function start(how: Start, hadDevice: boolean) {
   try {
     // On a full disk, even the check of fitness needs this room.
     if (how === "erase" || how === "offline") await releaseReserve();
@@ -57,9 +57,15 @@ async function start(how: Start) {
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
     // Chromium gives the second for a long value that its disk has no room for.
     const full = name === "QuotaExceededError" || /write blobs \(IOError\)/.test(message);
-    const why = full ? "this device is out of room, so free some" : message || name;
-    if (error instanceof Unfit) stand({ is: "unfit", advice: message });
-    else stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full });
+    // Firefox gives the first for a file that it has no room to open.
+    const mayBeFull = name === "NotFoundError" || (error instanceof StorageRefused && hadDevice);
+    const why = full
+      ? "this device is out of room, so free some"
+      : mayBeFull
+        ? "its storage failed, perhaps because this device is out of room"
+        : message || name;
+    if (error instanceof Unfit && !mayBeFull) stand({ is: "unfit", advice: message });
+    else stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full: full || mayBeFull });
     close();
   }
 }

@@ -29,6 +29,8 @@ const MOST_TIMEOUT_MS: u64 = 64_000;
 const LULL_MS: u64 = 2000;
 /// One doubling is forgotten after each such span without suspicion.
 const FORGIVE_MS: u64 = 20_000;
+/// How long after a suspicion the link counts as silent. A working relay is mostly found sooner.
+const SILENT_MS: u64 = 5000;
 
 /// What a device is waiting for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -140,6 +142,11 @@ impl Keepalive {
 
     pub(super) fn is_overdue(&self) -> bool {
         self.overdue
+    }
+
+    /// When a link that is overdue counts as silent.
+    pub(super) fn silent_ms(&self) -> Option<u64> {
+        self.overdue.then_some(self.suspected_ms + SILENT_MS)
     }
 
     pub(super) fn round_trip_ms(&self) -> u64 {

@@ -323,9 +323,10 @@ impl Device {
     }
 
     /// The relay to show the user: the one that it is connected to, unless that is out of touch
-    /// with the others, and so can save nothing.
+    /// with the others or has long been silent, and so can save nothing.
     pub fn serving_relay(&self) -> Option<&Relay> {
-        let relay = self.relay().filter(|_| !self.connection.is_stalled());
+        let relay =
+            self.relay().filter(|_| !self.connection.is_stalled() && !self.cx.is_relay_silent);
         relay.map(|index| &self.federation.relays[index])
     }
 

@@ -71,7 +71,7 @@ impl Group {
             _ => None,
         };
         SendFacts {
-            is_offline: !device.connected,
+            is_offline: !device.connected || device.is_relay_silent,
             is_paused: self.is_paused(),
             is_rolled_back: self.feed.is_refused(),
             is_unconfirmed: self.is_unconfirmed(),
