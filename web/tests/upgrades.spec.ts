@@ -7,14 +7,16 @@ test("a profile that release 0.1.0 wrote opens whole, and goes on talking", asyn
   await openWhole(fixture, "0.1.0");
 });
 
-test("so does one that 414cbc76 wrote, with its block and its limit", async ({ fixture }) => {
-  const ada = await openWhole(fixture, "414cbc76");
-  await ada.visit("You and your devices");
-  await expect(ada.page.getByLabel("Storage limit")).toHaveValue("500000000");
-  await ada.visit("You and your devices", "Blocked people");
-  await expect(ada.page.getByRole("button", { name: "Unblock" })).toHaveCount(1);
-  await ada.sees("mallory");
-});
+for (const release of ["414cbc76", "f1688e7b"]) {
+  test(`so does one that ${release} wrote, with its block and its limit`, async ({ fixture }) => {
+    const ada = await openWhole(fixture, release);
+    await ada.visit("You and your devices");
+    await expect(ada.page.getByLabel("Storage limit")).toHaveValue("500000000");
+    await ada.visit("You and your devices", "Blocked people");
+    await expect(ada.page.getByRole("button", { name: "Unblock" })).toHaveCount(1);
+    await ada.sees("mallory");
+  });
+}
 
 /** upgrades.write.ts shows what Ada and Chidi did. */
 async function openWhole(fixture: Fixture, release: string) {

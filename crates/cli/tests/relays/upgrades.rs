@@ -3,6 +3,7 @@
 //! `fixtures/write-federation` wrote it, and shows what each person did.
 
 mod people;
+mod requests;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
@@ -292,6 +293,11 @@ macro_rules! of_each_release {
             #[test]
             fn from_414cbc76() {
                 super::$test("414cbc76/federation");
+            }
+
+            #[test]
+            fn from_f1688e7b() {
+                super::$test("f1688e7b/federation");
             }
         }
     )*};

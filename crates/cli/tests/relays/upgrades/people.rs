@@ -7,16 +7,11 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 
 use super::{assert_prints_as_before, fixture, quay, read};
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::eventually;
 use crate::member::{Member, said, text};
 
-fn people() -> Fleet {
-    fixture("414cbc76/people", 10)
-}
-
-#[test]
-fn devices_keep_their_rolls_blocks_and_limits() {
-    let fleet = people();
+fn devices_keep_their_rolls_blocks_and_limits(name: &str) {
+    let fleet = fixture(name, 10);
     for (person, args) in [
         ("ada", &["show", "Quay"][..]),
         ("bram", &["blocked"]),
@@ -28,9 +23,8 @@ fn devices_keep_their_rolls_blocks_and_limits() {
     assert_eq!(Member::at(&fleet, "erin").ok(&["storage"])[0]["limit_bytes"], 1_000_000);
 }
 
-#[test]
-fn clerks_reserved_places_and_recovery_codes_still_work() {
-    let fleet = people().launched();
+fn clerks_reserved_places_and_recovery_codes_still_work(name: &str) {
+    let fleet = fixture(name, 10).launched();
     for list in ["people", "invitations"] {
         assert_prints_as_before(&fleet, "operator", &["admin", list], &format!("admin-{list}"));
     }
@@ -57,9 +51,8 @@ fn clerks_reserved_places_and_recovery_codes_still_work() {
     assert_eq!(said(&Member::at(&fleet, "tablet").timeline(&quay)), ["ada: before", "ada: after"]);
 }
 
-#[test]
-fn a_block_still_holds_and_a_queued_unblock_is_made() {
-    let fleet = people().launched();
+fn a_block_still_holds_and_a_queued_unblock_is_made(name: &str) {
+    let fleet = fixture(name, 10).launched();
     let [bram, tablet, mallory] = ["bram", "tablet", "mallory"].map(|it| Member::at(&fleet, it));
     let listed = |member: &Member| {
         let blocks = member.ok(&["blocked"]);
@@ -86,9 +79,8 @@ fn a_block_still_holds_and_a_queued_unblock_is_made() {
 }
 
 /// Dara's subscription is in a snapshot, and Erin's in a log.
-#[test]
-fn sleeping_devices_are_still_woken() {
-    let fleet = people();
+fn sleeping_devices_are_still_woken(name: &str) {
+    let fleet = fixture(name, 10);
     let service = TcpListener::bind((fleet.address(0).split_once(':').unwrap().0, 7490)).unwrap();
     service.set_nonblocking(true).unwrap();
     let fleet = fleet.launched();
@@ -103,3 +95,27 @@ fn sleeping_devices_are_still_woken() {
         });
     }
 }
+
+/// Makes each of these a test of every release that has this fixture.
+macro_rules! of_each_release {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            fn from_414cbc76() {
+                super::$test("414cbc76/people");
+            }
+
+            #[test]
+            fn from_f1688e7b() {
+                super::$test("f1688e7b/people");
+            }
+        }
+    )*};
+}
+
+of_each_release!(
+    devices_keep_their_rolls_blocks_and_limits,
+    clerks_reserved_places_and_recovery_codes_still_work,
+    a_block_still_holds_and_a_queued_unblock_is_made,
+    sleeping_devices_are_still_woken,
+);

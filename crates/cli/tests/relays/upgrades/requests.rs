@@ -1,0 +1,34 @@
+//! Requests, declines and seats that were half done at an upgrade.
+//!
+//! `fixtures/write-requests` wrote them, and shows what each person did.
+
+use std::collections::BTreeSet;
+
+use super::{fixture, read};
+use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, text};
+
+fn half_done() -> Fleet {
+    fixture("f1688e7b/requests", 10).launched()
+}
+
+fn id(fleet: &Fleet, name: &str) -> String {
+    read(fleet, &format!("groups/{name}")).trim().into()
+}
+
+#[test]
+fn answers_to_requests_stand_and_queued_ones_are_made() {
+    let fleet = half_done();
+    let [ada, oscar] = ["ada", "oscar"].map(|it| Member::at(&fleet, it));
+    eventually("the queued decline", || {
+        ada.ok(&["status"]);
+        let members = oscar.ok(&["show", &id(&fleet, "Unwanted")])[0]["members"].to_string();
+        (!members.contains("ada")).then_some(())
+    });
+    let listed =
+        |list| BTreeSet::from_iter(ada.ok(&[list]).iter().map(|it| text(&it["name"]).to_owned()));
+    assert_eq!(listed("requests"), ["Open".to_owned()].into());
+    assert!(listed("groups").contains("Accepted") && !listed("groups").contains("Declined"));
+    ada.expect(&id(&fleet, "Open"), &["oscar: in Open"]);
+    oscar.expect(&id(&fleet, "Accepted"), &["oscar: in Accepted", "ada: queued"]);
+}
