@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use hawser_protocol::limits::GROUP_MEMBERS;
 use hawser_workload::{ChangeKind, DeviceId, Plan, Time, Workload};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +52,14 @@ impl Script {
                 None => Ok(workload),
             }
         };
-        Ok(Plan::new(load().with_context(|| self.workload.display().to_string())?))
+        let plan = Plan::new(load().with_context(|| self.workload.display().to_string())?);
+        let largest = plan.largest_group();
+        ensure!(
+            largest <= GROUP_MEMBERS,
+            "{}: a group would have {largest} devices, and can have at most {GROUP_MEMBERS}",
+            self.workload.display()
+        );
+        Ok(plan)
     }
 
     /// The same, but that `[churn]` changes no keys.

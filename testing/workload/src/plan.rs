@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::action::{Action, Request};
+use crate::action::{Action, Change, Request};
 use crate::churn;
 use crate::fault::{self, Fault};
 use crate::ids::{DeviceId, GroupId, Part, RequestId};
@@ -118,6 +118,23 @@ impl Plan {
     /// Every request, by [`RequestId`].
     pub fn requests(&self) -> &[Request] {
         &self.requests
+    }
+
+    /// The most members that any group has at once, if every request is carried out in its turn.
+    pub fn largest_group(&self) -> usize {
+        let mut sizes = Vec::from_iter(self.groups.iter().map(|it| it.founders.len()));
+        let mut largest = sizes.iter().copied().max().unwrap_or(0);
+        for request in &self.requests {
+            let size = &mut sizes[request.group.index()];
+            match &request.change {
+                Change::Join(devices) => *size += devices.len(),
+                Change::Remove(devices) => *size -= devices.len(),
+                Change::Leave => *size -= 1,
+                Change::Rotate => {}
+            }
+            largest = largest.max(*size);
+        }
+        largest
     }
 
     /// One request.

@@ -94,3 +94,20 @@ fn a_member_that_keeps_rejoining_breaks_no_promise_and_is_removed() {
     assert!(run.figure("/attacker/commits") > 0.0 && run.figure("/attacker/removal_ms") > 0.0);
     assert!(run.figure("/wait_ms/federation/n") > 0.0);
 }
+
+/// Bug ST2.
+#[test]
+fn a_workload_whose_group_begins_or_grows_too_large_is_refused() {
+    for (size, largest) in [(20_000, "20020"), (16_380, "16400")] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("large.toml");
+        let text = format!(
+            "duration_s = 10\n[cluster]\nnodes = [1, 1, 1]\n[population]\ndevices = 21000\ngroups = 0\n\
+             [traffic]\nrate = 0\n[[group]]\nname = 'hall'\nsize = {size}\n\
+             [[event]]\nat_s = 1\nkind = 'join'\ngroup = 'hall'\ncount = 20\n"
+        );
+        std::fs::write(&path, text).unwrap();
+        let said = Outcome::of(load().arg("run").arg(path)).exited_with(2).said();
+        assert!(said.contains(&format!("would have {largest} devices")), "{said}");
+    }
+}
