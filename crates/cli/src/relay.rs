@@ -4,7 +4,7 @@ mod logging;
 pub(crate) mod resets;
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -43,24 +43,26 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         let text = format!("{node} can start with {}.", args.config.display());
         return say(json, serde_json::json!({ "node": node, "warnings": warnings }), text);
     }
+    // Once an upgrade has replaced the file, the kernel no longer gives this path.
+    let program = std::env::current_exe()?;
     logging::start(&config.file.log)?;
     let outcome = serve(&config);
     let error = outcome.as_ref().err().and_then(|error| error.downcast_ref());
     if error.is_some_and(divergence::has_diverged) {
-        return start_afresh(&config);
+        return start_afresh(&program, &config);
     }
     logging::finish(outcome.is_err().into());
     outcome
 }
 
 /// Replaces this process with a relay that has an empty disk. It returns only if that fails.
-fn start_afresh(config: &Config) -> Result<()> {
+fn start_afresh(program: &Path, config: &Config) -> Result<()> {
     let moved = divergence::set_data_aside(config).inspect(|place| {
         tracing::error!(moved_to = %place.display(), "rejoining with an empty log and archive");
     });
     logging::finish(1);
     moved.context("this node's history is not the cluster's, so empty its `data_dir`")?;
-    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    let error = Command::new(program).args(std::env::args_os().skip(1)).exec();
     Err(error).context("cannot start the relay again")
 }
 

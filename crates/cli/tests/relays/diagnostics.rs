@@ -152,3 +152,11 @@ fn the_unit_keeps_its_folders_private() {
         assert!(unit.contains(&format!("\n{folder}DirectoryMode=0700\n")), "{folder}");
     }
 }
+
+#[test]
+fn the_unit_keeps_the_relays_memory_off_the_disk_and_outlasts_an_early_reload() {
+    let unit = Vec::from_iter(include_str!("../../../../deploy/hawser.service").lines());
+    for setting in ["MemorySwapMax=0", "LimitCORE=0", "RestartForceExitStatus=SIGHUP"] {
+        assert!(unit.contains(&setting), "{setting}");
+    }
+}

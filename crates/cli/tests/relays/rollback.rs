@@ -23,11 +23,15 @@ pub(crate) fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &
 pub(crate) fn copy_and_launch(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
     nodes.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
     for &node in nodes {
-        let [from, to] = [from, to].map(|name| fleet.path(node, name));
-        _ = fs::remove_dir_all(&to);
-        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        copy(fleet, node, from, to);
         fleet.launch(node);
     }
+}
+
+fn copy(fleet: &Fleet, node: usize, from: &str, to: &str) {
+    let [from, to] = [from, to].map(|name| fleet.path(node, name));
+    _ = fs::remove_dir_all(&to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 fn alarms(member: &Member, group: &str) -> Vec<String> {
@@ -298,4 +302,28 @@ fn a_relay_that_is_put_back_from_a_lost_period_rejoins_with_the_clusters_history
     assert!(fleet.path(2, "data/log/damaged/diverged-1/archive").exists(), "{}", fleet.log(2));
     fleet.end(0, "KILL");
     bram.expect("Quay", &sent.map(|text| format!("ada: {text}")));
+}
+
+#[test]
+fn such_a_relay_starts_again_although_its_program_has_been_replaced() {
+    let mut fleet = Fleet::start(3, ATTENDED);
+    let ada = Member::enrol(&fleet, "ada", 0);
+    copy_folders(&mut fleet, &NODES, "data", "monday");
+    ada.ok(&["create", "Lost"]);
+    copy_folders(&mut fleet, &NODES, "data", "tuesday");
+    copy_folders(&mut fleet, &NODES, "monday", "data");
+    Member::enrol(&fleet, "bram", 0).ok(&["create", "Quay"]);
+
+    // It cannot find out that it has diverged until the others answer.
+    [0, 1].into_iter().for_each(|node| fleet.signal(node, "STOP"));
+    fleet.end(2, "KILL");
+    copy(&fleet, 2, "tuesday", "data");
+    let program = fleet.path(2, "hawser").display().to_string();
+    fleet.launch_after(2, &format!("cp \"$0\" {program} && exec {program} relay --config \"$1\""));
+    eventually("its start", || fleet.get(2, "/healthz"));
+    fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink(crate::fleet::HAWSER, &program).unwrap();
+    [0, 1].into_iter().for_each(|node| fleet.signal(node, "CONT"));
+    fleet.await_resumed(2);
+    assert!(fleet.path(2, "data/log/damaged/diverged-1/archive").exists(), "{}", fleet.log(2));
 }
