@@ -17,6 +17,7 @@ mod offline;
 mod options;
 mod policy;
 mod preferences;
+mod question;
 mod read;
 mod requests;
 mod restored;
@@ -59,8 +60,7 @@ pub(crate) enum Enrolled {
     /// A stranger is someone who is in none of the groups that you have made, accepted or written in.
     /// Only a few requests are joined, and only some megabytes of them read, until you accept.
     Requests,
-    /// Accept a request, and read all of it from when you were added. Sending there does the same
-    Accept(naming::Which),
+    Accept(requests::Accept),
     Decline(requests::Decline),
     /// Decline a person's requests, and every group that they add you to, on all your devices
     ///
@@ -184,17 +184,17 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Groups => groups::list(session).await,
         Enrolled::Show(which) => groups::show(which.find_to_read(session).await?, session).await,
         Enrolled::Requests => requests::list(session).await,
-        Enrolled::Accept(which) => requests::accept(which.find(session).await?, session).await,
+        Enrolled::Accept(args) => requests::accept(args, session).await,
         Enrolled::Decline(args) => requests::decline(args, session).await,
         Enrolled::Block(person) => blocks::block(person, session).await,
         Enrolled::Unblock(person) => blocks::unblock(person, session).await,
         Enrolled::Blocked => blocks::list(session).await,
-        Enrolled::Retry(which) => groups::retry(which.find(session).await?, session).await,
+        Enrolled::Retry(which) => groups::retry(which.find_to_read(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
         Enrolled::Attach(args) => files::attach(args, session).await,
         Enrolled::Save(args) => files::save(args, session).await,
-        Enrolled::Cancel(which) => files::cancel(which.find(session).await?, session).await,
+        Enrolled::Cancel(which) => files::cancel(which.find_to_read(session).await?, session).await,
         Enrolled::Read(args) => read::run(args, session).await,
         Enrolled::Search(args) => messages::search(args, session).await,
         Enrolled::React(args) => messages::react(args, session).await,
@@ -203,9 +203,11 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Disappear(args) => preferences::disappear(args, session).await,
         Enrolled::Storage(args) => storage::run(args, session).await,
         Enrolled::Notify => preferences::notify(session).await,
-        Enrolled::Mute(which) => preferences::mute(which.find(session).await?, true, session).await,
+        Enrolled::Mute(which) => {
+            preferences::mute(which.find_to_read(session).await?, true, session).await
+        }
         Enrolled::Unmute(which) => {
-            preferences::mute(which.find(session).await?, false, session).await
+            preferences::mute(which.find_to_read(session).await?, false, session).await
         }
         Enrolled::Add(targets) => {
             targets.apply(async |which, people| changes::add(which, people, session).await).await

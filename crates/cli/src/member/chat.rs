@@ -5,6 +5,7 @@
 mod terminal;
 
 use std::io::{IsTerminal, stdin, stdout};
+use std::ops::ControlFlow;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -32,7 +33,10 @@ const HELP: &str = "\
 /rotate            replace this device's key
 /rename NAME
 /mute              /unmute
-/quit              or Ctrl-D. To begin a message with a slash, type two";
+/quit              or Ctrl-D. To begin a message with a slash, type two
+
+Pasted lines are sent as they are. If one looks like a command, you are asked";
+const CHOICES: &str = "r: run it, s: send it as words, d: drop it and the rest";
 
 /// Talk in a group
 ///
@@ -51,6 +55,8 @@ struct Chat<'a> {
     /// When the user was told that what may have been a removal was turned down. Words that were typed
     /// or pasted behind it were not meant for those people, so none go until somebody has seen that.
     turned_down: Option<Instant>,
+    /// A pasted line that looks like a command, while the user is asked what to do with it.
+    pasted_command: Option<String>,
     /// What was asked for here and has not ended, each with what to say when it is done.
     pending: Vec<(Operation, &'static str)>,
 }
@@ -74,21 +80,17 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
     let mut terminal = Terminal::open()?;
     let (mut chat, mut state) =
-        (Chat { session, group, turned_down: None, pending }, client.state());
+        (Chat { session, group, turned_down: None, pasted_command: None, pending }, client.state());
     let warn = |text| drop(Terminal::show(format!("! {text}")));
     let mut outages = std::pin::pin!(super::offline::watch(client, warn));
     loop {
         let prompt = chat.prompt(&state.borrow_and_update());
         tokio::select! {
             biased;
-            typed = terminal.read(prompt) => match typed? {
-                Typed::Line(line) if line.trim() != "/quit" => {
-                    if let Err(error) = chat.obey(line.trim()).await {
-                        alert(&format!("{error:#}"))?;
-                    }
-                }
-                Typed::Attention(at) => _ = chat.turned_down.take_if(|told| *told < at),
-                _ => break,
+            typed = terminal.read(prompt) => match chat.take(typed?, &mut terminal).await {
+                Ok(ControlFlow::Continue(())) => {}
+                Ok(ControlFlow::Break(())) => break,
+                Err(error) => alert(&format!("{error:#}"))?,
             },
             next = reader.next() => {
                 let (position, entry) = next?;
@@ -136,24 +138,60 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
 }
 
 impl Chat<'_> {
-    async fn obey(&mut self, line: &str) -> Result<()> {
-        let (session, group, client) = (self.session, self.group, &self.session.client);
-        let Some(command) = line.strip_prefix('/').filter(|rest| !rest.starts_with('/')) else {
-            let words = line.strip_prefix('/').unwrap_or(line);
-            if !words.is_empty() {
-                self.check_seen(words)?;
-                let lifetime_s = client.preferences(group).await?.lifetime_s;
-                let text = Text { body: words.into(), lifetime_s, ..Text::default() };
-                let operation = client.send(group, &text.into()).await?.operation;
-                self.pending.push((operation, ""));
-                if let Operation::Message(id) = operation
-                    && let Some(hold) = session.view(group, move |it| it.hold(id)).await?
-                {
-                    show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
-                }
+    /// Acts on the user's input, and says whether the chat goes on.
+    async fn take(&mut self, typed: Typed, terminal: &mut Terminal) -> Result<ControlFlow<()>> {
+        match typed {
+            Typed::Line(line) => return self.enter(line.trim()).await,
+            Typed::Pasted(line) if looks_like_command(&line) => {
+                alert(&format!("this was pasted, and may be a command: {}", line.trim()))?;
+                self.pasted_command = Some(line);
+                terminal.ask();
             }
+            Typed::Pasted(line) => self.send(line.trim()).await?,
+            Typed::Answer(key) => match (key.to_ascii_lowercase(), self.pasted_command.take()) {
+                ('r', Some(line)) => return self.enter(line.trim()).await,
+                ('s', Some(line)) => self.send(line.trim()).await?,
+                ('d', _) => terminal.discard_waiting(),
+                (_, line) => {
+                    self.pasted_command = line;
+                    terminal.ask();
+                }
+            },
+            Typed::Attention(at) => _ = self.turned_down.take_if(|told| *told < at),
+            Typed::End => return Ok(ControlFlow::Break(())),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    async fn enter(&mut self, line: &str) -> Result<ControlFlow<()>> {
+        match line.strip_prefix('/') {
+            Some("quit") => return Ok(ControlFlow::Break(())),
+            Some(command) if !command.starts_with('/') => self.obey(command).await?,
+            escaped => self.send(escaped.unwrap_or(line)).await?,
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    async fn send(&mut self, words: &str) -> Result<()> {
+        let (session, group, client) = (self.session, self.group, &self.session.client);
+        if words.is_empty() {
             return Ok(());
-        };
+        }
+        self.check_seen(words)?;
+        let lifetime_s = client.preferences(group).await?.lifetime_s;
+        let text = Text { body: words.into(), lifetime_s, ..Text::default() };
+        let operation = client.send(group, &text.into()).await?.operation;
+        self.pending.push((operation, ""));
+        if let Operation::Message(id) = operation
+            && let Some(hold) = session.view(group, move |it| it.hold(id)).await?
+        {
+            show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
+        }
+        Ok(())
+    }
+
+    async fn obey(&mut self, command: &str) -> Result<()> {
+        let (session, group, client) = (self.session, self.group, &self.session.client);
         let (verb, rest) = command.split_once(' ').unwrap_or((command, ""));
         let people = super::targets::split(rest);
         let (ticket, done) = match (verb, people.is_empty()) {
@@ -178,7 +216,7 @@ impl Chat<'_> {
                 (client.request_change(group, Intent::Rotate).await?, "This device has a new key")
             }
             ("rename", false) => {
-                self.check_seen(line)?;
+                self.check_seen(&format!("/{command}"))?;
                 (changes::relabel(group, Some(rest.trim()), None, session).await?, "")
             }
             _ => return self.turn_down("that is not a command; /help lists them"),
@@ -222,6 +260,9 @@ impl Chat<'_> {
     }
 
     fn prompt(&self, state: &State) -> String {
+        if self.pasted_command.is_some() {
+            return format!("({CHOICES}) ");
+        }
         let (group, pending) = (self.group, self.pending.len());
         let (done, total) = progress(state, Some(group));
         let notes = [
@@ -235,6 +276,12 @@ impl Chat<'_> {
         let notes: Vec<String> = notes.into_iter().flatten().collect();
         if notes.is_empty() { "> ".into() } else { format!("({}) > ", notes.join(", ")) }
     }
+}
+
+/// A misspelt command counts, and a path does not.
+fn looks_like_command(line: &str) -> bool {
+    let verb = line.split_whitespace().next().and_then(|word| word.strip_prefix('/'));
+    verb.is_some_and(|verb| !verb.is_empty() && verb.chars().all(char::is_alphabetic))
 }
 
 fn show(text: impl AsRef<str>) -> Result<()> {

@@ -70,7 +70,7 @@ pub(crate) struct Save {
 }
 
 pub(super) async fn save(Save { which, number, to }: Save, session: &Session) -> Result<()> {
-    let (group, client) = (which.find(session).await?, &session.client);
+    let (group, client) = (which.find_to_read(session).await?, &session.client);
     session.freshen().await?;
     client.erase_expired_in(group).await?;
     let item = client.message(group, number).await?;

@@ -44,7 +44,7 @@ pub(crate) struct Search {
 }
 
 pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
-    let (group, client) = (args.which.find(session).await?, &session.client);
+    let (group, client) = (args.which.find_to_read(session).await?, &session.client);
     session.freshen().await?;
     let me = client.inspect(|device| device.person().to_owned()).await?;
     client.erase_expired_in(group).await?;

@@ -1,14 +1,19 @@
-//! Which group a command names. Anyone can give a group any name, at any time.
+//! Which group a command names.
+//!
+//! Anyone can give a group any name, at any time, and put the user in it. So a name alone never picks
+//! a group that she has not chosen, except for a command that discloses nothing, and for `accept`.
 
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Mark};
 use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
+use hawser_protocol::handle::selects;
 use hawser_protocol::text::fold;
 
 use super::offline;
+use super::question::agrees;
 use super::session::Session;
-use super::text::line;
+use super::text::{line, names};
 use crate::exit::{Stop, usage};
 
 #[derive(clap::Args)]
@@ -24,7 +29,33 @@ impl Which {
         self.pick(session).await
     }
 
-    /// The same, for a command that only shows what the device has.
+    /// The same for `accept`, by which the user chooses a group. She can name its `adder`, or be asked.
+    /// A script that does neither gets the only group of that name, unless another may yet have it.
+    pub(super) async fn find_to_accept(
+        &self,
+        adder: Option<&str>,
+        session: &Session,
+    ) -> Result<GroupId> {
+        let group = self.find_to_read(session).await?;
+        let request = session.view(group, |it| it.request()).await?;
+        match adder.zip(request) {
+            Some((adder, request)) if selects(adder, &request.adder.person) => Ok(group),
+            Some((_, request)) => Err(usage(format!(
+                "nothing was done: \"{}\" is a request from {}",
+                line(&self.group),
+                line(&request.adder.person)
+            ))),
+            None if adder.is_none()
+                && !session.options.can_ask()
+                && session.client.inspect(move |me| knows_other_names(group, me)).await? =>
+            {
+                Ok(group)
+            }
+            None => self.pick(session).await,
+        }
+    }
+
+    /// The same, for a command that discloses nothing, and so may pick any group.
     pub(super) async fn find_to_read(&self, session: &Session) -> Result<GroupId> {
         self.check(session).await?;
         self.pick_to_read(session).await
@@ -44,31 +75,24 @@ impl Which {
         freshen_if_out(group, may_be_going, session).await
     }
 
-    /// The same for a message, by the stored names unless the command `waits` for the relays. Those do
-    /// not pick a stranger's request, as the true group's Welcome may be waiting.
+    /// The same, for a command that queues something but discloses nothing.
+    pub(super) async fn find_to_decline(&self, session: &Session) -> Result<GroupId> {
+        self.check_patiently(session).await?;
+        self.pick_to_read(session).await
+    }
+
+    /// The same as [`Self::find_seat`], but by the stored names unless the command `waits` for the relays.
     pub(super) async fn find_seat_to_send(
         &self,
         waits: bool,
         session: &Session,
     ) -> Result<GroupId> {
-        let is_checked = match waits {
-            true => self.check_patiently(session).await?,
-            false => self.stored(session).await?.is_empty() && self.check(session).await?,
-        };
-        let group = self.pick(session).await?;
-        if !is_checked
-            && session.client.inspect(|it| it.rejection().is_none()).await?
-            && !self.is_id_of(group)
-            && let Some(request) = session.view(group, |it| it.request()).await?
-        {
-            return Err(usage(format!(
-                "nothing was sent: \"{}\" is a request from {}, and another group may have that name \
-                 by now. Accept it first, or use its id: {group}",
-                self.group,
-                line(&request.adder.person),
-            )));
+        if waits {
+            self.check_patiently(session).await?;
+        } else if self.stored(session).await?.is_empty() {
+            self.check(session).await?;
         }
-        freshen_if_out(group, may_be_going, session).await
+        freshen_if_out(self.pick(session).await?, may_be_going, session).await
     }
 
     /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
@@ -95,14 +119,20 @@ impl Which {
 
     async fn pick(&self, session: &Session) -> Result<GroupId> {
         let group = self.pick_to_read(session).await?;
-        if !self.is_id_of(group) && may_stand_in(group, session).await? {
-            return Err(usage(format!(
-                "\"{}\" fits a group that you have not accepted, but may also be one whose name \
-                 this device has yet to learn; if you mean the first, use its id: {group}",
-                self.group
-            )));
+        if self.is_id_of(group) {
+            return Ok(group);
         }
-        Ok(group)
+        let Some(doubt) = session.client.inspect(move |me| unchosen(group, me)).await? else {
+            return Ok(group);
+        };
+        let doubt = format!("\"{}\" is {doubt}", line(&self.group));
+        if session.options.can_ask() && agrees(&format!("{doubt}. Do you mean that one?"))? {
+            return Ok(group);
+        }
+        Err(usage(format!(
+            "nothing was done: {doubt}, and anybody can give a group that name. If you mean that \
+             one, use its id: {group}"
+        )))
     }
 
     async fn pick_to_read(&self, session: &Session) -> Result<GroupId> {
@@ -150,10 +180,10 @@ impl Which {
 
     /// For a command that discloses something, and would go on to wait for a relay. It waits before it
     /// queues anything, as what is queued goes out the moment that one answers.
-    async fn check_patiently(&self, session: &Session) -> Result<bool> {
+    async fn check_patiently(&self, session: &Session) -> Result<()> {
         while !self.check(session).await? {
             if !session.is_offline() || self.stored(session).await?.is_empty() {
-                return Ok(false);
+                break;
             }
             eprintln!(
                 "hawser: waiting for a relay to check the group's name; with an id, this is queued at once"
@@ -162,10 +192,10 @@ impl Which {
                 eprintln!(
                     "hawser: this goes by the name that the device has, which may be out of date"
                 );
-                return Ok(false);
+                break;
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Learns of new groups and new names, and returns whether it has. With no relay in reach the
@@ -199,17 +229,25 @@ impl Which {
     }
 }
 
-/// Whether this may be a stranger's, and the user is in another group whose name the device lacks.
-async fn may_stand_in(group: GroupId, session: &Session) -> Result<bool> {
+/// What to tell the user of a group, if it may be a stranger's.
+fn unchosen(group: GroupId, me: &Device) -> Option<String> {
+    let group = me.group(group)?;
+    match group.request() {
+        Some(request) => Some(format!("a request from {}", line(&request.adder.person))),
+        None => group.is_inherited(me.id()).then(|| {
+            let people = group.handles();
+            format!("a group that you have not accepted, of {}", names(people.iter()))
+        }),
+    }
+}
+
+/// Whether the device has the name of every other group that its user is in.
+fn knows_other_names(group: GroupId, me: &Device) -> bool {
     let is_nameless = |it: GroupView| match it.status() {
         Status::Removed => false,
         status => status == Status::Joining || it.has_missed_rename(),
     };
-    let judge = move |me: &Device| {
-        me.group(group).is_some_and(|it| it.request().is_some() || it.is_inherited(me.id()))
-            && (me.groups().filter(|it| it.id() != group).any(is_nameless) || me.lacks_a_group())
-    };
-    Ok(session.client.inspect(judge).await?)
+    !me.groups().filter(|it| it.id() != group).any(is_nameless) && !me.lacks_a_group()
 }
 
 fn may_be_going(group: &GroupView, device: &Device) -> bool {

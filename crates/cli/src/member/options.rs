@@ -1,7 +1,7 @@
 //! Where the device is, what unlocks it, and how to answer.
 
 use std::env;
-use std::io::Write;
+use std::io::{IsTerminal, Write, stderr, stdin, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::exit::{printed, usage};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Device options")]
 pub(crate) struct Options {
     /// The device's directory [default: ~/.local/share/hawser]
@@ -44,10 +44,15 @@ impl Options {
         self.key_file.clone().map_or_else(default, Ok)
     }
 
+    /// Whether somebody would see a question, and could answer it.
+    pub(super) fn can_ask(&self) -> bool {
+        !self.json && stdin().is_terminal() && stdout().is_terminal() && stderr().is_terminal()
+    }
+
     /// Prints an answer in the form that was asked for. Empty text prints nothing.
     pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
         let result = match (self.json, text.as_ref()) {
-            (true, _) => writeln!(std::io::stdout(), "{json}"),
+            (true, _) => writeln!(stdout(), "{json}"),
             (false, "") => Ok(()),
             (false, text) => writeln!(anstream::stdout(), "{text}"),
         };

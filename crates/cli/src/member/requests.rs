@@ -11,6 +11,18 @@ use super::naming::{self, Which};
 use super::session::{POLL, Session};
 use super::text::{self, count, line, short, table};
 
+/// Accept a request, and read all of it from when you were added. Sending there does the same
+///
+/// Anybody can give a group any name. So a terminal asks first, and a script should give the id or --from.
+#[derive(clap::Args)]
+pub(crate) struct Accept {
+    #[command(flatten)]
+    which: Which,
+    /// Accept it only if it is from this person
+    #[arg(long, value_name = "PERSON")]
+    from: Option<String>,
+}
+
 /// Leave a group at once, and forget it if it is a request
 ///
 /// Unlike `leave`, it reads nothing more and waits for no other member. What is queued there fails.
@@ -60,7 +72,8 @@ pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
     Ok(())
 }
 
-pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
+pub(super) async fn accept(Accept { which, from }: Accept, session: &Session) -> Result<()> {
+    let group = which.find_to_accept(from.as_deref(), session).await?;
     // A paused request is fetched only once it is accepted, and catching up may bring a later seat.
     if session.view(group, |it| it.status() != Status::Removed).await? {
         session.client.accept(group).await?;
@@ -78,7 +91,7 @@ pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
 
 pub(super) async fn decline(Decline { group, from }: Decline, session: &Session) -> Result<()> {
     let named = match group {
-        Some(group) => Some(Which { group }.find_to_change(session).await?),
+        Some(group) => Some(Which { group }.find_to_decline(session).await?),
         None => None,
     };
     session.freshen().await?;

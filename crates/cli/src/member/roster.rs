@@ -24,6 +24,7 @@ use self::invitations::InvitationFile;
 use self::known_groups::KnownGroups;
 use self::plan::{PersonPlan, Plan};
 use super::clerk::{ClerkKey, millis, now_ms};
+use super::question::agrees;
 use super::session::{Session, queued};
 use super::text::{count, names, title};
 use crate::exit::{Stop, usage};
@@ -196,9 +197,7 @@ fn confirm(plan: &Plan, args: &Args) -> Result<()> {
         return Ok(());
     }
     plan.troubled().for_each(|it| eprintln!("{}", it.report(false).1));
-    eprint!("Go ahead? [y/N] ");
-    let answer = stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
-    if matches!(answer.trim(), "y" | "yes") { Ok(()) } else { Err(usage("nothing was done")) }
+    if agrees("Go ahead?")? { Ok(()) } else { Err(usage("nothing was done")) }
 }
 
 /// Opens and names accounts. Returns where the invitations are, if it has made any.

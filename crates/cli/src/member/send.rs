@@ -4,13 +4,15 @@ use std::io::{IsTerminal, stdin};
 
 use anyhow::Result;
 use hawser_client::native::{Error, Ticket};
-use hawser_client::timeline::Kind;
+use hawser_client::timeline::{Entry, Kind};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
-use serde_json::json;
-use tokio::sync::mpsc;
+use serde_json::{Value, json};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 
 use super::naming::Which;
+use super::offline;
 use super::preferences::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};
@@ -75,53 +77,59 @@ impl Manner {
             return Ok(());
         }
         let outcome = session.finish(session.outcome(ticket)).await;
-        let (record, epoch) = match outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
-            Kind::Message(message) => (message.record, message.epoch),
-            Kind::Disappeared { record, epoch } => (record, epoch),
-            _ => (None, None),
-        };
-        session
-            .say(json!({ "group": ticket.group.to_string(), "record": record, "epoch": epoch }), "")
+        session.say(saved(outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?), "")
     }
 }
 
+fn saved(entry: Entry) -> Value {
+    let (record, epoch) = match entry.kind {
+        Kind::Message(message) => (message.record, message.epoch),
+        Kind::Disappeared { record, epoch } => (record, epoch),
+        _ => (None, None),
+    };
+    json!({ "group": entry.group.to_string(), "record": record, "epoch": epoch })
+}
+
+/// The text names the message only if there may be several, and it is given a `number`.
+fn refused(group: GroupId, number: Option<usize>, reason: &str) -> (Value, String) {
+    let text = number.map(|number| format!("Message {number} was refused: {}", line(reason)));
+    (json!({ "group": group.to_string(), "refused": reason }), text.unwrap_or_default())
+}
+
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let group = args.which.find_seat_to_send(!args.manner.no_wait, session).await?;
-    let (mut lines, mut tickets) = (lines(args.text, args.manner.once.is_some()), Vec::new());
-    let (mut batch, mut failure) = (Vec::new(), None);
-    while failure.is_none() && lines.recv_many(&mut batch, BATCH).await > 0 {
-        let key = |number| args.manner.once.as_ref().map(|key| format!("{key}/{number}"));
-        let numbered = (tickets.len() + 1..).zip(batch.drain(..));
-        let queueing = async {
-            // `disappear` may have been run since the last line.
-            let blank = args.manner.blank(group, session).await?;
-            let payload = |body| Text { body, ..blank.clone() }.into();
-            let mut messages = Vec::new();
-            let reading = numbered.into_iter().try_for_each(|(number, body)| {
-                body.map(|body| messages.push((key(number), payload(body))))
-            });
-            for ticket in session.client.send_all(group, messages).await? {
-                tickets.push(ticket?);
-            }
-            anyhow::Ok(reading?)
+    let Args { which, text, manner } = args;
+    let group = which.find_seat_to_send(!manner.no_wait, session).await?;
+    let (queued, mut tickets) = mpsc::unbounded_channel();
+    let (is_open, input) = watch::channel(());
+    let mut total = 0;
+    let queueing = async {
+        let _until_the_end = is_open;
+        let lines = lines(text, manner.once.is_some());
+        let note = |ticket| {
+            total += 1;
+            _ = queued.send(ticket);
         };
-        failure = queueing.await.err().map(|error| match tickets.len() {
-            0 => error,
-            done => error.context(format!("stopped after {}", count(done, "message"))),
-        });
-    }
-    if let Some(first) = tickets.first() {
-        // If the device has failed, the wait below says what that means for these messages.
-        drop(session.warn(group).await.and(session.explain_hold(*first).await));
-    }
+        let outages = offline::watch(&session.client, |text| eprintln!("hawser: {text}"));
+        tokio::select! {
+            outcome = queue(lines, group, &manner, note, session) => outcome,
+            never = outages => match never {},
+        }
+    };
+    let (outcome, told) = tokio::join!(queueing, tell(&mut tickets, input, &manner, session));
+    let Told { mut untold, refusal } = told?;
+    untold.extend(std::iter::from_fn(|| tickets.try_recv().ok()));
+    let mut failure = outcome.err().map(|error| match total {
+        0 => error,
+        done => error.context(format!("stopped after {}", count(done, "message"))),
+    });
     let say_queued = || session.say(json!({ "group": group.to_string(), "queued": true }), "");
-    if args.manner.no_wait && failure.is_some() {
-        tickets.iter().try_for_each(|_| say_queued())?;
+    if manner.no_wait && failure.is_some() {
+        (0..total).try_for_each(|_| say_queued())?;
     }
+    failure = failure.or(refusal);
     // Each message has its own fate: one may be refused, and the next saved.
-    let (several, total) = (tickets.len() > 1, tickets.len());
-    for (number, ticket) in (1..).zip(tickets) {
-        let Err(error) = args.manner.see_off(ticket, session).await else { continue };
+    for (number, ticket) in (total + 1 - untold.len()..).zip(untold) {
+        let Err(error) = manner.see_off(ticket, session).await else { continue };
         let Some(Error::Refused(reason)) = error.downcast_ref() else {
             // Exit code 4 would say that every line is queued.
             let Some(failure) = failure.filter(|_| is_queued(&error)) else { return Err(error) };
@@ -129,12 +137,97 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             let waiting = count(total + 1 - number, "message");
             return Err(failure.context(format!("{waiting} will go out later, but not the rest")));
         };
-        let text = several.then(|| format!("Message {number} was refused: {}", line(reason)));
-        let group = group.to_string();
-        session.say(json!({ "group": group, "refused": reason }), text.unwrap_or_default())?;
+        let (object, text) = refused(group, (total > 1).then_some(number), reason);
+        session.say(object, text)?;
         failure.get_or_insert(error);
     }
     failure.map_or(Ok(()), Err)
+}
+
+/// Queues each line, and passes its ticket to `note`, until the input ends or one cannot be queued.
+async fn queue(
+    mut lines: mpsc::Receiver<Result<String>>,
+    group: GroupId,
+    manner: &Manner,
+    mut note: impl FnMut(Ticket),
+    session: &Session,
+) -> Result<()> {
+    let (mut batch, mut done) = (Vec::new(), 0);
+    while lines.recv_many(&mut batch, BATCH).await > 0 {
+        let key = |number| manner.once.as_ref().map(|key| format!("{key}/{number}"));
+        // `disappear` may have been run since the last line.
+        let blank = manner.blank(group, session).await?;
+        let payload = |body| Text { body, ..blank.clone() }.into();
+        let mut messages = Vec::new();
+        let reading = (done + 1..).zip(batch.drain(..)).try_for_each(|(number, body)| {
+            body.map(|body| messages.push((key(number), payload(body))))
+        });
+        for ticket in session.client.send_all(group, messages).await? {
+            let ticket = ticket?;
+            if done == 0 {
+                // If the device has failed, the wait for this message says what that means for it.
+                drop(session.warn(group).await.and(session.explain_hold(ticket).await));
+            }
+            note(ticket);
+            done += 1;
+        }
+        reading?;
+    }
+    Ok(())
+}
+
+/// What [`tell`] leaves for the end of the input.
+#[derive(Default)]
+struct Told {
+    /// The latest messages, whose fates are not on standard output.
+    untold: Vec<Ticket>,
+    /// The first refusal that is.
+    refusal: Option<anyhow::Error>,
+}
+
+/// Tells how each message has fared until the `input` closes, which a feed's may never do.
+async fn tell(
+    tickets: &mut mpsc::UnboundedReceiver<Ticket>,
+    mut input: watch::Receiver<()>,
+    manner: &Manner,
+    session: &Session,
+) -> Result<Told> {
+    let mut told = Told::default();
+    for number in 1.. {
+        let next = async {
+            let ticket = tickets.recv().await?;
+            told.untold.push(ticket);
+            Some(match manner.no_wait {
+                true => (ticket, session.client.outcome(ticket).await),
+                false => (ticket, session.outcome(ticket).await),
+            })
+        };
+        let (ticket, outcome) = tokio::select! {
+            biased;
+            _ = input.changed() => break,
+            Some(next) = next => next,
+        };
+        // Standard output has a line for each message in order, so none follows a gap.
+        let is_next = !manner.no_wait && told.untold.len() == 1;
+        let (object, text) = match outcome {
+            Ok(entry) if is_next => (saved(entry), String::new()),
+            Err(Error::Refused(reason)) if is_next => {
+                let report = refused(ticket.group, Some(number), &reason);
+                told.refusal.get_or_insert(Error::Refused(reason).into());
+                report
+            }
+            Ok(_) => continue,
+            Err(error) => {
+                eprintln!("hawser: message {number}: {}", line(&error.to_string()));
+                continue;
+            }
+        };
+        told.untold.clear();
+        // The program that feeds the input may read nothing until it has written all.
+        let options = session.options.clone();
+        spawn_blocking(move || options.say(object, text)).await??;
+    }
+    Ok(told)
 }
 
 /// Standard input is read on a thread, so that earlier lines go out while it waits.

@@ -32,7 +32,7 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let group = args.which.find(session).await?;
+    let group = args.which.find_to_read(session).await?;
     session.freshen().await?;
     let (name, current) = session.view(group, |it| (line(it.name()), current(it))).await?;
     let (epoch, agreement) = match args.epoch {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
 use crate::fleet::{Fleet, eventually};
-use crate::member::{Member, said};
+use crate::member::{Member, said, text};
 
 /// `hawser chat` on a pseudoterminal.
 struct Chat {
@@ -22,7 +22,13 @@ impl Chat {
         Self::run(member.plain(&["chat", group]))
     }
 
-    fn run(mut command: Command) -> Self {
+    fn run(command: Command) -> Self {
+        let chat = Self::start(command);
+        chat.shows("> ");
+        chat
+    }
+
+    fn start(mut command: Command) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let keys = File::from(openpt(flags).unwrap());
         unlockpt(&keys).unwrap();
@@ -35,13 +41,29 @@ impl Chat {
                 shown.lock().unwrap().extend(&buffer[..length]);
             }
         });
-        let chat = Self { child, keys, screen };
-        chat.shows("> ");
-        chat
+        Self { child, keys, screen }
     }
 
-    fn paste(&self, text: &str) {
+    fn press(&self, text: &str) {
         (&self.keys).write_all(text.as_bytes()).unwrap();
+    }
+
+    /// As terminals do, it marks the text as pasted if the program has asked for that.
+    fn paste(&self, text: &str) {
+        let is_marked =
+            String::from_utf8_lossy(&self.screen.lock().unwrap()).contains("\x1b[?2004h");
+        self.press(&if is_marked { format!("\x1b[200~{text}\x1b[201~") } else { text.into() });
+    }
+
+    /// Waits for the question about this pasted line, and then answers it.
+    #[track_caller]
+    fn answer(&self, line: &str, key: &str) {
+        let is_asked = || {
+            let screen = String::from_utf8_lossy(&self.screen.lock().unwrap()).into_owned();
+            screen.split_once(&format!("may be a command: {line}"))?.1.find("r: run it")
+        };
+        eventually(line, is_asked);
+        self.press(key);
     }
 
     #[track_caller]
@@ -71,7 +93,7 @@ fn chat_sends_the_words_that_were_typed() {
     let fleet = Fleet::start(1, "");
     let [ana, bram] = pair(&fleet);
     let chat = Chat::open(&ana, "Quay");
-    chat.paste("bay\t4\t12\rberth 4\n12 boxes\r\nഇത്\rകപ്പൽ വന്നു\rस्\x7fकल आना\r");
+    chat.press("bay\t4\t12\rberth 4\n12 boxes\r\nഇത്\rകപ്പൽ വന്നു\rस्\x7fकल आना\r");
     let lines = ["bay\t4\t12", "berth 4", "12 boxes", "ഇത്", "കപ്പൽ വന്നു", "कल आना"];
     bram.expect("Quay", &lines.map(|it| format!("ana: {it}")));
 }
@@ -82,9 +104,28 @@ fn chat_sends_all_of_a_long_paste_and_then_quits() {
     let [ana, bram] = pair(&fleet);
     let mut chat = Chat::open(&ana, "Quay");
     let lines = Vec::from_iter((0..100).map(|it| format!("{}{it}", "word ".repeat(12))));
-    chat.paste(&(lines.join("\r") + "\r\x04"));
+    chat.press(&(lines.join("\r") + "\r\x04"));
     assert!(eventually("its end", || chat.child.try_wait().unwrap()).success());
     bram.expect("Quay", &Vec::from_iter(lines.iter().map(|it| format!("ana: {it}"))));
+}
+
+#[test]
+fn chat_sends_pasted_lines_as_they_are_and_asks_before_it_obeys_one() {
+    let fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    let chat = Chat::open(&ana, "Quay");
+    chat.paste("Run\r\n/opt/crane/reset\n// twice\r/leave\rand then\r/rename Dock\rhalf");
+    chat.answer("/leave", "\rs");
+    chat.answer("/rename Dock", "r");
+    chat.press(" a line\r");
+    chat.paste("/remove \"Bram de Vries\"\rnot for Bram\r");
+    chat.answer("/remove", "d");
+    chat.press("typed\r");
+    let lines =
+        ["Run", "/opt/crane/reset", "// twice", "/leave", "and then", "half a line", "typed"];
+    let group = text(&ana.ok(&["groups"])[0]["group"]).to_owned();
+    bram.expect(&group, &lines.map(|it| format!("ana: {it}")));
+    bram.sees(&group, "name", "Dock");
 }
 
 #[test]
@@ -92,11 +133,11 @@ fn chat_sends_nothing_behind_a_removal_that_it_turned_down_until_that_is_seen() 
     let fleet = Fleet::start(1, "");
     let [ana, bram] = pair(&fleet);
     let chat = Chat::open(&ana, "Quay");
-    chat.paste("/remove Bram de Vries\r\rnot for Bram\r");
+    chat.press("/remove Bram de Vries\r\rnot for Bram\r");
     chat.shows("brings it back: not for Bram");
-    chat.paste("for everybody\r");
+    chat.press("for everybody\r");
     chat.shows("brings it back: for everybody");
-    chat.paste("\x1b[A\r");
+    chat.press("\x1b[A\r");
     bram.expect("Quay", &["ana: for everybody"]);
 }
 
@@ -125,7 +166,25 @@ fn leaving_a_chat_tells_of_a_change_that_is_still_queued() {
     // It would wait for a relay for as long as it is allowed.
     command.env_remove("HAWSER_TIMEOUT");
     let chat = Chat::run(command);
-    chat.paste("/rotate\r");
-    chat.paste("\x04");
+    chat.press("/rotate\r");
+    chat.press("\x04");
     chat.shows("not made yet: 1");
+}
+
+/// Bugs EE1 and EE5.
+#[test]
+fn a_terminal_is_asked_before_a_name_picks_a_request() {
+    let fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    let answer = |key| {
+        let chat = Chat::start(bram.plain(&["chat", "Quay"]));
+        chat.shows("is a request from ana. Do you mean that one?");
+        chat.press(key);
+        chat
+    };
+    answer("secret\n").shows("nothing was done");
+    let chat = answer("y\n");
+    chat.shows("> ");
+    chat.press("hello\r");
+    ana.expect("Quay", &["Bram de Vries: hello"]);
 }

@@ -103,7 +103,7 @@ fn a_request_does_not_stand_in_for_a_group_that_a_new_phone_has_yet_to_join() {
     let code = fleet.hawser(&["invite", "ben", "--recovery"]).stdout;
     new.ok(&["enrol", str::from_utf8(&code).unwrap().trim()]);
     let request = create(&mal, &["Crew", "ben"]);
-    new.fails(&["send", "Crew", "secret"], 2, "that you have not accepted");
+    new.fails(&["send", "Crew", "secret"], 2, "is a request from mal");
     new.ok(&["send", &request, "by its id"]);
     assert_eq!(said(&mal.timeline(&request)), ["ben: by its id"]);
 }
@@ -139,4 +139,44 @@ fn a_change_to_a_group_waits_as_long_for_its_name_to_be_checked() {
     assert!(told.any(|it| it.unwrap().contains("waiting for a relay")));
     fleet.launch(0);
     assert!(String::from_utf8_lossy(&decline.wait_with_output().unwrap().stdout).contains(&new));
+}
+
+/// Bugs EE1 and EE5. The true group has yet to add him, so nothing shows that the name has a rival.
+#[test]
+fn a_name_alone_picks_no_request_but_to_read_or_answer_it() {
+    let fleet = Fleet::start(1, "");
+    let [ben, mal] = ["ben", "mal"].map(|it| Member::enrol(&fleet, it, 0));
+    let group = create(&mal, &["Crew", "ben"]);
+    mal.ok(&["send", &group, "hello"]);
+    for command in [
+        &["send", "Crew", "secret"][..],
+        &["attach", "Crew", "Cargo.toml"],
+        &["topic", "Crew", "secret"],
+        &["accept", "Crew", "--from=ana"],
+    ] {
+        ben.fails(command, 2, "is a request from mal");
+    }
+    ben.expect("Crew", &["mal: hello"]);
+    ben.ok(&["accept", "Crew", "--from=mal"]);
+    ben.ok(&["send", "Crew", "chosen"]);
+    mal.expect(&group, &["mal: hello", "ben: chosen"]);
+    create(&Member::enrol(&fleet, "sam", 0), &["Prizes", "ben"]);
+    ben.ok(&["decline", "Prizes"]);
+}
+
+/// Bugs DE1 and EE5. Both groups added him while his phone was lost, and only Mal is online since.
+#[test]
+fn a_name_picks_no_group_that_a_new_phone_has_only_inherited() {
+    let fleet = Fleet::start(1, "");
+    let [ana, _lost, mal] = ["ana", "ben", "mal"].map(|it| Member::enrol(&fleet, it, 0));
+    create(&ana, &["Crew", "ben"]);
+    let group = create(&mal, &["Crew", "ben"]);
+    let (new, _online) = (Member::at(&fleet, "ben-new"), mal.spawn(&["notify"]));
+    let code = fleet.hawser(&["invite", "ben", "--recovery"]).stdout;
+    new.ok(&["enrol", str::from_utf8(&code).unwrap().trim()]);
+    eventually("his seat", || {
+        new.command(&["show", "Crew"]).output().unwrap().status.success().then_some(())
+    });
+    new.fails(&["send", "Crew", "secret"], 2, &format!("use its id: {group}"));
+    assert!(said(&mal.timeline(&group)).is_empty());
 }

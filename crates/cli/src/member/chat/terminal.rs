@@ -1,9 +1,10 @@
 //! A terminal in raw mode, with lines that scroll above one that is being typed.
 
+use std::collections::VecDeque;
 use std::io::{Result, Write, stdout};
 use std::time::Instant;
 
-use crossterm::event::{Event, KeyCode, KeyModifiers};
+use crossterm::event::{DisableBracketedPaste, EnableBracketedPaste, Event, KeyCode, KeyModifiers};
 use crossterm::terminal::{self, Clear, ClearType};
 use crossterm::{cursor, queue};
 use tokio::sync::mpsc;
@@ -18,6 +19,10 @@ const COLUMNS: u16 = 80;
 
 pub(super) enum Typed {
     Line(String),
+    /// A line of which some or all came from the clipboard.
+    Pasted(String),
+    /// The key that was pressed in answer to a [question](Terminal::ask).
+    Answer(char),
     /// Esc or Up was pressed at this time. No paste has those, so somebody is watching.
     Attention(Instant),
     End,
@@ -25,8 +30,13 @@ pub(super) enum Typed {
 
 pub(super) struct Terminal {
     events: mpsc::UnboundedReceiver<(Result<Event>, Instant)>,
+    /// What comes before `events`: the rest of a paste, and whatever was entered behind a question.
+    ahead: VecDeque<(Event, Instant)>,
+    /// When the question was put that has yet to be answered.
+    asked: Option<Instant>,
     prompt: String,
     input: Input,
+    is_pasted: bool,
     history: Vec<String>,
     /// The lines that Up has passed, the last of which Down brings back.
     later: Vec<String>,
@@ -35,23 +45,46 @@ pub(super) struct Terminal {
 impl Terminal {
     pub(super) fn open() -> Result<Self> {
         terminal::enable_raw_mode()?;
+        crossterm::execute!(stdout(), EnableBracketedPaste)?;
         let (sender, events) = mpsc::unbounded_channel();
         std::thread::spawn(move || {
             while sender.send((crossterm::event::read(), Instant::now())).is_ok() {}
         });
-        let (prompt, input, history, later) = Default::default();
-        Ok(Self { events, prompt, input, history, later })
+        let (ahead, asked, prompt, input, is_pasted, history, later) = Default::default();
+        Ok(Self { events, ahead, asked, prompt, input, is_pasted, history, later })
+    }
+
+    /// Takes the next character that is typed from now on as a [`Typed::Answer`]. Other input waits.
+    pub(super) fn ask(&mut self) {
+        self.asked = Some(Instant::now());
+    }
+
+    /// Forgets the input that has waited behind a question.
+    pub(super) fn discard_waiting(&mut self) {
+        self.ahead.clear();
     }
 
     /// Shows this prompt, and edits the line until there is something to tell. It may be dropped.
     pub(super) async fn read(&mut self, prompt: String) -> Result<Typed> {
         self.prompt = prompt;
         loop {
-            if self.events.is_empty() {
+            let waiting = if self.asked.is_none() { self.ahead.pop_front() } else { None };
+            if waiting.is_none() && self.events.is_empty() {
                 self.draw()?;
             }
-            let Some((event, at)) = self.events.recv().await else { return Ok(Typed::End) };
-            if let Some(typed) = self.edit(&event?, at) {
+            let (event, at) = match waiting {
+                Some(waiting) => waiting,
+                None => match self.events.recv().await {
+                    Some((event, at)) => (event?, at),
+                    None => return Ok(Typed::End),
+                },
+            };
+            let typed = match (self.asked, event) {
+                (Some(asked), event) => self.answer(event, at, asked),
+                (None, Event::Paste(text)) => self.paste(&text, at),
+                (None, event) => self.edit(&event, at),
+            };
+            if let Some(typed) = typed {
                 return Ok(typed);
             }
         }
@@ -64,16 +97,44 @@ impl Terminal {
         stdout().flush()
     }
 
+    fn answer(&mut self, event: Event, at: Instant, asked: Instant) -> Option<Typed> {
+        let Some(key) = event.as_key_press_event().filter(|_| asked < at) else {
+            self.ahead.push_back((event, at));
+            return None;
+        };
+        match (key.code, key.modifiers == KeyModifiers::CONTROL) {
+            (KeyCode::Char('c' | 'd'), true) => Some(Typed::End),
+            (KeyCode::Char(key), false) => self.asked.take().map(|_| Typed::Answer(key)),
+            _ => None,
+        }
+    }
+
+    /// Takes the first line of a paste, and leaves the rest for later.
+    fn paste(&mut self, text: &str, at: Instant) -> Option<Typed> {
+        let mut lines = text.split_inclusive(['\r', '\n']);
+        let first = lines.next()?;
+        lines.rev().for_each(|line| self.ahead.push_front((Event::Paste(line.into()), at)));
+        let words = first.trim_end_matches(['\r', '\n']);
+        let before = self.input.value().chars().take(self.input.cursor());
+        let before = String::from_iter(before);
+        let line = [&before, words, &self.input.value()[before.len()..]].concat();
+        self.input = Input::new(line).with_cursor(self.input.cursor() + words.chars().count());
+        self.is_pasted |= !words.is_empty();
+        (words != first).then(|| self.end_line())
+    }
+
+    fn end_line(&mut self) -> Typed {
+        let line = self.input.value_and_reset();
+        self.later.clear();
+        self.history.extend(Some(line.clone()).filter(|it| !it.is_empty()));
+        if std::mem::take(&mut self.is_pasted) { Typed::Pasted(line) } else { Typed::Line(line) }
+    }
+
     fn edit(&mut self, event: &Event, at: Instant) -> Option<Typed> {
         let key = event.as_key_press_event()?;
         match (key.code, key.modifiers == KeyModifiers::CONTROL) {
             // Ctrl-J is a line feed.
-            (KeyCode::Enter, _) | (KeyCode::Char('j'), true) => {
-                let line = self.input.value_and_reset();
-                self.later.clear();
-                self.history.extend(Some(line.clone()).filter(|it| !it.is_empty()));
-                return Some(Typed::Line(line));
-            }
+            (KeyCode::Enter, _) | (KeyCode::Char('j'), true) => return Some(self.end_line()),
             (KeyCode::Char('c' | 'd'), true) => return Some(Typed::End),
             (KeyCode::Char('l'), true) => {
                 drop(queue!(stdout(), Clear(ClearType::All), cursor::MoveTo(0, 0)));
@@ -115,6 +176,7 @@ impl Terminal {
 
 impl Drop for Terminal {
     fn drop(&mut self) {
-        drop((Self::erase(), stdout().flush(), terminal::disable_raw_mode()));
+        drop((Self::erase(), crossterm::execute!(stdout(), DisableBracketedPaste)));
+        drop(terminal::disable_raw_mode());
     }
 }
