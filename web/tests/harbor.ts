@@ -111,7 +111,14 @@ export class Harbor {
   /** Enrols a member, and returns their command line. It yields what `--json` prints. */
   async member(person: string) {
     const as = async (args: string[], input = ""): Promise<any[]> => {
-      const output = await this.run(["--home", `${this.dir}/${person}`, "--json", ...args], input);
+      const run = (args: string[]) =>
+        this.run(["--home", `${this.dir}/${person}`, "--json", ...args], input);
+      // A name picks no request, so this person gives the id when told to.
+      const output = await run(args).catch((error) => {
+        const id = /If you mean that one, use its id: (\w+)/.exec(error.stderr)?.[1];
+        if (!id) throw error;
+        return run([args[0], id, ...args.slice(2)]);
+      });
       return output
         .split("\n")
         .filter(Boolean)
