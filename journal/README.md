@@ -175,6 +175,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
 - [An account changes in one step](decisions/accounts-change-in-one-step.md)
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
+- [A leap of the clocks waits for the operator](decisions/a-leap-waits-for-the-operator.md)
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
@@ -340,7 +341,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
-- [SE3: After most clocks were ahead, the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
@@ -927,6 +927,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
 - [SE1: A timed-out `resume` cancelled no invitation, and a revoked phone returned](bugs/se1-a-timed-out-resume-cancelled-nothing.md)
 - [SE2: A repeated `resume` did not sign the number of nodes](bugs/se2-a-repeated-resume-signed-no-count.md)
+- [SE3: After most clocks were ahead, messages expired and the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md)
 - [SE4: With today's `federation.toml`, `resume --not-members` never ended a cold start](bugs/se4-not-members-did-not-end-the-wait.md)
 - [SE5: After a restore, a recovered phone was told that its program is too old](bugs/se5-a-recovered-phone-was-called-too-old.md)
 - [SE6: A restore of `414cbc76`'s backups let a revoked laptop back in](bugs/se6-b1-remained-for-earlier-backups.md)

@@ -56,6 +56,22 @@ tests:
           - { value: 1, labels: '{alertname="HawserOutage", severity="page"}' }
           - { value: 1, labels: '{alertname="HawserShardLeaderless", severity="page"}' }
 
+  - name: most clocks have leapt ahead
+    interval: 1m
+    input_series:
+      - { series: 'up{job="hawser", instance="a"}', values: 1x20 }
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x20 }
+      - { series: 'hawser_shard_has_leader{job="hawser", instance="a", shard="0"}', values: 1x20 }
+      - { series: 'hawser_unconfirmed_leap_seconds{job="hawser", instance="a"}', values: 0x4 86400x15 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserClocksLeapt", severity="page"}' }
+
   - name: a cold start waits for a node
     interval: 1m
     input_series:

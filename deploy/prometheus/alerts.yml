@@ -36,6 +36,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The cluster is waiting for a node, or for `hawser admin resume`"
+      - alert: HawserClocksLeapt
+        expr: max(hawser_unconfirmed_leap_seconds and hawser_ready == 1) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Most nodes' clocks have leapt ahead: mend them, or run `hawser admin confirm-time`"
       - alert: HawserNoSpareNodes
         expr: max(hawser_spare_nodes) == 0 and max(hawser_member_nodes) > 2
         for: 2m

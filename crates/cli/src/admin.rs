@@ -21,6 +21,7 @@ mod retention;
 mod returning;
 mod rollback;
 mod status;
+mod time;
 mod warnings;
 
 use std::path::{Path, PathBuf};
@@ -57,6 +58,8 @@ enum Command {
     Wait,
     /// Let a cluster start after a power cut or a restore, if its disks are the latest
     Resume(resume::Args),
+    /// Let the cluster follow a leap of its clocks, if this machine's agrees. What is then too old expires
+    ConfirmTime,
     /// Stop reporting that acknowledged records were lost, once you have acted on it
     AcknowledgeRollback,
     /// Make folders for new nodes. Start them, and then add them
@@ -269,6 +272,7 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),
+        Command::ConfirmTime => time::confirm(&reconciled(directory)?),
         Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),
         Command::Add { nodes, mode } => {
             nodes::change(console(directory)?, all(Goal::Active, nodes), mode)

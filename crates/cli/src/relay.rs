@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
 use hawser_relay::{Config, Relay, RelayError, divergence};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -33,10 +34,16 @@ pub(crate) struct Args {
     // journal/bugs/r19-the-check-skipped-the-directory-key.md.
     #[arg(long)]
     check: bool,
+    /// Follow any leap of most nodes' clocks without `hawser admin confirm-time`. Only for tests
+    // This lets a test skip days with no operator. It is off because one bad time server could then
+    // expire every message. See journal/decisions/a-leap-waits-for-the-operator.md.
+    #[arg(long, env = "HAWSER_FOLLOW_CLOCK_LEAPS", value_parser = BoolishValueParser::new())]
+    follow_clock_leaps: bool,
 }
 
 pub(crate) fn run(args: Args, json: bool) -> Result<()> {
-    let config = Config::load(&args.config)?;
+    let mut config = Config::load(&args.config)?;
+    config.follows_clock_leaps = args.follow_clock_leaps;
     if args.check {
         let (node, warnings) = (&config.file.name, hawser_relay::check(&config)?);
         warnings.iter().filter(|_| !json).for_each(|warning| eprintln!("Warning: {warning}."));

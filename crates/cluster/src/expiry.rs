@@ -23,13 +23,15 @@ pub(crate) struct ListExpiry {
     /// The last agreed time and this machine's own, since the Unix epoch. Zero until known.
     agreed: Duration,
     own: Duration,
+    /// See [`Cluster::set_time_limit`](crate::Cluster::set_time_limit).
+    pub(crate) limit: Option<Duration>,
     /// By the logs that this node started with. It stands in until a committed list has a date.
     pub(crate) founded_at: Duration,
 }
 
 impl ListExpiry {
     pub(crate) fn new(timing: &Timing) -> Self {
-        Self { lifetime: timing.list_lifetime, ..Self::default() }
+        Self { lifetime: timing.list_lifetime, limit: Some(Duration::MAX), ..Self::default() }
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -45,12 +47,14 @@ impl ListExpiry {
 
     /// Nodes whose majority has been declared dead can agree on no time until they have resumed.
     pub(crate) fn now(&self) -> Duration {
-        if self.agreed.is_zero() { self.own } else { self.agreed }
+        let time = if self.agreed.is_zero() { self.own } else { self.agreed };
+        time.min(self.limit.unwrap_or(Duration::MAX))
     }
 
     /// Dates a list that shard 0's leader is about to propose, if that is due.
     pub(crate) fn renew(&self, node_list: &mut NodeList) {
-        let now = Duration::from_millis(self.agreed.as_millis() as u64);
+        let now = self.agreed.min(self.limit.unwrap_or_default());
+        let now = Duration::from_millis(now.as_millis() as u64);
         if self.is_on() && now > node_list.renewed_at + self.lifetime / RENEWALS {
             node_list.renewed_at = now;
         }

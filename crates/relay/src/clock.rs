@@ -60,6 +60,10 @@ impl LocalClock {
         self.instant
     }
 
+    pub(crate) fn wall_ms(&self) -> u64 {
+        self.wall_ms
+    }
+
     /// For how long the thread that reads this clock has been running.
     pub(crate) fn awake(&self) -> Duration {
         self.awake

@@ -28,6 +28,8 @@ pub struct Config {
     pub file: File,
     /// The federation that the node belongs to.
     pub federation: Federation,
+    /// Whether the node follows a leap of most clocks with no operator's word. Loading leaves it off.
+    pub follows_clock_leaps: bool,
     id: u16,
     pub(crate) permit: Permit,
 }
@@ -223,7 +225,7 @@ impl Config {
         let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
         let permit = Permit::new(path, &file.data_dir);
-        Ok(Self { file, federation, id, permit })
+        Ok(Self { file, federation, follows_clock_leaps: false, id, permit })
     }
 
     /// This node, as the federation's file describes it.

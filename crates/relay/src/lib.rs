@@ -42,6 +42,7 @@ mod queue_quota;
 pub mod round;
 mod runtime;
 pub mod sizing;
+mod trusted_time;
 
 pub use hawser_net::quic::send_resets;
 

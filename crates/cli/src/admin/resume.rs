@@ -11,6 +11,7 @@ use serde_json::json;
 use super::accounts::Accounts;
 use super::console::{Console, Survey, member};
 use super::reconcile::{self, COPY_THE_LIST, awaited_non_members};
+use super::time;
 
 const REMEDY: &str = "stop the nodes that were restored, empty their `data_dir`, and start them with \
                       the present federation.toml";
@@ -51,7 +52,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     }
     let uid = |name: &String| Ok(member(&console.directory.federation, name)?.uid);
     let not_members = Order::NotMembers(args.not_members.iter().map(uid).collect::<Result<_>>()?);
-    let (mut has_ordered, mut said) = (false, None);
+    let (mut has_ordered, mut has_told_time, mut said) = (false, false, None);
     let time_ms = loop {
         let survey = survey_all(&mut console)?;
         let (_, view) = survey.best()?;
@@ -67,6 +68,12 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         // A node that has run throughout stays ready for a moment after the others have restarted.
         if view.ready && view.spare_nodes >= 0 {
+            // Invitations are voided by their dates, which may be later than a restored cluster's time.
+            if args.cancel_invitations && !std::mem::replace(&mut has_told_time, true) {
+                time::tell_nodes(&console, &survey);
+                continue;
+            }
+            time::warning(view).inspect(|warning| eprintln!("Warning: {warning}"));
             // Invitations count the listed nodes, and the cluster will never say that these have left.
             let lost = reconcile::unknown(&console.directory.federation, view);
             let lost = lost.filter(|it| it.listed && args.not_members.contains(&it.name));
@@ -87,6 +94,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
                 args.cancel_invitations || args.keep_invitations,
                 crate::exit::usage(WERE_THEY_RESTORED)
             );
+            time::tell_nodes(&console, &survey);
             has_ordered |= give_word(&console, &survey, status, args.cancel_invitations)?;
             why = unanswered(&survey, status).or(why);
         }
@@ -152,16 +160,19 @@ fn unanswered(survey: &Survey, waiting: &Status) -> Option<String> {
 fn check_is_recent(waiting: &Status, last_ran: Option<Date>) -> Result<()> {
     let Some(term) = &waiting.list_term_ms else { return Ok(()) };
     let dated = Timestamp::from_millisecond(term.start as i64)?;
-    let when = dated.strftime("%Y-%m-%d %H:%M UTC");
+    let when = time::describe(term.start);
     let Some(day) = last_ran else {
         // Just after a start, the agreed time is still that of the disks.
-        let clocks_ms = waiting.clock_ms.max(Timestamp::now().as_millisecond() as u64);
+        let clocks_ms = waiting.clock_ms.max(time::own_ms());
         let now_ms = waiting.time_ms.max(clocks_ms);
         ensure!(
             now_ms < term.end,
             "these disks last ran at about {when}. If the cluster has run since, they are old \
              images, and resuming could make a second cluster: {REMEDY}.\nFind out, from your \
-             monitoring or the other operators, on which day it last ran, and give that with --last-ran"
+             monitoring or the other operators, on which day it last ran, and give that with --last-ran.\n\
+             Resuming also takes the time from this machine, and what is older than retention then \
+             expires. If it is not {} now, first put this machine's clock right",
+            time::describe(time::own_ms())
         );
         return Ok(());
     };

@@ -136,6 +136,12 @@ impl Fleet {
 
     /// Has the processes that start from now on follow [`Self::skip_to`], by the harness's shim.
     pub(crate) fn with_movable_clock(mut self) -> Self {
+        self.environment.push(("HAWSER_FOLLOW_CLOCK_LEAPS", "yes".into()));
+        self.with_wrong_clock()
+    }
+
+    /// The same, but relays judge each leap as they do by default.
+    pub(crate) fn with_wrong_clock(mut self) -> Self {
         let [library, clock] = ["shim.so", "clock"].map(|name| self.dir.path().join(name));
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/harness/shim/shim.c");
         let flags = ["-shared", "-fPIC", "-U_FORTIFY_SOURCE", source, "-ldl", "-o"];

@@ -377,36 +377,6 @@ fn a_resume_that_did_not_give_the_word_still_signs_the_number_of_nodes() {
     ada.ok(&["create", "Quay", "bram"]);
 }
 
-/// The only relay's clock was ten days ahead while it logged an entry, and is right again.
-fn mend_a_fast_clock() -> Fleet {
-    let fleet = Fleet::init(1, "").with_movable_clock().launched();
-    let clock_ms = || fleet.status(0)["clock_ms"].as_u64();
-    let later_ms = clock_ms().map(|it| it + 9 * 86_400_000);
-    fleet.skip_to(10.0);
-    eventually("the leap", || (fleet.status(0)["time_ms"].as_u64() > later_ms).then_some(()));
-    fleet.invite(&["ana"]);
-    fleet.skip_to(0.0);
-    eventually("the right time", || (clock_ms() < later_ms).then_some(()));
-    fleet
-}
-
-/// Bug SE3.
-#[test]
-#[should_panic(expected = "days ahead")]
-fn the_clusters_time_is_right_as_soon_as_every_clock_is() {
-    let status = mend_a_fast_clock().status(0);
-    let [time_ms, clock_ms] = ["time_ms", "clock_ms"].map(|it| status[it].as_u64().unwrap());
-    assert!(time_ms < clock_ms + 86_400_000, "it is days ahead");
-}
-
-/// Bug SE3.
-#[test]
-fn status_warns_after_the_clocks_were_ahead() {
-    let fleet = mend_a_fast_clock();
-    let said = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
-    assert!(said.contains("ahead of most nodes' clocks"), "{said}");
-}
-
 /// Bug SE8.
 #[test]
 fn the_commands_on_accounts_give_up_at_the_operators_timeout() {

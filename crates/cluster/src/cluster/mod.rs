@@ -273,6 +273,12 @@ impl Cluster {
         self.clock.time()
     }
 
+    /// Has the list of nodes and cold starts dated no later than this, whatever the clocks show. With
+    /// `None` the application cannot tell yet, and the list keeps its date. By default there is no limit.
+    pub fn set_time_limit(&mut self, limit: Option<Duration>) {
+        self.context.expiry.limit = limit;
+    }
+
     /// Whether a majority's clocks have lately confirmed [`wall_time`](Self::wall_time).
     pub fn knows_time(&self) -> bool {
         self.clock.confirmed

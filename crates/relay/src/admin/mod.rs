@@ -68,6 +68,8 @@ pub enum Order {
     CallOff(u64),
     /// Lets the node take part in a cold start though it has restarted.
     Resume,
+    /// Says that this time has come, in milliseconds since 1970, so that clocks which leapt to it are right.
+    ConfirmTime(u64),
     /// Has a cold start go without these nodes, if only the node's configuration lists them.
     NotMembers(Vec<Uid>),
     /// Has the node refuse every first enrolment by an invitation or link from before now, and log that once it leads.

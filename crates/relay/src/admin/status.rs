@@ -29,6 +29,9 @@ pub struct Status {
     /// Whether no majority of clocks are within a minute of that, so that it may be behind.
     #[serde(default)]
     pub clocks_disagree: bool,
+    /// How far most clocks have leapt ahead of that, if the node awaits an operator's word to follow.
+    #[serde(default)]
+    pub unconfirmed_leap_ms: u64,
     /// The time by its own clock, since 1970.
     #[serde(default)]
     pub clock_ms: u64,

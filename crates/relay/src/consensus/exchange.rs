@@ -218,6 +218,8 @@ pub(super) struct Progress {
     pub(super) delivery_limits: Vec<u64>,
     /// The latest time in any log.
     pub(super) logged_ms: u64,
+    /// The latest time that the node would go by, if it can tell.
+    pub(super) time_limit: Option<Duration>,
     pub(super) completeness: Completeness,
     pub(super) is_storage_slow: bool,
 }
@@ -231,6 +233,7 @@ impl Progress {
             datagram_bytes: 0,
             delivery_limits: vec![0; shards],
             logged_ms: 0,
+            time_limit: None,
             completeness: Completeness::Unknown,
             is_storage_slow: false,
         }

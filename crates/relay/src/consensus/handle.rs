@@ -111,6 +111,11 @@ impl Handle {
         self.progress.logged_ms = logged_ms;
     }
 
+    /// See [`Cluster::set_time_limit`](hawser_cluster::Cluster::set_time_limit).
+    pub(crate) fn set_time_limit(&mut self, limit: Option<Duration>) {
+        self.progress.time_limit = limit;
+    }
+
     /// Whether [`poll_event`](Self::poll_event) has any.
     pub fn has_events(&self) -> bool {
         !self.events.is_empty()

@@ -111,6 +111,7 @@ impl Consensus {
             lag: RecentWorst::default(),
             figures: Figures::default(),
         };
+        consensus.cluster.set_time_limit(None);
         consensus.pass_on_progress();
         let handle = Handle::new(consensus.cluster.id(), consensus.report(now));
         (consensus, handle)
@@ -136,6 +137,7 @@ impl Consensus {
             commands
         });
         let vote = self.clock.vote(self.window.progress.logged_ms);
+        self.cluster.set_time_limit(self.window.progress.time_limit);
         self.cluster.handle_wall_clock(now.instant, vote);
 
         // Commands are judged by counts of events, and credit by their sizes.

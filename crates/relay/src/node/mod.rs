@@ -28,6 +28,7 @@ mod shard_snapshot;
 mod snapshots;
 mod space;
 mod stats;
+mod time;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -63,6 +64,7 @@ use crate::clock::LocalClock;
 use crate::consensus::{Fence, Handle};
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
+use crate::trusted_time::TrustedTime;
 pub use hawser_sequencer::{Push, PushOutcome};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -134,6 +136,7 @@ pub struct Node {
     /// Its `wall_ms` is the cluster's time, never this machine's.
     now: Now,
     clock: LocalClock,
+    trusted_time: TrustedTime,
     batch_timer: BatchTimer,
     base_delay: BaseDelay,
     gateway_lag: Duration,
@@ -181,6 +184,7 @@ impl Node {
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
             clock: LocalClock::new(now.instant),
+            trusted_time: TrustedTime::default(),
             batch_timer: BatchTimer::new(now, settings.pulse_ms.clone()),
             base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
@@ -244,36 +248,6 @@ impl Node {
         let consensus = self.cluster.figures();
         let unsent_datagrams = self.stats.unsent_datagrams + consensus.unsent_datagrams;
         Stats { pulse_ms, lag, gateway_lag, consensus, unsent_datagrams, ..self.stats }
-    }
-
-    /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
-    pub fn handle_time(&mut self, now: Now) {
-        let now = Now { instant: self.clock.read(now), ..now };
-        self.cluster.handle_time(now, self.clock.awake());
-        // Among a bare majority the slowest clock wins, but the logs may already show a later time.
-        let agreed_ms = self.cluster.wall_time().as_millis() as u64;
-        self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
-        self.sequencer.doubt_time(self.now, self.cluster.time_may_leap());
-        self.sequencer.set_clocks_agree(self.cluster.clocks_agree());
-        self.sequencer.set_clock_lag(self.cluster.clock_lag());
-        self.batch_timer.handle_time(now);
-        self.archive.tick(now.instant - self.started);
-    }
-
-    /// The time by which the node dates entries and judges what has expired, in milliseconds since
-    /// the Unix epoch. A majority of the nodes has voted for it. It is zero until one is known.
-    pub fn time_ms(&self) -> u64 {
-        self.now.wall_ms
-    }
-
-    /// The time of the latest entry that it has applied, likewise.
-    pub fn logged_ms(&self) -> u64 {
-        self.sequencer.logged_ms()
-    }
-
-    /// Once any log has a time, that is a floor under a slow clock. The first has none.
-    fn knows_time(&self) -> bool {
-        self.cluster.knows_time() && (self.sequencer.logged_ms() > 0 || self.cluster.clocks_agree())
     }
 
     /// Gives the time that gateways have lately taken to write a record out, for the pulse to follow.

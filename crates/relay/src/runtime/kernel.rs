@@ -1,12 +1,26 @@
-//! What Linux says of the machine's packets. On other systems every figure is zero.
+//! What Linux says of the machine's packets, and of its sleep. On other systems every figure is zero.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::qdiscs;
 use crate::flow::PacketCounters;
 
 /// An interface that has sent no more than one in this many of the packets carries few of the relay's.
 const LEAST_SHARE: u64 = 10;
+
+/// For how long the machine has been suspended since it booted, as a laptop is when it sleeps.
+#[cfg(target_os = "linux")]
+pub(super) fn suspended() -> Duration {
+    use rustix::time::{ClockId, clock_gettime};
+    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn suspended() -> Duration {
+    Duration::ZERO
+}
 
 /// The counters of TCP. [`Drops`] has the other one.
 pub(super) fn packet_counters() -> PacketCounters {

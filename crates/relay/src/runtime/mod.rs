@@ -169,6 +169,9 @@ impl Relay {
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
         let mut node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        if config.follows_clock_leaps {
+            node.follow_clock_leaps();
+        }
         let data_dir = config.file.data_dir.clone();
         node.recall_undone(undone::load(&data_dir)?);
         let (history, links) = (node.history(rand::random()), driver.open_direct_lane()?);

@@ -9,7 +9,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::error::RelayError;
 use super::history::Watchdog;
-use super::kernel::{Drops, packet_counters};
+use super::kernel::{Drops, packet_counters, suspended};
 use super::mailbox::Sleeper;
 use super::rest::Rest;
 use super::shared::{GatewayMail, GatewayPost, Shared, now};
@@ -52,6 +52,7 @@ pub(super) fn run(
     let (mut began, mut host) = (Instant::now(), Host::default());
     let mut watchdog = Watchdog::default();
     let mut rests = Rest::new(began, longest_rest);
+    let suspended_before = suspended();
     while !shared.is_stopped() {
         let rest = rests.duration(node.batch_interval());
         shared.set_rest(rest);
@@ -72,6 +73,7 @@ pub(super) fn run(
         shared.is_history_stuck.store(history_stuck, Relaxed);
         let certificate_expired = now.wall_ms / 1000 > shared.certificate_expires_s.load(Relaxed);
         node.set_faults(Faults { certificate_expired, history_stuck });
+        node.set_suspended(suspended().saturating_sub(suspended_before));
         began = now.instant;
         rests.count_mail(began, mail.len());
         round.run(&mut node, now, mail.drain(..), load, &shared.backpressure, &mut host)?;

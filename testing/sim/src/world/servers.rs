@@ -250,6 +250,8 @@ impl World {
         }
         let (consensus, handle) = Consensus::new(self.clock(server), cluster);
         let mut node = Node::new(self.clock(server), settings, handle, self.dice.number());
+        // Scenes skip days by putting every clock forward.
+        node.follow_clock_leaps();
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();

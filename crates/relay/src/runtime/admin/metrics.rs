@@ -22,6 +22,8 @@ const NODE: &[Metric<Report>] = &[
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
+    ("unconfirmed_leap_seconds", "How far most clocks have leapt ahead, until `hawser admin confirm-time`.",
+        |it| it.status.unconfirmed_leap_ms / 1000),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
     ("nodes_per_leader", "The setting of that name, which should be the same on every node.",

@@ -51,6 +51,10 @@ pub(super) fn obey(
             tracing::info!("an operator let the cluster resume");
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
         }
+        Order::ConfirmTime(time_ms) => {
+            tracing::info!(time_ms, "an operator confirmed the time");
+            Some(Response::json(&shared.visit(move |node| node.confirm_time(time_ms))?))
+        }
         Order::NotMembers(uids) => {
             tracing::info!(?uids, "an operator said that these nodes are not members");
             let uids = uids.into_iter().map(u64::from);

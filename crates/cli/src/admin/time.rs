@@ -1,0 +1,69 @@
+//! `hawser admin confirm-time`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use hawser_relay::admin::{Order, Status};
+use jiff::Timestamp;
+use serde_json::json;
+
+use super::console::{Console, Survey};
+
+/// More than sound clocks differ by.
+const SKEW_MAX_MS: u64 = 5 * 60_000;
+
+pub(super) fn confirm(console: &Console) -> Result<()> {
+    let mut has_ordered = false;
+    loop {
+        let survey = console.survey(&[]);
+        survey.best()?;
+        let ready = || survey.statuses().filter(|it| it.ready);
+        ensure!(ready().next().is_some(), "no node is ready; see `hawser admin status`");
+        let Some(view) = ready().find(|it| it.unconfirmed_leap_ms > 0) else {
+            let text = match has_ordered {
+                true => format!("The cluster's time is now {}.", describe(own_ms())),
+                false => "The nodes' clocks have made no leap that needs your word.".into(),
+            };
+            return console.say(json!({ "confirmed": has_ordered }), text);
+        };
+        let clocks_ms = view.time_ms + view.unconfirmed_leap_ms;
+        ensure!(
+            clocks_ms.abs_diff(own_ms()) <= SKEW_MAX_MS,
+            "most nodes' clocks show {}, but this machine's shows {}. Put right those that are wrong",
+            describe(clocks_ms),
+            describe(own_ms())
+        );
+        tell_nodes(console, &survey);
+        has_ordered = true;
+        console.pause()?;
+    }
+}
+
+/// Vouches for this machine's time. Every node follows once a leader that has heard it logs an entry.
+pub(super) fn tell_nodes(console: &Console, survey: &Survey) {
+    for (node, _) in survey.0.iter().filter(|(_, status)| status.is_ok()) {
+        _ = console.order::<()>(node, &Order::ConfirmTime(own_ms()));
+    }
+}
+
+pub(super) fn warning(view: &Status) -> Option<String> {
+    (view.ready && view.unconfirmed_leap_ms > 0).then(|| {
+        format!(
+            "most nodes' clocks have leapt {} ahead, to {}. The cluster has not followed, so nothing \
+             has expired by that. If they are wrong, check NTP on every node. If they are right, \
+             messages are being dated too early: run `hawser admin confirm-time`.",
+            humantime::format_duration(Duration::from_millis(view.unconfirmed_leap_ms)),
+            describe(view.time_ms + view.unconfirmed_leap_ms)
+        )
+    })
+}
+
+/// This machine's time.
+pub(super) fn own_ms() -> u64 {
+    Timestamp::now().as_millisecond() as u64
+}
+
+pub(super) fn describe(time_ms: u64) -> String {
+    let time = Timestamp::from_millisecond(time_ms as i64).unwrap_or(Timestamp::MAX);
+    time.strftime("%Y-%m-%d %H:%M UTC").to_string()
+}

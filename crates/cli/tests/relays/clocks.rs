@@ -1,0 +1,141 @@
+//! Bug SE3: every relay's clock leaps ahead, wrongly or because the days have passed.
+
+use std::time::SystemTime;
+
+use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::member::{Member, text};
+use crate::retention::restart;
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Three relays that wait for the operator after a cold start.
+fn fleet() -> Fleet {
+    let tables = FORGETFUL.replace("[cluster]", "[cluster]\nlist_lifetime_s = 86400");
+    let mut fleet = Fleet::init(3, &tables);
+    fleet.environment.push(("HAWSER_FEDERATION", fleet.dir.path().into()));
+    fleet
+}
+
+/// Ada has sent a message that Bram has yet to read.
+fn with_unread_message(fleet: &Fleet, [ada, bram]: [&Member; 2]) {
+    ada.ok(&["enrol", &fleet.invite(&["ada"]).to_code()]);
+    bram.ok(&["enrol", &fleet.invite(&["bram"]).to_code()]);
+    bram.ok(&["accept", text(&ada.ok(&["create", "Quay", "bram"])[0]["group"])]);
+    ada.ok(&["send", "Quay", "shift at six"]);
+}
+
+fn await_clocks(fleet: &Fleet, days: u64) {
+    fleet.skip_to(days as f64);
+    for node in 0..3 {
+        eventually("the clocks", || {
+            let status = fleet.status(node);
+            let leap_ms = status["unconfirmed_leap_ms"].as_u64().unwrap_or(0);
+            (days_ahead(status["time_ms"].as_u64()? + leap_ms) == days).then_some(())
+        });
+    }
+}
+
+fn days_ahead(time_ms: u64) -> u64 {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    (time_ms + DAY_MS / 2).saturating_sub(now_ms) / DAY_MS
+}
+
+fn cluster_days(fleet: &Fleet) -> Vec<u64> {
+    Vec::from_iter((0..3).map(|node| days_ahead(fleet.status(node)["time_ms"].as_u64().unwrap())))
+}
+
+fn warnings(fleet: &Fleet) -> String {
+    String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap()
+}
+
+fn today() -> String {
+    jiff::Timestamp::now().strftime("%Y-%m-%d").to_string()
+}
+
+fn await_cold_start(fleet: &mut Fleet) {
+    (0..3).for_each(|node| fleet.launch(node));
+    for node in 0..3 {
+        eventually("the relay", || fleet.get(node, "/healthz"));
+        eventually("it to wait", || (fleet.status(node)["list_expired"] == true).then_some(()));
+    }
+}
+
+#[test]
+fn clocks_that_are_wrong_for_a_while_expire_nothing_though_the_relays_restart() {
+    let (fleet, began) = (fleet(), today());
+    let [ada, bram, chidi, tablet] =
+        ["ada", "bram", "chidi", "tablet"].map(|it| Member::at(&fleet, it));
+    let mut fleet = fleet.with_wrong_clock().launched();
+    with_unread_message(&fleet, [&ada, &bram]);
+    let invitation = fleet.invite(&["chidi"]).to_code();
+
+    await_clocks(&fleet, 40);
+    ada.ok(&["send", "Quay", "meanwhile"]);
+    assert_eq!(cluster_days(&fleet), [0; 3]);
+    assert!(warnings(&fleet).contains("hawser admin confirm-time"));
+    fleet.admin_refuses(&["confirm-time"], "but this machine's shows");
+
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    await_cold_start(&mut fleet);
+    fleet.admin(&["resume", "--keep-invitations", "--last-ran", &began]);
+    (0..3).for_each(|node| fleet.await_ready(node));
+    ada.ok(&["send", "Quay", "restarted"]);
+
+    await_clocks(&fleet, 0);
+    assert!(!warnings(&fleet).contains("clocks"));
+    let dated_ms = fleet.status(0)["list_term_ms"]["start"].as_u64().unwrap();
+    assert_eq!(days_ahead(dated_ms), 0);
+    bram.expect("Quay", &["ada: shift at six", "ada: meanwhile", "ada: restarted"]);
+    chidi.ok(&["enrol", &invitation]);
+    tablet.ok(&["enrol", text(&ada.ok(&["devices", "link", "--no-wait"])[0]["code"])]);
+}
+
+#[test]
+fn after_a_true_leap_all_goes_on_and_the_operators_word_sets_the_time() {
+    let mut fleet = fleet().with_wrong_clock().launched();
+    let [ada, bram, chidi, operator] =
+        ["ada", "bram", "chidi", "operator"].map(|it| Member::at(&fleet, it));
+    with_unread_message(&fleet, [&ada, &bram]);
+
+    await_clocks(&fleet, 40);
+    chidi.ok(&["enrol", text(&operator.ok(&["invite", "chidi"])[0]["code"])]);
+    ada.ok(&["accept", text(&chidi.ok(&["create", "Yard", "ada"])[0]["group"])]);
+    chidi.ok(&["send", "Yard", "dated early"]);
+    assert_eq!(cluster_days(&fleet), [0; 3]);
+
+    assert_eq!(operator.ok(&["admin", "confirm-time"])[0]["confirmed"], true);
+    assert_eq!(cluster_days(&fleet), [40; 3]);
+    chidi.ok(&["send", "Yard", "dated right"]);
+    restart(&mut fleet);
+    ada.expect("Yard", &["chidi: dated early", "chidi: dated right"]);
+    assert_eq!(operator.ok(&["admin", "confirm-time"])[0]["confirmed"], false);
+}
+
+#[test]
+fn a_cluster_that_was_off_for_days_takes_the_time_from_the_operator_who_resumes_it() {
+    let (mut fleet, began) = (fleet().with_wrong_clock().launched(), today());
+    let [ada, bram, operator] = ["ada", "bram", "operator"].map(|it| Member::at(&fleet, it));
+    with_unread_message(&fleet, [&ada, &bram]);
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    fleet.skip_to(5.0);
+    await_cold_start(&mut fleet);
+    operator.fails(
+        &["admin", "resume", "--keep-invitations"],
+        1,
+        "takes the time from this machine",
+    );
+    operator.ok(&["admin", "resume", "--keep-invitations", "--last-ran", &began]);
+    bram.expect("Quay", &["ada: shift at six"]);
+    assert_eq!(cluster_days(&fleet), [5; 3]);
+}
+
+#[test]
+fn status_warns_if_the_cluster_has_followed_clocks_that_were_ahead() {
+    let fleet = fleet().with_movable_clock().launched();
+    await_clocks(&fleet, 10);
+    fleet.invite(&["ana"]);
+    fleet.skip_to(0.0);
+    eventually("a warning", || {
+        warnings(&fleet).contains("ahead of most nodes' clocks").then_some(())
+    });
+}
