@@ -308,7 +308,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md) (not reached)
-- [HE9: On three relays with a cut link, `resume` does not finish](bugs/he9-resume-does-not-finish-on-three-with-a-cut-link.md) (not reached)
 - [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md) (tried)
 - [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md) (tried)
 - [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md) (not reached)
@@ -316,7 +315,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
-- [LE4: A relay asked for the operator after only a minority's faults](bugs/le4-a-relay-asked-for-the-operator-needlessly.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -519,6 +517,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HE2, HE8: A voiding of invitations could have the wrong date](bugs/he2-a-voiding-had-the-wrong-date.md)
 - [HE3: A `revoke` that timed out in an outage seemed to stand](bugs/he3-a-timed-out-revoke-seemed-to-stand.md)
 - [HE5: A roster added people, and then exited with 2](bugs/he5-a-roster-acted-and-then-refused.md)
+- [HE9: On three relays with a cut link, `resume` does not finish](bugs/he9-resume-does-not-finish-on-three-with-a-cut-link.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)
@@ -591,6 +590,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [LE1: Three of the four mutants no longer applied](bugs/le1-three-mutants-no-longer-applied.md)
 - [LE2: `@ben- come` mentioned nobody](bugs/le2-a-hyphen-after-a-handle-hid-a-mention.md)
 - [LE3: The bindings' tests could invite before any relay listened](bugs/le3-a-test-invited-before-the-relays-listened.md)
+- [LE4: A relay asked for the operator after only a minority's faults](bugs/le4-a-relay-asked-for-the-operator-needlessly.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)

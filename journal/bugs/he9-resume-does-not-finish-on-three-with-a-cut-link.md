@@ -4,10 +4,13 @@ Bug: HE9
 
 Found by: the independent test of the fixes to relays at `ea4ca490`.
 
-Open: After a power cut to three relays, one cut link can keep `admin resume` from finishing, and `status` says that writes have stopped even if they go on; nothing is lost.
+**How it showed.** Since the fix of [ED4](ed4-one-cut-link-stops-a-cold-start.md) every shard gets a leader, but `resume` timed out. Healing the link ended it. `status` also said that writes had stopped, while `send` succeeded.
 
-**How it showed.** Since the fix of [ED4](ed4-one-cut-link-stops-a-cold-start.md) every shard gets a leader, but `resume` timed out. Healing the link ended it.
+**Cause.** Each end of the link led a shard in which the other could not get its vote back. A node told its peers that it voted only if it did so in every shard, so the third node counted neither, and had a negative `spare_nodes`. Both commands go by that figure.
 
-**Not reached.** The cause was not traced. Probably each end of the link leads a shard that the other cannot follow, so neither is ready.
+**Fix.** A shard that goes on without a node no longer counts against that node's word that it votes.
 
-**Test.** [`he9_three_relays_do_not_resume_with_a_link_cut.py`](../../audit/bugs/restores/he9_three_relays_do_not_resume_with_a_link_cut.py), expected to fail.
+**Not chosen.** `status` could have ignored the figure wherever every shard has a leader. That would have left the metric wrong and `resume` waiting, and would call a cluster sound for a moment after it has lost its majority.
+
+**Tests.** `a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_stopped` fails without the fix.
+[`he9_three_relays_do_not_resume_with_a_link_cut.py`](../../audit/bugs/restores/he9_three_relays_do_not_resume_with_a_link_cut.py) has real relays.

@@ -4,10 +4,10 @@ Bug: LE4
 
 Found by: the repeated check of the promises at `95ca3a0f`.
 
-Open: Under piled-up faults, a relay can say that it waits for `hawser admin resume` although only a minority has stopped.
-
 **How it showed.** Once in `melee.py`, seed 716715806, and once in a recorded run with storms. Both scripts had held at `8c198bde`.
 
-**Not reached.** It was not traced, and may have come with the fix of [ED4](ed4-one-cut-link-stops-a-cold-start.md). In the recorded run two relays of five had lost their disks while a third was cut off, and that fix lets a cold start go round a cut.
+**Cause.** A replica judged by its own log whether any election could succeed. An old disk names replica ids that have since been replaced, so whenever there was no leader it saw no quorum running, and asked for the operator.
 
-**Test.** None fails reliably. `SEED=716715806 audit/promises/melee.py BINARIES` repeats the plan.
+**Fix.** A replica says that it waits for the operator only if no node that the cold start would wait for has a better log, or on the word of one that has the best. That log holds every committed membership. The ballot's rules are the same.
+
+**Test.** `one_old_disk_does_not_ask_for_the_operator_while_cut_links_leave_no_leader` fails without the fix.

@@ -269,7 +269,7 @@ impl Peer {
         self.node_heartbeat.map(|(at, _)| at) > since
     }
 
-    /// Whether it is live, and has a vote in every shard and room to use it.
+    /// Whether it is live, and has room to vote and a vote in every shard that has not left it out.
     pub(crate) fn votes(&self) -> bool {
         self.live && self.node_heartbeat().is_some_and(|it| it.sync_time.is_some())
     }

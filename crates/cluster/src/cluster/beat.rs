@@ -143,9 +143,12 @@ impl Cluster {
         }
     }
 
-    /// How long this node's log takes to sync, unless it is no use to some shard's quorum.
+    /// How long this node's log takes to sync, unless it is no use to some shard's quorum. A shard
+    /// that goes on without it cannot give it a vote, and does not count.
     fn sync_time(&self) -> Option<Duration> {
-        let votes = !self.context.disk_is_full && self.shards.iter().all(Replica::is_voter);
+        let votes = !self.context.disk_is_full
+            && self.shards.iter().any(Replica::is_voter)
+            && self.shards.iter().all(|it| it.is_voter() || it.is_left_out(&self.context));
         votes.then(|| self.context.sync_times.own())
     }
 

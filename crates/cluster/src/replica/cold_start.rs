@@ -68,11 +68,24 @@ impl Replica {
         let cold =
             self.leader.is_none() && !context.disk_is_full && self.is_beyond_election(context);
         let status = cold.then(|| self.muster(context).err().unwrap_or(ColdStart::Resuming))?;
+        let is_told = || self.election.reports(context).any(|it| it.awaits_operator);
+        if status == ColdStart::Expired && !self.has_best_log(context) && !is_told() {
+            return None;
+        }
         // Peers report only once they lack a leader too, which in a handover they never do.
         let is_early =
             self.election.leaderless_for(context) <= 2 * context.config.timing.election_timeout;
         let may_have_leader = is_early || context.peers.values().any(Peer::is_current);
         (!may_have_leader || !matches!(status, ColdStart::Missing(_))).then_some(status)
+    }
+
+    /// Whether no node that a cold start waits for reports a better log. An old log names ids that
+    /// have since been replaced, so only the best can tell that no election will succeed.
+    pub(super) fn has_best_log(&self, context: &Context) -> bool {
+        let (awaited, dead) = (self.awaited(context), self.dead(context));
+        let mut reports =
+            awaited.difference(&dead).flat_map(|it| self.election.report(*it, context));
+        reports.all(|it| it.end <= self.end())
     }
 
     /// Whether a cold start lacks nothing but an operator's word. Only its candidate must hear every
@@ -187,21 +200,23 @@ impl Replica {
         dead
     }
 
+    /// The nodes that a cold start waits for, unless they are dead. The configured ones count too, in
+    /// case all that this log knows of were rolled back.
+    fn awaited(&self, context: &Context) -> BTreeSet<NodeId> {
+        let memberships = self.log().memberships_from(self.known_commit(context));
+        let voters = memberships.flat_map(|it| it.replicas().map(ReplicaId::node));
+        let listed = context.node_list.members().chain(context.possible_members()).map(|it| it.id);
+        voters.chain(listed).chain(context.claimants()).chain([context.config.id]).collect()
+    }
+
     /// The reports of every node that a cold start must wait for, this one included.
     fn muster(&self, context: &Context) -> Result<BTreeMap<NodeId, Report>, ColdStart> {
         if context.is_outnumbered() {
             return Err(ColdStart::Foreign(context.rivals()));
         }
-        let (own, node_list, dead) =
-            (self.own_report(context), &context.node_list, self.dead(context));
-
-        // The configured nodes count too, in case all that this log knows of were rolled back.
-        let configured = context.possible_members();
+        let (own, awaited, dead) =
+            (self.own_report(context), self.awaited(context), self.dead(context));
         let memberships = self.log().memberships_from(self.known_commit(context));
-        let voters = memberships.clone().flat_map(|it| it.replicas().map(ReplicaId::node));
-        let listed =
-            node_list.members().chain(configured).map(|node| node.id).chain(context.claimants());
-        let awaited: BTreeSet<_> = voters.chain(listed).chain([context.config.id]).collect();
 
         let (mut reports, mut missing) = (BTreeMap::new(), Vec::new());
         for &node in awaited.difference(&dead) {

@@ -246,7 +246,8 @@ impl Replica {
 
     pub(super) fn broadcast_report(&self, context: &mut Context) {
         if self.leader.is_none() {
-            let awaits_operator = self.cold_start_status(context) == Some(ColdStart::Expired);
+            let awaits_operator = self.cold_start_status(context) == Some(ColdStart::Expired)
+                && self.has_best_log(context);
             let report = Report { awaits_operator, ..self.own_report(context) };
             let item = Item::Replica(self.shard, ShardItem::Report(report));
             for outbox in context.peers.values_mut().map(|peer| peer.outbox(Lane::Log)) {

@@ -272,6 +272,50 @@ fn a_cold_start_ends_although_the_only_node_with_the_best_log_has_lost_a_link() 
     resume_without_a_link(|world| world.partition(&ids(0..1), true, false));
 }
 
+/// Bug HE9. Each end of the link leads a shard in which the other cannot get its vote back.
+#[test]
+fn a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_stopped() {
+    let mut world = found(false);
+    world.load = None;
+    world.run(secs(5));
+    [(0, 1), (1, 0)].into_iter().for_each(|(a, b)| world.hardware.cut(NodeId(a), NodeId(b)));
+    power_cut(&mut world, secs(1));
+    world.run(secs(5));
+    resume(&mut world, 0..3);
+    world.drain(&ids(2..3), secs(20));
+    world.run(secs(2));
+    assert_eq!([0, 1].map(|shard| world.leader(shard)), [0, 1].map(|id| Some(NodeId(id))));
+    assert_eq!(world.cluster(NodeId(2)).status().spare_nodes, 0);
+}
+
+/// Bug LE4. The old disk names ids that have since been replaced, and only its node hears all.
+#[test]
+fn one_old_disk_does_not_ask_for_the_operator_while_cut_links_leave_no_leader() {
+    let mut world = found(false);
+    add(&mut world, 3..5);
+    world.drain(&ids(0..5), secs(10));
+    let backup = world.hardware.disk(NodeId(0)).backup();
+    for id in ids(1..4) {
+        world.stop(id);
+        world.start(id);
+        world.drain(&ids(0..5), secs(10));
+    }
+    world.cut_power(NodeId(0));
+    world.hardware.disk(NodeId(0)).restore(backup);
+    for (a, b) in (1..5).flat_map(|a| (1..5).map(move |b| (a, b))).filter(|(a, b)| a != b) {
+        world.hardware.cut(NodeId(a), NodeId(b));
+    }
+    world.start(NodeId(0));
+    for _ in 0..160 {
+        world.run(ms(100));
+        for id in ids(0..5) {
+            assert_ne!(world.cluster(id).status().cold_start, Some(ColdStart::Expired));
+        }
+    }
+    world.hardware.heal();
+    world.drain(&ids(0..5), secs(10));
+}
+
 /// Bug SD3. The three founders know the other two only as removed.
 #[test]
 #[should_panic(expected = "the cluster stays stopped")]
