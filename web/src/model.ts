@@ -1,5 +1,7 @@
 // What the page, the worker and the Rust core (crates/web) say to each other.
 
+import type { Ratchet, Sealed } from "./wal";
+
 export type Bytes = Uint8Array<ArrayBuffer>;
 
 export interface Overview {
@@ -239,15 +241,7 @@ export interface Stretch {
     correcting: boolean;
     cancellable: boolean;
     withdrawn: boolean;
-    /** It is in the log, beyond a backlog that is still being read. */
-    acknowledged: boolean;
   }[];
-}
-
-/** The newest messages, read ahead of a long backlog. */
-export interface Preview {
-  rows: Message[];
-  unsent: Stretch["unsent"];
 }
 
 export interface Member {
@@ -299,7 +293,6 @@ export interface Queries {
   overview(_: object): Overview;
   group(_: In): Group | null;
   /** Asking has the device read ahead, if the backlog is long. */
-  preview(args: { group: string }): Preview | null;
   timeline(_: In<{ around: number | null }>): Stretch;
   /** The agreement codes of the latest epochs, from this one on. */
   codes(_: In<{ since: number }>): { epoch: number; code: string }[];
@@ -375,7 +368,9 @@ export interface Commands {
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;
+  /** Starts a disappearing message’s lifetime. */
   shown(_: In<{ position: number }>): void;
+  sawMention(_: In<{ position: number }>): void;
   read(_: In<{ position: number }>): void;
   limit(_: { bytes: number | null }): null;
   mute(_: In<{ muted: boolean }>): void;
@@ -428,6 +423,9 @@ export type News =
   | { news: "changed" }
   | { news: "rejected"; why: string }
   | { news: "drafts"; drafts: Drafts }
+  /** At a start, the worker asks for the write-ahead log, and then begins a new one. */
+  | { news: "wantsLog" }
+  | { news: "newLog"; ratchet: Ratchet }
   | { news: "standing"; standing: Standing };
 
 /**
@@ -440,4 +438,6 @@ export type Order =
   | { order: "start"; how: Start }
   | { order: "network" }
   | { order: "shown" }
-  | { order: "call"; ticket: string; name: keyof Calls; args: object };
+  | { order: "log"; records: Sealed[] }
+  /** `logged` is the number of its record in the write-ahead log, if it has one. */
+  | { order: "call"; ticket: string; name: keyof Calls; args: object; logged?: number };
