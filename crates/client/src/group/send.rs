@@ -1,0 +1,3 @@
+//! The rules of sending, which know nothing of a group's state.
+
+pub(super) mod permit;
