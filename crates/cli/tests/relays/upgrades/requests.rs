@@ -19,16 +19,16 @@ fn id(fleet: &Fleet, name: &str) -> String {
 #[test]
 fn answers_to_requests_stand_and_queued_ones_are_made() {
     let fleet = half_done();
-    let [ada, oscar] = ["ada", "oscar"].map(|it| Member::at(&fleet, it));
+    let [ada, oscar, piet] = ["ada", "oscar", "piet"].map(|it| Member::at(&fleet, it));
     eventually("the queued decline", || {
         ada.ok(&["status"]);
-        let members = oscar.ok(&["show", &id(&fleet, "Unwanted")])[0]["members"].to_string();
+        let members = piet.ok(&["show", &id(&fleet, "Unwanted")])[0]["members"].to_string();
         (!members.contains("ada")).then_some(())
     });
     let listed =
         |list| BTreeSet::from_iter(ada.ok(&[list]).iter().map(|it| text(&it["name"]).to_owned()));
     assert_eq!(listed("requests"), ["Open".to_owned()].into());
     assert!(listed("groups").contains("Accepted") && !listed("groups").contains("Declined"));
-    ada.expect(&id(&fleet, "Open"), &["oscar: in Open"]);
+    ada.expect(&id(&fleet, "Open"), &["piet: in Open"]);
     oscar.expect(&id(&fleet, "Accepted"), &["oscar: in Accepted", "ada: queued"]);
 }
