@@ -422,6 +422,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
 - [EE5: A name picked a stranger's group](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md)
 - [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
+- [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE6: A blocked person's second addition erased an earlier request](bugs/ee6-a-second-addition-erased-a-request.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)

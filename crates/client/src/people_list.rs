@@ -71,6 +71,9 @@ pub enum BadList {
     /// Two people would share one account.
     #[error("rows {0} and {1} give one handle two names")]
     TwoNames(usize, usize),
+    /// A failed formula would become a group's name, or a person's.
+    #[error("row {0} has a spreadsheet's error, such as #N/A, in place of a name")]
+    FailedFormula(usize),
 }
 
 /// A row that is not blank.

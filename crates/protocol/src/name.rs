@@ -47,6 +47,12 @@ impl LabelText {
         Self { text: text.into(), salt: salt.into() }
     }
 
+    /// This text with a salt that is derived from a secret, so that its holder can compute it again.
+    pub fn derived(text: &str, secret: &[u8]) -> Self {
+        let salt = hash(&[b"hawser label salt", secret])[..SALT_BYTES].to_vec();
+        Self { text: text.into(), salt: salt.into() }
+    }
+
     /// Whether it is within the limits, and has this digest.
     pub fn matches(&self, digest: &[u8]) -> bool {
         self.salt.len() == SALT_BYTES && self.text.len() <= NAME_BYTES && self.digest() == digest

@@ -79,6 +79,9 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     tell_of_queued(session).await?;
     session.catch_up().await?;
     finish_queued(session).await?;
+    if !args.dry_run {
+        restore_names(&rows, session).await?;
+    }
     let lookups = rows.iter().map(|row| {
         let (client, person) = (client.clone(), row.person.clone());
         async move { client.account(&person).await }
@@ -156,6 +159,26 @@ async fn finish_queued(session: &Session) -> Result<()> {
         session.ask(ended).await.context("an earlier change is still queued")?;
     }
     Ok(())
+}
+
+/// Gives back their names to groups that an earlier run made, if the device has been restored since.
+async fn restore_names(rows: &[RosterRow], session: &Session) -> Result<()> {
+    let names = BTreeSet::from_iter(rows.iter().flat_map(|it| it.groups.clone()));
+    let look = move |me: &Device| {
+        let nameless = me.groups().filter(|it| it.latest_name().is_empty());
+        Vec::from_iter(nameless.filter_map(|group| {
+            let name = group.recall_name(names.iter().map(String::as_str), me.identity())?;
+            Some((group.id(), name.to_owned()))
+        }))
+    };
+    let renames =
+        session.client.inspect(look).await?.into_iter().map(|(group, name)| {
+            let client = session.client.clone();
+            async move {
+                problem(async { client.outcome(client.rename(group, &name).await?).await }.await)
+            }
+        });
+    run_all("Restoring names", renames.collect(), session).await.map(drop)
 }
 
 /// Reads the history of each group to which a row would add somebody.

@@ -289,7 +289,7 @@ fn a_roster_fills_no_group_that_a_worker_has_renamed_until_the_clerk_accepts_it(
     let fleet = Fleet::start(1, "");
     let [hr, eve, pia] = ["hr", "eve", "pia"].map(|it| Member::enrol(&fleet, it, 0));
     eve.ok(&["create", "Football", "hr"]);
-    hr.ok(&["send", "Football", "not this week"]);
+    hr.ok(&["send", &hr.id("Football"), "not this week"]);
     eve.ok(&["rename", "Football", "Payroll"]);
     eve.ok(&["policy", "Payroll", "--promote", "hr"]);
     let file = write(&fleet, "crew.csv", "handle,group\npia,Payroll\n");
@@ -318,4 +318,38 @@ fn a_roster_fills_no_group_that_was_renamed_while_the_clerk_was_out_of_it() {
     Member::enrol(&fleet, "dan", 0);
     write(&fleet, "crew.csv", "handle,group\ndan,Wages\n");
     hr.ok(&["roster", "apply", &file]);
+}
+
+/// Bug RN1.
+#[test]
+fn a_clerk_that_is_restored_from_before_a_roster_gets_its_groups_names_back() {
+    let fleet = Fleet::start(1, "");
+    let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
+    let file = write(&fleet, "crew.csv", "handle,groups\nana,Crew\nben,Crew;Cranes\n");
+    let backup = hr.home.with_extension("backup");
+    let copied = std::process::Command::new("cp").arg("-a").args([&hr.home, &backup]).status();
+    assert!(copied.unwrap().success());
+    let names = || {
+        let groups = hr.ok(&["groups"]).into_iter();
+        std::collections::BTreeMap::from_iter(
+            groups.map(|it| (it["group"].to_string(), it["name"].clone())),
+        )
+    };
+    hr.ok(&["roster", "apply", &file, &key]);
+    let made = names();
+    std::fs::remove_dir_all(&hr.home).unwrap();
+    std::fs::rename(&backup, &hr.home).unwrap();
+    assert_eq!(Vec::from_iter(names().into_values()), ["", ""]);
+    hr.ok(&["roster", "apply", &file, &key]);
+    assert_eq!(names(), made);
+}
+
+#[test]
+fn a_failed_formula_makes_no_group() {
+    let fleet = Fleet::start(1, "");
+    let (hr, key) = (Member::enrol(&fleet, "hr", 0), appoint(&fleet, "all", &["--prefix="]));
+    let file =
+        write(&fleet, "crew.csv", "handle,name,groups\nana,Ana,#N/A\nben,#REF!,Crew\ncy,Cy,#1\n");
+    hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 2 rows");
+    assert_eq!(Vec::from_iter(hr.ok(&["groups"]).iter().map(|it| text(&it["name"]))), ["#1"]);
 }

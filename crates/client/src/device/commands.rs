@@ -16,7 +16,7 @@ use crate::account::Announcement;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId, Peer};
-use crate::group::{Content, Group, GroupView, salt_label};
+use crate::group::{Content, Group, GroupView, founding_texts};
 use crate::intent::{Intent, IntentId};
 use crate::label::Label;
 use crate::roster::Roster;
@@ -42,8 +42,7 @@ impl Device {
             policy.admins.push(cx.identity.account());
         }
         let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());
-        let Label { name, topic } = Label::parse(name);
-        let texts = salt_label(Some(name), Some(topic), cx);
+        let texts = founding_texts(Label::parse(name), id, &cx.identity);
         let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
         let needed = policy.capability_for(cx.identity.account());
         let extension_types =

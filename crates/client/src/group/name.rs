@@ -9,7 +9,7 @@
 
 use hawser_mls::Extensions;
 use hawser_protocol::wire::{GroupName, LabelNote, LabelText, LabelTexts, Message, Who};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{DeviceId, GroupId, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::content::{Content, decode_name};
@@ -309,8 +309,33 @@ impl Name {
     }
 }
 
+/// A new group's name and topic. Their salts come from the founder's key, so that a copy of its store
+/// from before the group can still recognise them. Until somebody joins, nobody else has them.
+pub(crate) fn founding_texts(label: Label, group: GroupId, founder: &Identity) -> LabelTexts {
+    let [name, topic] = [("name", label.name), ("topic", label.topic)]
+        .map(|(half, text)| Some(LabelText::derived(text, &founding_secret(half, group, founder))));
+    LabelTexts { name, topic, ..LabelTexts::default() }
+}
+
+/// Which of these names the group still has, if this device gave it that when it made it.
+pub(super) fn recall<'a>(
+    names: impl IntoIterator<Item = &'a str>,
+    group: GroupId,
+    roster: &Roster,
+    founder: &Identity,
+) -> Option<&'a str> {
+    let (secret, digests) = (founding_secret("name", group, founder), roster.label_digests());
+    names.into_iter().find(|it| LabelText::derived(it, &secret).matches(digests.halves()[0]))
+}
+
+/// Ed25519 signatures are deterministic, and this one is never sent.
+fn founding_secret(half: &str, group: GroupId, founder: &Identity) -> Vec<u8> {
+    let subject = [&group.to_bytes()[..], half.as_bytes()].concat();
+    founder.key().sign("hawser founding salt", &subject).to_vec()
+}
+
 /// The halves that are given, each with a new salt.
-pub(crate) fn salt(name: Option<&str>, topic: Option<&str>, cx: &mut Context) -> LabelTexts {
+fn salt(name: Option<&str>, topic: Option<&str>, cx: &mut Context) -> LabelTexts {
     let [name, topic] = [name, topic].map(|it| it.map(|it| LabelText::new(it, cx.rng.rng())));
     LabelTexts { name, topic, ..LabelTexts::default() }
 }

@@ -67,11 +67,20 @@ const SEPARATORS: &[char] = &[
     '\u{2028}', '\u{2029}',
 ];
 
+/// What spreadsheets save for a formula that has failed.
+const FORMULA_ERRORS: &[&str] = &[
+    "#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!",
+    "#ERROR!",
+];
+
 impl RosterRow {
     fn read(&mut self, column: Column, cell: &str, number: usize) -> Result<(), BadList> {
         match column {
             Column::Other => {}
             _ if cell.contains(is_garbled) => return Err(BadList::Encoding(number)),
+            _ if FORMULA_ERRORS.contains(&cell.trim()) => {
+                self.problem = Some(BadList::FailedFormula(number));
+            }
             Column::Name if self.name.is_empty() => self.name = one_line(cell),
             Column::Name if cell.is_empty() || fold(&one_line(cell)) == fold(&self.name) => {}
             Column::Name => self.problem = Some(BadList::TwoNames(self.number, number)),

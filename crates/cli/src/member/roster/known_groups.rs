@@ -72,7 +72,8 @@ impl KnownGroups {
             None if name.len() > NAME_BYTES => Err("that is too long for a group's name"),
             None if self.has_unnamed => Err(
                 "this may be a group of yours that this device has yet to join or learn the name of; \
-                 use a device that has all of them, or `hawser create` it if it is new",
+                 use a device that has all of them, `hawser rename` one that has lost its name, or \
+                 `hawser create` it if it is new",
             ),
             None => Ok(None),
         }
