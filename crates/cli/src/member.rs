@@ -216,7 +216,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
             targets.apply(async |which, people| changes::remove(which, people, session).await).await
         }
         Enrolled::Leave(which) => {
-            changes::leave(which.find_seat_to_remove(session).await?, session).await
+            changes::leave(which.find_seat_to_leave(session).await?, session).await
         }
         Enrolled::Rotate(which) => changes::rotate(which.find_seat(session).await?, session).await,
         Enrolled::Rename(args) => changes::rename(args, session).await,

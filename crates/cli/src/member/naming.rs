@@ -95,8 +95,20 @@ impl Which {
         freshen_if_out(self.pick(session).await?, may_be_going, session).await
     }
 
-    /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
+    /// The same, for a removal.
     pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
+        self.check_unless_leaving(session).await?;
+        ready_to_remove(self.pick(session).await?, session).await
+    }
+
+    /// The same for a leave, which discloses nothing.
+    pub(super) async fn find_seat_to_leave(&self, session: &Session) -> Result<GroupId> {
+        self.check_unless_leaving(session).await?;
+        ready_to_remove(self.pick_to_read(session).await?, session).await
+    }
+
+    /// A queued leave refuses neither a removal nor a leave, and must not go before them.
+    async fn check_unless_leaving(&self, session: &Session) -> Result<()> {
         let found = self.stored(session).await?;
         let has_leave = move |device: &Device| {
             let mut groups = found.iter().filter_map(|it| device.group(*it));
@@ -105,10 +117,7 @@ impl Which {
         if !session.client.inspect(has_leave).await? {
             self.check(session).await?;
         }
-        let group = self.pick(session).await?;
-        freshen_if_out(group, |group, me| group.is_departing(me.id()), session).await?;
-        session.connect().await;
-        Ok(group)
+        Ok(())
     }
 
     /// The groups that it fits by the names that the device has, which may be out of date.
@@ -252,6 +261,12 @@ fn knows_other_names(group: GroupId, me: &Device) -> bool {
 
 fn may_be_going(group: &GroupView, device: &Device) -> bool {
     group.is_leaving(device.id()) || device.unread_age_ms(group.id()) > Some(device.kept_ms())
+}
+
+async fn ready_to_remove(group: GroupId, session: &Session) -> Result<GroupId> {
+    freshen_if_out(group, |group, me| group.is_departing(me.id()), session).await?;
+    session.connect().await;
+    Ok(group)
 }
 
 async fn freshen_if_out(

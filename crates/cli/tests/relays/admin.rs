@@ -140,9 +140,9 @@ fn a_group_is_inspected_and_a_revoked_device_is_put_out_of_it() {
     assert_eq!(json(&fleet, &["revoke", text(&device["device"])])["revoked"], true);
     // It cannot learn whether a message that it has queued got in just ahead, so must not call that
     // refused. Once it has heard of its revocation, it queues nothing.
-    let first = bram.command(&["send", "Quay", "still here?"]).output().unwrap();
+    let first = bram.command(&["send", &bram.id("Quay"), "still here?"]).output().unwrap();
     assert!(String::from_utf8_lossy(&first.stderr).contains("revoked"), "{first:?}");
-    bram.fails(&["send", "Quay", "and now?"], 3, "revoked");
+    bram.fails(&["send", &bram.id("Quay"), "and now?"], 3, "revoked");
     let status = bram.command(&["status"]).output().unwrap().stdout;
     let queued = serde_json::from_slice::<Value>(&status).unwrap()["queued"].as_u64().unwrap();
     assert!(matches!((first.status.code(), queued), (Some(8 | 3), 0)), "{first:?}");

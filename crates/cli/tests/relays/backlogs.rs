@@ -11,7 +11,11 @@ use crate::networks::{enrol_as, named_with, thin_proxy};
 pub(crate) fn fill(member: &Member, group: &str, messages: usize, bytes: usize) {
     let path = member.home.with_extension("lines");
     fs::write(&path, format!("{}\n", "x".repeat(bytes)).repeat(messages)).unwrap();
-    let sent = member.command(&["send", group]).stdin(File::open(path).unwrap()).output().unwrap();
+    let sent = member
+        .command(&["send", &member.id(group)])
+        .stdin(File::open(path).unwrap())
+        .output()
+        .unwrap();
     assert!(sent.status.success(), "{}", String::from_utf8_lossy(&sent.stderr));
 }
 

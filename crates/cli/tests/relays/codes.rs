@@ -58,7 +58,8 @@ fn a_member_is_not_refused_for_what_its_device_last_knew() {
     let fleet = Fleet::start(1, "");
     let (ada, bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
     ada.ok(&["create", "Quay", "bram"]);
-    for command in [&["rotate", "Quay"][..], &["send", "Quay", "back"], &["leave", "Quay"]] {
+    let quay = bram.id("Quay");
+    for command in [&["rotate", &quay][..], &["send", &quay, "back"], &["leave", "Quay"]] {
         ada.ok(&["remove", "Quay", "bram"]);
         bram.sees("Quay", "status", "removed");
         ada.ok(&["add", "Quay", "bram"]);

@@ -15,14 +15,14 @@ fn a_group_lives_out_its_life_on_one_relay() {
     let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
     ada.ok(&["send", "quay", "before", "chidi"]);
-    bram.ok(&["add", "Quay", "chidi"]);
-    chidi.ok(&["send", "Quay", "ahoy"]);
+    bram.ok(&["add", &bram.id("Quay"), "chidi"]);
+    chidi.ok(&["send", &chidi.id("Quay"), "ahoy"]);
     assert_eq!(ada.ok(&["groups"])[0]["unread"], 1);
     bram.expect("Quay", &["ada: before chidi", "chidi: ahoy"]);
     chidi.expect("Quay", &["chidi: ahoy"]);
     assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), [""; 0]);
 
-    bram.fails(&["remove", "Quay", "chidi"], 3, "only admins");
+    bram.fails(&["remove", &bram.id("Quay"), "chidi"], 3, "only admins");
     ada.fails(&["remove", "Quay", "chid"], 2, r#"has no \"chid\""#);
     ada.fails(&["add", "Quay", "nobody"], 3, "nobody");
     ada.fails(&["policy", "Quay", "--demote=ada"], 2, "no admin");
@@ -67,7 +67,7 @@ fn a_muted_group_tells_only_of_mentions_and_nothing_is_told_that_was_read_or_tak
     ada.ok(&["send", "Quay", "read already"]);
     bram.expect("Quay", &["ada: read already"]);
     bram.ok(&["mute", "Canteen"]);
-    bram.ok(&["send", "Quay", "his own"]);
+    bram.ok(&["send", &bram.id("Quay"), "his own"]);
     let oops = ada.ok(&["send", "Quay", "oops"])[0]["record"].to_string();
     ada.ok(&["react", "Quay", &oops, "👍"]);
     ada.ok(&["delete", "Quay", &oops]);
@@ -189,7 +189,7 @@ fn a_linked_device_joins_its_owners_groups_until_it_is_revoked() {
     let invitation = linking.next();
     let enrolled = tablet.ok(&["enrol", text(&invitation["code"])]).remove(0);
     linking.succeeds();
-    tablet.ok(&["send", "Quay", "from the tablet"]);
+    tablet.ok(&["send", &tablet.id("Quay"), "from the tablet"]);
     assert_eq!(bram.ok(&["devices"]).len(), 2);
 
     ada.fails(&["devices", "revoke", text(&enrolled["device"])], 2, "not one of your");
@@ -212,7 +212,7 @@ fn a_message_that_follows_a_refused_one_is_reported_as_saved() {
     ada.ok(&["create", "Quay", "bram"]);
     bram.sees("Quay", "devices", 2);
     ada.ok(&["policy", "Quay", "--post=admins"]);
-    bram.fails(&["send", "Quay", "--once=key", "one"], 3, "only admins may post");
+    bram.fails(&["send", &bram.id("Quay"), "--once=key", "one"], 3, "only admins may post");
     ada.ok(&["policy", "Quay", "--post=anyone"]);
     bram.sees("Quay", "epoch", 3);
 
@@ -230,7 +230,7 @@ fn many_processes_share_one_device() {
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
     let followers = [0; 2].map(|_| ada.spawn(&["read", "Quay", "--follow", "--all"]));
-    let mut senders = [&ada, &ada, &ada, &bram].map(|it| it.spawn(&["send", "Quay"]));
+    let mut senders = [&ada, &ada, &ada, &bram].map(|it| it.spawn(&["send", &it.id("Quay")]));
     for number in 0..25 {
         for (index, sender) in senders.iter_mut().enumerate() {
             writeln!(sender.child.stdin.as_mut().unwrap(), "{index}/{number}").unwrap();
@@ -315,7 +315,7 @@ fn a_group_in_which_anyone_may_remove_keeps_its_name_its_rules_and_an_admin() {
     ada.ok(&["create", "Quay", "bram"]);
     ada.fails(&["rename", "Quay", " \u{200b} "], 3, "cannot be blank");
     ada.ok(&["policy", "Quay", "--remove=anyone", "--post=admins"]);
-    bram.fails(&["remove", "Quay", "ada"], 3, "only admins may remove an admin");
+    bram.fails(&["remove", &bram.id("Quay"), "ada"], 3, "only admins may remove an admin");
 
     ada.ok(&["devices", "revoke-this"]);
     for command in [&["remove", "Quay", "bram"][..], &["create", "Pier"], &["name", "Ada"]] {

@@ -27,7 +27,7 @@ fn a_conversation_outlives_each_relay_in_turn() {
         }
         heard.extend(follower.next_messages(5));
         fleet.end(node, "KILL");
-        chidi.ok(&["rotate", "Quay"]);
+        chidi.ok(&["rotate", &chidi.id("Quay")]);
         heard.extend(follower.next_messages(35));
         if node == 1 {
             ada.ok(&["remove", "Quay", "dana"]);

@@ -129,7 +129,7 @@ fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_his
     let (code, error) = std::iter::repeat_with(attach).take(40).find(|it| it.0 != 0).unwrap();
     assert!(code == 3 && error.contains("room"), "{code}: {error}");
     // Her share may have ended before the room did.
-    let go_on = || attempt(&dana, &["attach", "Quay", path.to_str().unwrap()]);
+    let go_on = || attempt(&dana, &["attach", &dana.id("Quay"), path.to_str().unwrap()]);
     let (code, error) = std::iter::repeat_with(go_on).take(40).find(|it| it.0 != 0).unwrap();
     assert!(code == 3 && error.contains("no room for more files"), "{code}: {error}");
     await_status(&fleet, "files are refused");

@@ -62,7 +62,7 @@ fn two_followers_on_one_device_print_nothing_that_a_backlog_deletes() {
     let mut fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
-    bram.ok(&["send", "Quay", "here"]);
+    bram.ok(&["send", &bram.id("Quay"), "here"]);
     let secret = ada.ok(&["send", "Quay", "a secret"])[0]["record"].to_string();
     crate::backlogs::fill(&ada, "Quay", 1000, 4000);
     ada.ok(&["delete", "Quay", &secret]);
@@ -131,7 +131,7 @@ fn only_a_message_that_is_printed_begins_to_disappear_or_counts_as_read() {
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     bram.ok(&["create", "Quay", "ada"]);
     for words in ["skipped", "searched", "last"] {
-        ada.ok(&["send", "Quay", "--disappear=1h", words]);
+        ada.ok(&["send", &ada.id("Quay"), "--disappear=1h", words]);
     }
     assert_eq!(bram.spawn(&["notify"]).next()["text"], "A disappearing message");
     fleet.skip_to(0.1);
@@ -149,7 +149,8 @@ fn unshown() -> (Fleet, Member, Member, String) {
     let fleet = Fleet::init(1, "").with_movable_clock().launched();
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     bram.ok(&["create", "Quay", "ada"]);
-    let number = ada.ok(&["send", "Quay", "--disappear=1h", "a secret"])[0]["record"].to_string();
+    let number =
+        ada.ok(&["send", &ada.id("Quay"), "--disappear=1h", "a secret"])[0]["record"].to_string();
     (fleet, ada, bram, number)
 }
 

@@ -49,8 +49,8 @@ fn an_mls_rs_member_joins_talks_commits_and_agrees() {
     assert_eq!(rusty.next_message(), "ada: can you read this?");
     rusty.say("loud and clear");
 
-    bram.ok(&["rotate", "Quay"]);
-    bram.ok(&["send", "Quay", "and with my new key?"]);
+    bram.ok(&["rotate", &bram.id("Quay")]);
+    bram.ok(&["send", &bram.id("Quay"), "and with my new key?"]);
     assert_eq!(rusty.next_message(), "bram: and with my new key?");
     rusty.rotate();
     rusty.say("and with mine");

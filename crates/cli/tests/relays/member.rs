@@ -51,7 +51,25 @@ impl Member {
     pub(crate) fn ok(&self, args: &[&str]) -> Vec<Value> {
         let output = self.command(args).output().unwrap();
         assert!(output.status.success(), "{args:?}: {output:?}");
-        output.stdout.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect()
+        let parse =
+            |line: Result<String, _>| serde_json::from_str::<Value>(&line.unwrap()).unwrap();
+        let printed = Vec::from_iter(output.stdout.lines().map(parse));
+        if let (["create", name, ..], [made, ..]) = (args, &printed[..]) {
+            std::fs::write(self.id_file(name), text(&made["group"])).unwrap();
+        }
+        printed
+    }
+
+    /// The id of the last group that anybody made with this name, as if its founder had passed it on.
+    /// A name picks no request to write in.
+    #[track_caller]
+    pub(crate) fn id(&self, name: &str) -> String {
+        std::fs::read_to_string(self.id_file(name)).unwrap()
+    }
+
+    fn id_file(&self, name: &str) -> PathBuf {
+        let digest = hawser_mls::hash(&[name.as_bytes()]);
+        self.key_file.with_file_name(format!("group-{}", hex::encode(&digest[..8])))
     }
 
     #[track_caller]

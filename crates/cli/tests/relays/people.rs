@@ -88,7 +88,7 @@ fn an_off_boarded_only_admin_is_succeeded_by_the_first_named_member() {
         fleet.admin(&["offboard", "ada", "--successor=cleo", "--successor=dara"]);
     }
     for (group, _, heir) in groups {
-        bram.ok(&["send", group, "this waits for her removal"]);
+        bram.ok(&["send", &bram.id(group), "this waits for her removal"]);
         assert_eq!(bram.ok(&["policy", group])[0]["admins"], serde_json::json!([heir]));
     }
 }
@@ -100,6 +100,6 @@ fn a_second_successor_may_be_in_the_same_groups_as_the_first() {
     let [ada, bram, _] = ["ada", "bram", "cleo"].map(|it| Member::enrol(&fleet, it, 0));
     ada.ok(&["create", "Quay", "bram", "cleo"]);
     fleet.admin(&["offboard", "ada", "--successor=cleo", "--successor=bram"]);
-    bram.ok(&["send", "Quay", "this waits for her removal"]);
+    bram.ok(&["send", &bram.id("Quay"), "this waits for her removal"]);
     assert_eq!(bram.ok(&["policy", "Quay"])[0]["admins"], serde_json::json!(["cleo"]));
 }

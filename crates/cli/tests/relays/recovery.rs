@@ -104,7 +104,7 @@ fn a_successor_is_signed_although_another_admins_going_is_not_committed_yet() {
     for person in ["deputy", "boss"] {
         assert!(fleet.hawser(&["admin", "offboard", person, "--successor=heir"]).status.success());
     }
-    senior.ok(&["send", "Quay", "morning"]);
+    senior.ok(&["send", &senior.id("Quay"), "morning"]);
     assert_eq!(senior.ok(&["show", "Quay"])[0]["policy"]["admins"], json!(["heir"]));
 }
 
@@ -114,7 +114,7 @@ fn a_successors_first_deletion_waits_for_the_succession() {
     let fleet = Fleet::start(1, "");
     let [boss, senior, heir] = ["boss", "senior", "heir"].map(|it| Member::enrol(&fleet, it, 0));
     boss.ok(&["create", "Quay", "senior", "heir"]);
-    let sent = senior.ok(&["send", "Quay", "rude"]).remove(0);
+    let sent = senior.ok(&["send", &senior.id("Quay"), "rude"]).remove(0);
     heir.ok(&["accept", "Quay"]);
     assert!(fleet.hawser(&["admin", "offboard", "boss", "--successor=heir"]).status.success());
     heir.ok(&["delete", sent["group"].as_str().unwrap(), &sent["record"].to_string()]);

@@ -107,7 +107,7 @@ fn past_the_window_space_is_freed_and_a_device_is_told_what_it_missed_and_rejoin
     println!("the archives went from {full} bytes to {freed}");
     restart(&mut fleet);
 
-    bram.ok(&["send", "Quay", "back"]);
+    bram.ok(&["send", &bram.id("Quay"), "back"]);
     ada.ok(&["send", "Quay", "welcome"]);
     let timeline = eventually("the answer", || {
         Some(bram.ok(&["read", "Quay", "--all"])).filter(|all| said(all).len() >= 3)
@@ -138,8 +138,8 @@ fn a_group_that_is_silent_for_months_still_works() {
         skip_to(&fleet, day);
         restart(&mut fleet);
     }
-    bram.ok(&["add", "Quay", "chidi"]);
-    chidi.ok(&["send", "Quay", "summer"]);
+    bram.ok(&["add", &bram.id("Quay"), "chidi"]);
+    chidi.ok(&["send", &chidi.id("Quay"), "summer"]);
     ada.expect("Quay", &["ada: spring", "chidi: summer"]);
 }
 
@@ -218,7 +218,7 @@ fn a_shorter_period_drops_nothing_early_unless_told_to_and_then_raises_no_alarm(
     eventually("space", || (archived(&fleet) < full / 4).then_some(()));
     // Chidi hears only of this change, and must still believe that ten days have expired.
     fleet.admin(&["retention", "30"]);
-    chidi.ok(&["send", "Quay", "back"]);
+    chidi.ok(&["send", &chidi.id("Quay"), "back"]);
     let timeline = chidi.ok(&["read", "Quay", "--all"]);
     let has = |kind| timeline.iter().any(|entry| entry["kind"] == kind);
     assert_eq!([has("gap"), has("alarm")], [true, false]);

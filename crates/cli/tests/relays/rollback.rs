@@ -76,7 +76,7 @@ fn restoring_every_relay_alarms_the_devices_that_are_ahead_and_the_operator() {
     assert_alarmed_once(&ada, "Quay");
     assert_operator_is_told(&fleet);
     // Chidi missed what was lost, and takes the log past Bram's cursor before Bram connects.
-    (0..3).for_each(|_| drop(chidi.ok(&["send", "Quay", "on another branch"])));
+    (0..3).for_each(|_| drop(chidi.ok(&["send", &chidi.id("Quay"), "on another branch"])));
     assert_alarmed_once(&bram, "Quay");
     assert_eq!(said(&bram.ok(&["read", "Quay", "--all"])), ["ada: kept", "ada: lost"]);
     ada.fails(&["--timeout=1s", "send", "Quay", "held"], 4, "not confirmed");
@@ -105,7 +105,7 @@ fn a_rolled_back_group_resumes_when_the_newer_disks_are_put_back() {
     // The relays do not even know of the group.
     assert_alarmed_once(&bram, "Quay");
     assert_operator_is_told(&fleet);
-    bram.fails(&["--timeout=1s", "send", "Quay", "two"], 4, "not confirmed");
+    bram.fails(&["--timeout=1s", "send", &bram.id("Quay"), "two"], 4, "not confirmed");
 
     copy_folders(&mut fleet, &NODES, "newer", "data");
     bram.ok(&["send", "Quay", "three"]);
@@ -253,7 +253,7 @@ fn a_lost_removal() -> (Fleet, Member, Member) {
     let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
-    bram.ok(&["send", "Quay", "hello"]);
+    bram.ok(&["send", &bram.id("Quay"), "hello"]);
     copy_folders(&mut fleet, &NODES, "data", "backup");
     ada.ok(&["create", "Lost"]);
     ada.ok(&["remove", "Quay", "bram"]);

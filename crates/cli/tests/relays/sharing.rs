@@ -37,7 +37,7 @@ async fn a_process_without_the_device_knows_how_its_holder_stands_or_that_it_is_
     let secret = Secret::KeyFile(fleet.dir.path().join("key"));
     let mut state = Client::open(&bram.home, secret).await.map(|it| (it.state(), it)).unwrap();
     let holder = bram.spawn(&["read", "Quay", "--follow"]);
-    ada.ok(&["send", "Quay", "hello"]);
+    ada.ok(&["send", &ada.id("Quay"), "hello"]);
     holder.next_messages(1);
     let is_served = state.0.wait_for(|it| !it.running && it.relay.is_some());
     drop(tokio::time::timeout(TIMEOUT, is_served).await.unwrap().unwrap());

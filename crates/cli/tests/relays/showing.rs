@@ -21,7 +21,7 @@ fn scene() -> (Fleet, Member, Member) {
 #[test]
 fn an_edit_that_read_leaves_out_stays_unread() {
     let (_fleet, ada, bram) = scene();
-    let record = ada.ok(&["send", "Quay", "berth 4"])[0]["record"].to_string();
+    let record = ada.ok(&["send", &ada.id("Quay"), "berth 4"])[0]["record"].to_string();
     bram.ok(&["read", "Quay", "--new"]);
     ada.ok(&["edit", "Quay", &record, "berth 7"]);
     ada.ok(&["send", "Quay", "thanks"]);
@@ -40,7 +40,7 @@ async fn marking_the_largest_position_as_read_marks_only_what_has_come() {
         client.set_preference(group, Preference::Read(position)).await.unwrap();
     }
     client.close().await;
-    ada.ok(&["send", "Quay", "later"]);
+    ada.ok(&["send", &ada.id("Quay"), "later"]);
     assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), ["ada: later"]);
 }
 
@@ -48,7 +48,7 @@ async fn marking_the_largest_position_as_read_marks_only_what_has_come() {
 #[tokio::test]
 async fn notify_tells_of_a_mention_that_is_edited_into_a_message_which_it_had_passed_early() {
     let (fleet, ada, bram) = scene();
-    let record = ada.ok(&["send", "Quay", "the crane is down"])[0]["record"].to_string();
+    let record = ada.ok(&["send", &ada.id("Quay"), "the crane is down"])[0]["record"].to_string();
     bram.ok(&["groups"]);
     let secret = Secret::KeyFile(fleet.dir.path().join("key"));
     let client = Client::open(&bram.home, secret).await.unwrap();
@@ -64,7 +64,7 @@ async fn notify_tells_of_a_mention_that_is_edited_into_a_message_which_it_had_pa
 #[test]
 fn a_message_that_is_printed_before_a_kill_begins_to_disappear() {
     let (fleet, ada, bram) = scene();
-    ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
+    ada.ok(&["send", &ada.id("Quay"), "--disappear=1h", "a secret"]);
     // This is more than a pipe holds, and less than a page of the timeline.
     crate::backlogs::fill(&ada, "Quay", 100, 4000);
     let mut read = bram.plain(&["read", "Quay", "--new"]).stdout(Stdio::piped()).spawn().unwrap();
@@ -79,7 +79,7 @@ fn a_message_that_is_printed_before_a_kill_begins_to_disappear() {
 #[test]
 fn a_fast_clock_erases_nothing_unshown_while_no_relay_answers() {
     let (mut fleet, ada, bram) = scene();
-    ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
+    ada.ok(&["send", &ada.id("Quay"), "--disappear=1h", "a secret"]);
     bram.ok(&["status"]);
     fleet.end(0, "KILL");
     fleet.skip_to(31.0);
@@ -108,7 +108,8 @@ async fn a_bookmark_is_no_mark_of_the_devices_own_whatever_its_name() {
 #[test]
 fn a_message_that_a_pager_never_shows_is_kept() {
     let (fleet, ada, bram) = scene();
-    let record = ada.ok(&["send", "Quay", "--disappear=1h", "a secret"])[0]["record"].to_string();
+    let record =
+        ada.ok(&["send", &ada.id("Quay"), "--disappear=1h", "a secret"])[0]["record"].to_string();
     ada.ok(&["edit", "Quay", &record, "the secret"]);
     for args in [["read", "Quay", "--new"], ["search", "Quay", "secret"]] {
         let terminal = std::fs::File::open("/dev/ptmx").unwrap();
@@ -124,7 +125,7 @@ fn a_message_that_a_pager_never_shows_is_kept() {
 #[test]
 fn a_message_that_went_to_a_pipe_with_no_terminal_in_sight_leaves_a_gap() {
     let (fleet, ada, bram) = scene();
-    ada.ok(&["send", "Quay", "--disappear=1h", "a secret"]);
+    ada.ok(&["send", &ada.id("Quay"), "--disappear=1h", "a secret"]);
     bram.plain(&["read", "Quay", "--new"]).output().unwrap();
     fleet.skip_to(0.1);
     let entries = bram.ok(&["read", "Quay", "--all"]);
@@ -140,6 +141,6 @@ fn a_message_with_no_room_to_say_whom_it_mentions_is_settled_by_its_reader() {
     ada.ok(&["status"]);
     // That leaves room for its headers, and none for a handle.
     let filler = "x".repeat(hawser_client::PAYLOAD_BYTES - 12 - "@bram de vries ".len());
-    ada.ok(&["send", "Quay", "@bram de vries", &filler]);
+    ada.ok(&["send", &ada.id("Quay"), "@bram de vries", &filler]);
     assert_eq!(bram.ok(&["search", "Quay", "--mentions"]).len(), 0);
 }

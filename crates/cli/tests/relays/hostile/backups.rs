@@ -30,7 +30,7 @@ fn at_the_command_line() -> (Fleet, [Member; 2]) {
     let fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
-    bram.ok(&["rotate", "Quay"]);
+    bram.ok(&["rotate", &bram.id("Quay")]);
     (fleet, [ada, bram])
 }
 
@@ -70,7 +70,7 @@ fn a_phone_that_is_rolled_back_does_not_reuse_the_key_of_a_message_that_never_ar
 #[test]
 fn the_command_line_knows_a_copy_of_its_store() {
     let (_fleet, [ada, bram]) = at_the_command_line();
-    bram.ok(&["send", "Quay", "first"]);
+    bram.ok(&["send", &bram.id("Quay"), "first"]);
     let code = ada.ok(&["verify", "Quay"]);
     bram.ok(&["send", "Quay", "second"]);
     assert_eq!(ada.ok(&["verify", "Quay"]), code);
@@ -93,7 +93,7 @@ fn the_command_line_knows_a_store_that_is_overwritten_in_place() {
         ada.ok(&["send", "Quay", "hello"]);
         bram.ok(&["status"]);
         backup.into_iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
-        bram.ok(&["send", "Quay", "restored"]);
+        bram.ok(&["send", &bram.id("Quay"), "restored"]);
         assert_ne!(ada.ok(&["verify", "Quay"]), code, "it should have changed keys first");
     }
 }

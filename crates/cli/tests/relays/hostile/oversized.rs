@@ -113,7 +113,7 @@ fn play(fleet: &Fleet, address: &str, attack: &Attack) {
     ben.ok(&["enrol", &invitation.to_code(), "--region=r0"]);
     let bad = ana.ok(&["create", "Bad", "ben"]);
     ana.ok(&["create", "Good", "ben"]);
-    ["Bad", "Good"].into_iter().for_each(|group| drop(ben.ok(&["send", group, "here"])));
+    ["Bad", "Good"].into_iter().for_each(|group| drop(ben.ok(&["send", &ben.id(group), "here"])));
 
     attack.group.set(text(&bad[0]["group"]).parse().unwrap()).unwrap();
     ["Bad", "Good"].into_iter().for_each(|group| drop(ana.ok(&["send", group, "news"])));
