@@ -62,8 +62,8 @@ pub const ROLL_ENTRIES_PER_LEAF: usize = 6;
 pub const ROLL_ENTRIES: usize = SPARE_ROLL_ENTRIES + ROLL_ENTRIES_PER_LEAF * GROUP_MEMBERS;
 const _: () = assert!(ROLL_ENTRIES <= hawser_mls::AppData::ENTRIES);
 
-/// The longest reaction. Members ignore a longer one.
-pub const EMOJI_BYTES: usize = 32;
+/// The longest reaction. Members ignore a longer one. Unicode's longest emoji take 35 bytes.
+pub const EMOJI_BYTES: usize = 64;
 
 /// The most bytes in a leaf besides its certificate. Hawser's own have about 200.
 pub const LEAF_OVERHEAD_BYTES: usize = 384;

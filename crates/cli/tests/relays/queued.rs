@@ -172,8 +172,8 @@ fn a_sponsor_that_is_cut_off_does_not_call_its_invitation_unused() {
 fn a_reaction_that_every_member_would_ignore_is_not_called_done() {
     let (_fleet, [ana, ..]) = scene();
     let record = ana.ok(&["send", "quay", "hello"])[0]["record"].to_string();
-    ana.fails(&["react", "quay", &record, &"x".repeat(33)], 2, "at most 32 bytes");
-    ana.ok(&["react", "quay", &record, &"x".repeat(32)]);
+    ana.fails(&["react", "quay", &record, &"x".repeat(65)], 2, "at most 64 bytes");
+    ana.ok(&["react", "quay", &record, &"x".repeat(64)]);
 }
 
 #[test]

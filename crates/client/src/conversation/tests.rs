@@ -159,6 +159,16 @@ fn an_edit_that_failed_does_not_outlast_its_message() {
 }
 
 #[test]
+fn the_longest_emoji_is_a_reaction() {
+    let kiss = "👩🏻\u{200d}❤\u{fe0f}\u{200d}💋\u{200d}👨🏿";
+    assert_eq!(kiss.len(), 35);
+    let mut entries =
+        timeline([("ada", Payload::text("Done")), ("bram", Payload::reaction(1, kiss))]);
+    let conversation = read(&mut entries, 0);
+    assert_eq!(conversation.items()[0].said().unwrap().reactions["bram"], kiss);
+}
+
+#[test]
 fn a_person_has_one_reaction_to_a_message() {
     let mut entries = timeline([
         ("ada", Payload::text("Done")),
@@ -166,7 +176,7 @@ fn a_person_has_one_reaction_to_a_message() {
         ("bram", Payload::reaction(1, "🎉")),
         ("chidi", Payload::reaction(1, "👍")),
         ("chidi", Payload::reaction(1, "")),
-        ("dana", Payload::reaction(1, "x".repeat(33))),
+        ("dana", Payload::reaction(1, "x".repeat(EMOJI_BYTES + 1))),
         ("dana", Payload::reaction(99, "👍")),
     ]);
     let conversation = read(&mut entries, 0);
