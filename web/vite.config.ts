@@ -1,12 +1,12 @@
 import { createHash } from "node:crypto";
 import { readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
-import { defineConfig, type Plugin } from "vite";
+import { build, defineConfig, type Plugin } from "vite";
 
-/** Gives the service worker its list of files, and puts a compressed copy beside each. */
+/** Builds the service worker with its list of files, and puts a compressed copy beside each. */
 const finish: Plugin = {
   name: "finish",
-  writeBundle() {
+  async writeBundle() {
     const files = readdirSync("dist", { recursive: true, encoding: "utf8" })
       .filter((file) => statSync(`dist/${file}`).isFile() && file !== "offline.js")
       .sort();
@@ -16,8 +16,23 @@ const finish: Plugin = {
       hash.update(bytes);
       writeFileSync(`dist/${file}.gz`, gzipSync(bytes, { level: 9 }));
     }
-    const build = JSON.stringify({ version: hash.digest("hex").slice(0, 16), files });
-    writeFileSync("dist/offline.js", `const BUILD = ${build};\n${readFileSync("src/offline.js")}`);
+    const about = JSON.stringify({ version: hash.digest("hex").slice(0, 16), files });
+    await build({
+      configFile: false,
+      logLevel: "warn",
+      publicDir: false,
+      build: {
+        emptyOutDir: false,
+        rolldownOptions: {
+          input: "src/offline.js",
+          output: {
+            format: "iife",
+            entryFileNames: "offline.js",
+            postBanner: `const BUILD = ${about};`,
+          },
+        },
+      },
+    });
   },
 };
 

@@ -1,6 +1,8 @@
 // The service worker. It keeps one build of the app whole, so that it opens with no network, and
 // shows pushes. It cannot run the device, and so reads no message. The build puts `BUILD` above this.
 
+import { notify, tellOf } from "./app/notice";
+
 const CACHE = `hawser-${BUILD.version}`;
 const GROUP = /^[0-9a-f]{32}$/;
 
@@ -35,8 +37,6 @@ addEventListener("fetch", (event) => {
 });
 
 const findPages = () => clients.matchAll({ type: "window", includeUncontrolled: true });
-const notify = (options) =>
-  registration.showNotification("Hawser", { ...options, icon: "icon.png" });
 
 /** What a push is about. A relay chooses neither the words that are shown nor where a tap leads. */
 function parse(push) {
@@ -49,15 +49,8 @@ function parse(push) {
   return {};
 }
 
-// Every push shows something, or the browser would end the subscription. The tags are those of
-// app/notifications.ts, so a message that a hidden page also tells of has one notification.
-addEventListener("push", (event) => {
-  const { group, record, mention } = parse(event.data);
-  const [body, tag] = mention
-    ? ["You were mentioned", `${group}/mention`]
-    : ["You have a new message", group];
-  event.waitUntil(notify({ body, tag, data: { record }, renotify: Boolean(tag) }));
-});
+// Every push shows something, or the browser would end the subscription.
+addEventListener("push", (event) => event.waitUntil(tellOf(registration, parse(event.data))));
 
 // Only the device can give the relays a new subscription.
 addEventListener("pushsubscriptionchange", (event) => {
@@ -65,7 +58,7 @@ addEventListener("pushsubscriptionchange", (event) => {
     const pages = await findPages();
     pages.forEach((page) => page.postMessage({ renew: true }));
     if (pages.some((page) => page.visibilityState === "visible")) return;
-    await notify({ body: "Open Hawser to keep getting notifications", tag: "renew" });
+    await notify(registration, { body: "Open Hawser to keep getting notifications", tag: "renew" });
   };
   event.waitUntil(renew());
 });

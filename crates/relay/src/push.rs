@@ -40,7 +40,8 @@ fn payload(push: &Push) -> String {
         "title": "Hawser",
         "body": if is_mention { "You were mentioned" } else { "New message" },
         "navigate": format!("{}#group={group}&record={record}", push.subscription.app_url),
-        "tag": group,
+        // A notification replaces one with its tag. These are those of web/src/app/notice.ts.
+        "tag": if is_mention { format!("{group}/mention") } else { group.clone() },
         "data": { "group": group, "record": record, "mention": is_mention },
     });
     json!({ "web_push": 8030, "notification": notification }).to_string()

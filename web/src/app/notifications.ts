@@ -3,6 +3,7 @@
 
 import { useEffect } from "react";
 import { alerts, call, standing, start } from "./device";
+import { tellOf } from "./notice";
 import { go, isViewing } from "./route";
 import { Signal, useSignal } from "./signal";
 import { persist } from "./storage";
@@ -47,12 +48,7 @@ export function startNotifying() {
     const { group, mention } = alerts.get()!;
     if (asked() !== "granted" || (document.hasFocus() && isViewing(group))) return;
     // Phones show a notification only for a service worker.
-    const worker = await navigator.serviceWorker.ready;
-    // A browser keeps a notification in the clear for as long as it likes, so it names nothing.
-    const body = mention ? "You were mentioned" : "You have a new message";
-    // A notification replaces one with the same tag, and a mention must outlast later messages.
-    const tag = mention ? `${group}/mention` : group;
-    await worker.showNotification("Hawser", { body, tag, icon: "icon.png" });
+    await tellOf(await navigator.serviceWorker.ready, { group, mention });
   });
   navigator.serviceWorker?.addEventListener("message", ({ data }) => {
     if (data.open === undefined) return;

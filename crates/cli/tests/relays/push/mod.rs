@@ -111,6 +111,7 @@ fn a_federation_gets_its_key_by_one_command_and_its_pushes_are_signed_and_hold_n
     ada.ok(&["send", "Dock", "@bram, this is not"]);
     let push = service.next("bram");
     assert_eq!(push.payload["notification"]["data"]["mention"], true);
+    assert_eq!(push.payload["notification"]["tag"], format!("{group}/mention"));
     assert_eq!(push.headers["content-length"], length);
 }
 
