@@ -92,7 +92,11 @@ export function Attachment({ group, position, file, progress }: Props) {
         </small>
       )}
       {viewing && (
-        <Sheet title={file.name} className="viewer" onClose={() => setViewing(false)}>
+        <Sheet
+          title={file.name}
+          className={file.height > 3 * file.width ? "viewer long" : "viewer"}
+          onClose={() => setViewing(false)}
+        >
           <img src={address} alt="" />
           <button onClick={save}>
             <Download size={18} /> Save, {size(file.size)}

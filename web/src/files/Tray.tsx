@@ -8,12 +8,34 @@ import { useAddress } from "./copies";
 import type { Prepared } from "./prepare";
 import type { Files } from "./trays";
 
+/**
+ * Whether these are words that come with a picture of themselves, as from a spreadsheet. A copied
+ * picture may come with words too, but those only give its name or its address.
+ */
+function isWords(data: DataTransfer) {
+  const files = [...data.files];
+  const isOnPage = /<img\b/i.test(data.getData("text/html"));
+  const isLabel = (line: string) =>
+    /^file:/.test(line) ||
+    (isOnPage && /^(https?|blob|data):\S+$/.test(line)) ||
+    files.some(({ name }) => name === line.split(/[/\\]/).at(-1));
+  const lines = data
+    .getData("text/plain")
+    .split("\n")
+    .map((it) => it.trim());
+  return (
+    files.every((it) => it.type.startsWith("image/")) && lines.some((it) => it && !isLabel(it))
+  );
+}
+
 /** Puts what is pasted or dropped anywhere on the page in this tray. */
 export function useDrops(tray: Files) {
   useEffect(() => {
     const take = (event: Event, data: DataTransfer | null) => {
-      // Words that are copied from a document may come with a picture of themselves.
-      if (!data?.types.includes("Files") || data.types.includes("text/rtf")) return;
+      if (!data?.types.includes("Files")) return;
+      // A browser would open a file that is dropped where no words can go.
+      const takesWords = event.type === "paste" || event.target instanceof HTMLTextAreaElement;
+      if (takesWords && isWords(data)) return;
       event.preventDefault();
       if (event.type !== "dragover") void tray.add(data.files);
     };

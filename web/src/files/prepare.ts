@@ -1,15 +1,19 @@
 // Making a file ready to send.
 //
-// A photo is drawn afresh, so nothing of the original goes but its pixels: not where it was taken,
-// when, or with what. Any other file goes as it is.
+// Nothing of a picture goes but its pixels: not where it was taken, when, or with what. A still one is
+// drawn afresh, and one that moves is copied without its metadata. Any other file goes as it is.
 
 import type { Bytes } from "../model";
+import { ascii, strip } from "./containers";
+import { isAnimatedAvif, redrawFrames } from "./frames";
 
 export const FILE_BYTES = 25 * 2 ** 20;
-const PHOTO_PX = 2560;
+/** A picture is shrunk until its longer side or its shorter side reaches these, whichever is first. */
+const [LONGER_PX, SHORTER_PX] = [2560, 1440];
+/** The largest canvas that every browser has: Safari limits its area, and Firefox its sides. */
+const [CANVAS_PIXELS, CANVAS_PX] = [16e6, 32_000];
 const THUMBNAIL_PX = 64;
-/** Drawing these would lose their movement or their lines. */
-const KEPT = ["image/gif", "image/svg+xml"];
+const ENDINGS: Record<string, string> = { "image/jpeg": "jpg" };
 /** How cameras' files begin: HEIF, MP4 and QuickTime, TIFF and its raw forms, JPEG, Matroska and AVI. */
 const CAMERA = /^(.{4}(ftyp|moov|mdat|wide)|II\*\0|MM\0\*|\xff\xd8\xff|\x1aE\xdf\xa3|RIFF.{4}AVI)/s;
 
@@ -24,9 +28,9 @@ export interface Prepared {
 
 export async function prepare(file: File): Promise<Prepared> {
   // A photo is known by its content, as its name may have no ending.
-  const mayRedraw = !KEPT.includes(file.type) && isCanvasTrue();
+  const mayRedraw = file.type !== "image/svg+xml" && isCanvasTrue();
   const bitmap = mayRedraw ? await createImageBitmap(file).catch(() => null) : null;
-  const it = bitmap ? await redraw(file, bitmap) : null;
+  const it = bitmap && (await clean(file, bitmap).finally(() => bitmap.close()));
   if ((it?.content ?? file).size > FILE_BYTES)
     throw new Error(`${file.name} is larger than the 25 MB allowed`);
   return it ?? copy(file);
@@ -46,36 +50,66 @@ function isCanvasTrue() {
 /** It is read now, as the original may have changed or gone by the time that it is sent. */
 async function copy(file: File): Promise<Prepared> {
   const [bytes, mediaType] = [await file.arrayBuffer(), file.type || "application/octet-stream"];
-  const isShot = CAMERA.test(String.fromCharCode(...new Uint8Array(bytes.slice(0, 12))));
+  const isShot = CAMERA.test(ascii(new Uint8Array(bytes), 0, 12));
   const mayLocate = isShot || /^(image|video)\//.test(mediaType);
   return { name: file.name, mediaType, content: new Blob([bytes]), mayLocate };
 }
 
-async function redraw(file: File, bitmap: ImageBitmap): Promise<Prepared> {
-  const [mediaType, ending] =
-    file.type === "image/png" ? [file.type, "png"] : ["image/jpeg", "jpg"];
-  const [whole, small] = [
-    draw(bitmap, PHOTO_PX, mediaType),
-    draw(bitmap, THUMBNAIL_PX, "image/jpeg"),
-  ];
-  bitmap.close();
-  const thumbnail = new Uint8Array(await (await small.content).arrayBuffer());
+/** `null` if it cannot be had without its metadata. */
+async function clean(file: File, bitmap: ImageBitmap): Promise<Prepared | null> {
+  const picture = await pixelsOf(new Uint8Array(await file.arrayBuffer()), bitmap);
+  if (!picture) return null;
+  const { content, width, height } = picture;
+  const small = draw(
+    bitmap,
+    Math.min(1, THUMBNAIL_PX / Math.max(bitmap.width, bitmap.height)),
+    "grey",
+  );
+  const thumbnail = new Uint8Array(await (await encode(small, "image/jpeg")).arrayBuffer());
+  const ending = ENDINGS[content.type] ?? content.type.slice("image/".length);
   return {
     name: `${file.name.replace(/\.\w+$/, "")}.${ending}`,
-    mediaType,
-    content: await whole.content,
-    photo: { width: whole.width, height: whole.height, thumbnail },
+    mediaType: content.type,
+    content,
+    photo: { width, height, thumbnail },
   };
 }
 
-function draw(bitmap: ImageBitmap, mostPx: number, type: string) {
-  const scale = Math.min(1, mostPx / Math.max(bitmap.width, bitmap.height));
+async function pixelsOf(bytes: Bytes, bitmap: ImageBitmap) {
+  const { width, height } = bitmap;
+  if (isAnimatedAvif(bytes)) {
+    const content = await redrawFrames(bytes, FILE_BYTES);
+    return content && { content, width, height };
+  }
+  const [shorter, longer] = [Math.min(width, height), Math.max(width, height)];
+  const wanted = Math.min(1, Math.max(LONGER_PX / longer, SHORTER_PX / shorter));
+  const possible = Math.min(Math.sqrt(CANVAS_PIXELS / (width * height)), CANVAS_PX / longer);
+  const stripped = strip(bytes);
+  const isTooLong = possible < wanted && stripped && stripped.content.size <= FILE_BYTES;
+  if (stripped?.isAnimated || isTooLong) return { content: stripped.content, width, height };
+  const canvas = draw(bitmap, Math.min(wanted, possible), "transparent");
+  // JPEG would blur a screenshot's text, and has no transparency.
+  const isJpeg = ascii(bytes, 0, 2) === "\xff\xd8" || (!stripped && isOpaque(canvas));
+  const content = await encode(canvas, isJpeg ? "image/jpeg" : "image/png");
+  return { content, width: canvas.width, height: canvas.height };
+}
+
+function draw(bitmap: ImageBitmap, scale: number, background: string) {
   const [width, height] = [bitmap.width, bitmap.height].map((it) => Math.round(it * scale) || 1);
   const canvas = new OffscreenCanvas(width, height);
   const brush = canvas.getContext("2d")!;
-  brush.fillStyle = type === "image/png" ? "transparent" : "white";
+  brush.fillStyle = background;
   brush.fillRect(0, 0, width, height);
   brush.imageSmoothingQuality = "high";
   brush.drawImage(bitmap, 0, 0, width, height);
-  return { width, height, content: canvas.convertToBlob({ type, quality: 0.85 }) };
+  return canvas;
 }
+
+function isOpaque(canvas: OffscreenCanvas) {
+  const { data } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
+  for (let alpha = 3; alpha < data.length; alpha += 4) if (data[alpha] < 0xf8) return false;
+  return true;
+}
+
+const encode = (canvas: OffscreenCanvas, type: string) =>
+  canvas.convertToBlob({ type, quality: 0.85 });
