@@ -1014,6 +1014,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)
 - [WA4: A storage limit deleted the last copy of a file, and kept older messages](bugs/wa4-a-storage-limit-deletes-the-last-copy.md)
+- [WF9: Small faults in writing and reading messages](bugs/wf9-small-faults-in-writing-and-reading.md)
+- [WF14: A browser's translator was given the messages](bugs/wf14-a-translator-was-given-the-messages.md)
+- [WF15: Long, transparent and moving pictures were spoilt](bugs/wf15-pictures-were-spoilt.md)
 - [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
 - [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)

@@ -169,6 +169,8 @@ export interface Message extends Placed {
   /** Whether it shows an edit, deletion or reaction of the user's that is still queued. */
   changing: boolean;
   mentionsMe: boolean;
+  /** Where its text mentions members. Only a chat's rows say. */
+  mentions?: Span[];
   expiresMs: number | null;
   /** Whether it is to disappear, and its lifetime has yet to start. */
   unshown: boolean;
@@ -178,6 +180,9 @@ export interface Message extends Placed {
   reactions: [emoji: string, count: number][];
   myReaction: string | null;
 }
+
+/** A part of a text, as `slice` takes it. */
+export type Span = [start: number, end: number];
 
 /** What a message that was not sent must keep if it is sent again. Each is 0 if it had none. */
 interface Again {
@@ -231,6 +236,7 @@ export interface Stretch {
   unsent: {
     id: number;
     text: string | null;
+    mentions: Span[];
     file: Enclosure | null;
     progress: Progress;
     /** The kind of earlier change that it waits for. */
@@ -284,6 +290,8 @@ export type Drafts = Record<DraftPart, Record<string, Bytes>>;
 export interface Outgoing {
   /** Its key in the tray, if it was there. */
   key?: string;
+  /** The same for all the files that are sent together. */
+  album?: string;
   name: string;
   mediaType: string;
   content: Blob;
@@ -352,9 +360,11 @@ export interface Commands {
   correct(_: In<{ id: number; text?: string; done: boolean }>): void;
   discard(_: In<{ position: number }>): void;
   draft(_: { part: DraftPart; key: string; value: Bytes | null }): void;
-  cancel(_: In<{ id: number }>): void;
-  /** Takes back a queued text, and says whether no earlier copy of the device can have sent it. */
-  retract(_: In<{ id: number }>): boolean;
+  /**
+   * Takes back a queued text or file. It is `sure` if no earlier copy of the device can have sent it.
+   * A caption comes back unless another file has taken it over.
+   */
+  retract(_: In<{ id: number }>): { sure: boolean; caption: string };
   fetch(_: In<{ position: number }>): void;
   cancelFetch(_: { position: number }): void;
   react(_: In<{ record: number; emoji: string }>): void;

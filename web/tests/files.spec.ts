@@ -80,11 +80,10 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
   await hand(ada, "drop", "wrong.txt", "text/plain", Buffer.from("Not this one"));
   await ada.tap("Send");
   await ada.tap("Stop sending wrong.txt");
-  await ada.sees("Cancelling");
   await attach("manifest.bin", content);
   await ada.say("The manifest");
   await ada.say("After it");
-  await expect(ada.page.locator(".sending")).toHaveCount(3);
+  await expect(ada.page.locator(".sending")).toHaveCount(2);
   await ada.page.reload();
   await ada.sees("manifest.bin");
   expect(await barriers(ada)).toEqual([]);
@@ -94,7 +93,7 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
   await bram.reads(["The manifest", "After it"]);
   expect(digest(await downloaded(bram, "Download manifest.bin"))).toBe(digest(content));
   await expect(bram.page.locator(".file")).toHaveCount(1);
-  await ada.sees("Not sent: it was cancelled");
+  await expect(ada.page.getByText("wrong.txt")).toHaveCount(0);
   const [{ record }] = await chidi(["search", GROUP, "manifest"]);
   await chidi(["save", GROUP, `${record}`, `${harbor.dir}/saved.bin`]);
   expect(digest(readFileSync(`${harbor.dir}/saved.bin`))).toBe(digest(content));

@@ -3,6 +3,8 @@
 //! Text that *selects* something, such as a handle or a group's name, is compared by [`fold`],
 //! which keeps accents. Text that only *finds* candidates is compared by [`search_key`].
 
+mod handle_index;
+
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
@@ -11,6 +13,8 @@ use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
+
+pub use self::handle_index::HandleIndex;
 
 /// What is the same in a text whichever keyboard typed it, and in whichever case.
 ///
@@ -202,16 +206,17 @@ impl Mentions {
     fn places(&self, handle: &str) -> impl Iterator<Item = usize> {
         let (text, key) = (&self.folded.text, sort_key(handle));
         let first = self.starts.partition_point(|at| sort_key(&text[*at..]) < key);
-        let ends_word = |rest: &str| {
-            !rest.starts_with(is_combining_mark)
-                && !rest.strip_prefix(['.', '-']).unwrap_or(rest).starts_with(is_in_word)
-        };
         (self.starts[first..].iter().copied())
             .take_while(move |at| text.as_bytes()[*at..].starts_with(key))
-            .filter(move |at| {
-                let is_dash = self.dashes.binary_search(&(at + handle.len())).is_ok();
-                text[*at..].strip_prefix(handle).is_some_and(|rest| is_dash || ends_word(rest))
-            })
+            .filter(move |at| text[*at..].starts_with(handle) && self.ends_word(at + handle.len()))
+    }
+
+    /// One hyphen or full stop joins two parts of a word. Two hyphens are a dash.
+    fn ends_word(&self, at: usize) -> bool {
+        let rest = &self.folded.text[at..];
+        self.dashes.binary_search(&at).is_ok()
+            || !rest.starts_with(is_combining_mark)
+                && !rest.strip_prefix(['.', '-']).unwrap_or(rest).starts_with(is_in_word)
     }
 }
 
@@ -225,11 +230,12 @@ fn may_precede_mention(before: &str) -> bool {
     let start = before.rfind([' ', '@']).unwrap_or(0);
     let word = &before[start..];
     let is_link = word.contains("://") || (word.contains('.') && !word.starts_with('@'));
-    !(word.trim_end_matches('-').ends_with(is_in_word) || is_link && word.ends_with('/'))
+    !(word.strip_suffix('-').unwrap_or(word).ends_with(is_in_word)
+        || is_link && word.ends_with('/'))
 }
 
 fn is_in_word(it: char) -> bool {
-    (it.is_alphanumeric() && !is_unspaced(it)) || matches!(it, '-' | '_')
+    (it.is_alphanumeric() && !is_unspaced(it)) || it == '_'
 }
 
 /// Korean has spaces, but joins its particles and titles to a name.

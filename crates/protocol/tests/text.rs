@@ -1,7 +1,7 @@
 //! Typed text matches what its typist meant, and nothing else.
 
 use hawser_protocol::handle;
-use hawser_protocol::text::{Mentions, code, mentions, search_key};
+use hawser_protocol::text::{HandleIndex, Mentions, code, mentions, search_key};
 
 #[test]
 fn a_handle_is_selected_in_any_case_and_from_any_keyboard() {
@@ -71,6 +71,9 @@ fn a_mention_needs_neither_the_case_nor_spaces() {
     for (text, handle) in [
         ("@Bot, go", "bot"),
         ("@ben- come", "ben"),
+        ("@ben-- come", "ben"),
+        ("@ben--come", "ben"),
+        ("stop--@ben", "ben"),
         ("请@李明看一下", "李明"),
         ("＠adaさん", "ada"),
         ("@민수님", "민수"),
@@ -106,6 +109,27 @@ fn of_the_members_handles_the_one_that_fits_best_is_mentioned() {
         let is_meant = |it: &&str| mentions(text, it) && !outmatched.contains(&(*it).into());
         assert_eq!(Vec::from_iter(members.into_iter().filter(is_meant)), meant, "{text}");
     }
+}
+
+#[test]
+fn what_is_marked_is_what_mentions() {
+    let members = ["ben", "Bram", "Bram de Vries", "李明", "René", "O'Neil", "Strauß", "Ali"];
+    let index = HandleIndex::from_iter(members.map(String::from));
+    for (text, marked) in [
+        ("@all @benny @ben-ali me@ben example.org/@ben", &[][..]),
+        ("@all, @BEN-- come, @ben—now", &["@BEN", "@ben"]),
+        ("@bram  de\nvries, @Bram de Wit", &["@bram  de\nvries", "@Bram"]),
+        ("İﬃ﹫ 请＠李明看一下", &["＠李明"]),
+        ("@rene\u{301}. @o’neil @STRAUSS @ALİ", &["@rene\u{301}", "@o’neil", "@STRAUSS", "@ALİ"]),
+        ("@b\u{200b}en", &["@b\u{200b}en"]),
+    ] {
+        let spans = Vec::from_iter(index.spans(text, &[], 9).into_iter().map(|it| &text[it]));
+        assert_eq!(spans, marked, "{text}");
+        let mentioned = |text| members.iter().filter(move |it| mentions(text, it));
+        assert!(mentioned(text).eq(mentioned(&spans.join(", "))), "{text}");
+    }
+    assert!(index.spans("@bram de Wit", &["Bram".into()], 9).is_empty());
+    assert_eq!(index.spans("@ben @ben @ben", &[], 2), [0..4, 5..9]);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod deleted;
 mod error;
+mod mentions;
 mod notes;
 mod phone;
 mod queries;

@@ -41,6 +41,8 @@ pub(crate) struct Notes {
     pub(crate) failures: BTreeMap<Position, String>,
     /// The queued messages that wait because the user is correcting them, each after its group.
     pub(crate) correcting: BTreeSet<(String, MessageId)>,
+    /// The queued files that were sent together: each one's group, its message, and a name that they share.
+    pub(crate) albums: BTreeSet<(String, MessageId, String)>,
     pub(crate) deleted: DeletedGroups,
     pub(crate) abandoned: AbandonedGroups,
     /// Whether the last relay that served the device had no key for pushes.

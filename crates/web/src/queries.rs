@@ -153,6 +153,7 @@ pub(crate) fn timeline(
     let queued = Queued::of(&phone.device, group);
     let shown = items.iter().zip(quoted).map(|(item, quoted)| {
         let mut row = rows::row(item, quoted, &queued, phone.device.person());
+        phone.mark_mentions(group, item, &mut row);
         row["progress"] = json!(phone.fetch_progress(item.position));
         row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
         if item.said().is_none()
@@ -182,13 +183,13 @@ pub(crate) fn preview(phone: &Phone, group: GroupId) -> Result<Value, Missing> {
     }
     let (items, queued) = (newest.items(), Queued::of(device, group));
     let rows = items[items.len().saturating_sub(PREVIEW_ROWS)..].iter().map(|item| {
-        let Some(record) = item.said().and_then(|said| said.reply_to) else {
-            return Ok(rows::row(item, None, &queued, device.person()));
-        };
-        let quoted = newest
-            .message(record)
-            .map_or_else(|| phone.history.message(group, record), |it| Ok(Some(it)))?;
+        let record = item.said().and_then(|said| said.reply_to);
+        let quoted = record.map_or(Ok(None), |record| match newest.message(record) {
+            None => phone.history.message(group, record),
+            found => Ok(found),
+        })?;
         let mut row = rows::row(item, quoted, &queued, device.person());
+        phone.mark_mentions(group, item, &mut row);
         if let Some(position) = row.pointer_mut("/quote/position") {
             *position = record.into();
         }
@@ -206,6 +207,7 @@ fn unsent(phone: &Phone, group: GroupId) -> Value {
             Some(json!({
                 "id": id,
                 "text": payload.as_text(),
+                "mentions": phone.mention_spans(group, payload.as_text().unwrap_or_default(), &payload.not_mentioned),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
                 "hold": view.hold(id).map(Hold::name),

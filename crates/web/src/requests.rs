@@ -117,10 +117,6 @@ pub(crate) enum Request {
         group: String,
         record: u64,
     },
-    Cancel {
-        group: String,
-        id: u64,
-    },
     Retract {
         group: String,
         id: u64,
@@ -368,18 +364,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let deletion = if is_own { Payload::deletion } else { Payload::admin_deletion };
             amend(phone, &group, deletion(record), None, "delete a message")?
         }
-        Request::Cancel { group, id } => {
-            phone.cancel_file(group.parse()?, id, now_ms);
-            Value::Null
-        }
-        Request::Retract { group, id } => {
-            let group = group.parse()?;
-            if !phone.device.group(group).is_some_and(|it| it.can_cancel(id)) {
-                return Err(Error::Posted);
-            }
-            phone.notes.operations.retract(group, id);
-            phone.device.cancel_message(group, id, now_ms).into()
-        }
+        Request::Retract { group, id } => phone.retract(group.parse()?, id, now_ms)?,
         Request::CancelFetch { position } => {
             phone.cancel_fetch(position);
             Value::Null

@@ -32,6 +32,10 @@ export const isPhoto = (file: Enclosure) => /^image\/(jpeg|png|gif)$/.test(file.
 /** Laying out a run of marks takes time that grows as its square. UAX #15 also stops at 30. */
 export const tamed = (text: string) => text.replace(/([\p{M}\p{Cf}]{30})[\p{M}\p{Cf}]+/gu, "$1");
 
+/** Whether it has any character from the blocks that Unicode keeps for right-to-left scripts. */
+export const hasRightToLeft = (text: string) =>
+  /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u.test(text);
+
 /** As much of a text as is laid out at once: 2,000 characters, and 100 lines. */
 export function opening(text: string): string {
   const start = text.slice(0, 2000).split("\n", 100).join("\n");
@@ -133,9 +137,12 @@ export function notice(row: Notice): string {
   }
 }
 
-export function preview(row: Row): string {
-  if (row.kind !== "message") return notice(row);
-  if (row.byAdmin) return "An admin deleted a message";
+/** Who sent a message, and how it begins. */
+export function summary(row: Message): [who: string, text: string] {
+  if (row.byAdmin) return ["", "An admin deleted a message"];
   const text = gist(row)?.slice(0, 200) ?? (row.deleted ? "Deleted a message" : "Sent something");
-  return `${row.mine ? "You" : row.from}: ${text}`;
+  return [row.mine ? "You" : row.from, text];
 }
+
+export const preview = (row: Row) =>
+  row.kind === "message" ? summary(row).filter(Boolean).join(": ") : notice(row);

@@ -58,8 +58,10 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         <a className="title" href={`#/group/${group.id}/details`} title="Group details">
           <Avatar name={group.name} kind="group small" />
           <span className="lines">
-            <h1 {...useArrival(!hasKeyboard || !posting)}>{title(group)}</h1>
-            <small>
+            <h1 dir="auto" {...useArrival(!hasKeyboard || !posting)}>
+              {title(group)}
+            </h1>
+            <small dir="auto">
               {STATUS[group.status] ?? (group.topic || count(group.people, "person", "people"))}
             </small>
           </span>

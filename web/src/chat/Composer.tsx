@@ -1,5 +1,5 @@
 import { Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
-import { type KeyboardEvent, useEffect, useLayoutEffect, useRef } from "react";
+import { type KeyboardEvent, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { drafts } from "../app/drafts";
 import { hasKeyboard } from "../app/focus";
@@ -16,6 +16,7 @@ import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 import { intents } from "./intents";
 
+/** A mention that is being typed, in the text before the cursor. */
 const MENTION = /(?<![\p{Cased}\p{N}/._-])[@＠]([^\s@＠]*)$/u;
 /** How many people are suggested, and how many have their names fetched so that typing finds them. */
 const [SUGGESTED, NAMED] = [6, 250];
@@ -34,6 +35,14 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
     (editing ? open : draft).type(text);
   };
   const box = useRef<HTMLTextAreaElement>(null);
+  const [cursor, setCursor] = useState(Infinity);
+  /** Where the cursor belongs once a chosen mention is in the box. */
+  const landing = useRef<number>(null);
+  useLayoutEffect(() => {
+    if (landing.current !== null) box.current!.setSelectionRange(landing.current, landing.current);
+    landing.current = null;
+    setCursor(box.current!.selectionEnd);
+  });
   useDrops(tray);
   useLayoutEffect(() => {
     // If its row shrank while the box is measured, the timeline would grow and be scrolled back.
@@ -66,11 +75,19 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
       void send();
     }
   };
+  const typing = MENTION.exec(text.slice(0, cursor));
+  const begun = typing?.[1];
   const mention = (person: string) => {
-    setText(text.replace(MENTION, () => `@${person} `));
+    const start = typing!.index;
+    // The cursor may be inside a mention that is already whole.
+    const isWhole = text.startsWith(person, start + 1);
+    const end = Math.max(cursor, isWhole ? start + 1 + person.length : 0);
+    const head = `${text.slice(0, start)}@${person} `;
+    landing.current = head.length;
+    setText(head + text.slice(end).replace(/^ /, ""));
+    setCursor(head.length);
     box.current!.focus();
   };
-  const begun = MENTION.exec(text)?.[1];
   const lifetime = LIFETIMES.find(([seconds]) => seconds > 0 && seconds === group.lifetimeS);
   return (
     <footer className="composer">
@@ -86,7 +103,7 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
                   ? "Replying to a message that has gone"
                   : `Replying to ${intent.message.from}`}
             </strong>
-            <small>{gist(intent.message)}</small>
+            <small dir="auto">{gist(intent.message)}</small>
           </span>
           <button className="icon" aria-label="Cancel" onClick={open.cancel}>
             <X size={18} />
@@ -110,7 +127,8 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
           aria-label="Message"
           placeholder={files.length > 0 ? "Add a caption" : "Message"}
           value={text}
-          onChange={({ target }) => setText(target.value)}
+          onChange={({ target }) => (setText(target.value), setCursor(target.selectionEnd))}
+          onSelect={({ currentTarget }) => setCursor(currentTarget.selectionEnd)}
           onKeyDown={onKeyDown}
         />
         <button
@@ -158,7 +176,8 @@ async function post(words: Args<"send">): Promise<boolean> {
   const [draft, tray] = [drafts.of(words.group), trays.of(words.group)];
   const [held, attached] = [{ text: words.text }, tray.take()];
   draft.hold(held);
-  const files = attached.map(({ photo, mayLocate, ...file }) => ({ ...file, ...photo }));
+  const album = attached[0]?.key;
+  const files = attached.map(({ photo, mayLocate, ...file }) => ({ ...file, ...photo, album }));
   let taken = 0;
   const send = async () => {
     if (files.length === 0) return call("send", words);

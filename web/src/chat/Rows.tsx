@@ -1,9 +1,9 @@
 // What others wrote reaches the page only as text nodes, so it cannot be markup.
 
 import { Check, Clock, Ellipsis, Timer, TriangleAlert } from "lucide-react";
-import { type MouseEvent, useId, useState } from "react";
+import { type MouseEvent, useId } from "react";
 import { call } from "../app/device";
-import { notice as wording, opening, tamed, time } from "../app/words";
+import { notice as wording, time } from "../app/words";
 import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
 import type { Failure, Message, Notice, Row } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
@@ -12,11 +12,8 @@ import { Confirm } from "../parts/Sheet";
 import { Shown } from "../parts/Shown";
 import { attempt } from "../parts/Toasts";
 import { react } from "./Actions";
-import { Link, splitAtLinks, withWholeLink } from "./links";
+import { Words } from "./Words";
 
-const MENTION = /((?<![\p{Cased}\p{N}])@[\p{L}\p{M}\p{N}._-]*[\p{L}\p{M}\p{N}])/u;
-/** A message with more links and mentions than this is shown plain. */
-const SPECIALS = 100;
 /** One person's messages this close together are shown as a run. */
 const RUN_MS = 5 * 60_000;
 const ALARMS: Notice["kind"][] = [
@@ -96,7 +93,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
                 : "This version cannot show this message"}
             </em>
           ) : (
-            <Words text={text} />
+            <Words text={text} mentions={message.mentions} />
           )}
           {message.unshown && <Shown {...{ group, position }} />}
           <span className="meta">
@@ -147,47 +144,6 @@ export function continues(before: Row | undefined, message: Message): boolean {
     before.from === message.from &&
     message.timeMs - before.timeMs < RUN_MS
   );
-}
-
-/** A long text is shown piece by piece. Each is a block, so it costs no more than a short one. */
-export function Words({ text }: { text: string }) {
-  const [wanted, setWanted] = useState(1);
-  if (!text) return null;
-  const pieces: string[] = [];
-  let rest = text;
-  while (rest && pieces.length < wanted) {
-    pieces.push(withWholeLink(opening(rest), rest));
-    rest = rest.slice(pieces.at(-1)!.length);
-  }
-  return (
-    <>
-      <span className="words" dir="auto">
-        {pieces[0] === text
-          ? dressed(text)
-          : pieces.map((piece, index) => (
-              <span key={index} className="piece">
-                {dressed(piece)}
-              </span>
-            ))}
-      </span>
-      {rest && (
-        <button className="quiet" onClick={() => setWanted(2 * wanted)}>
-          Show more
-        </button>
-      )}
-    </>
-  );
-}
-
-function dressed(piece: string) {
-  const text = tamed(piece);
-  // Splitting leaves an odd number of parts, so every second one is still a link or a mention.
-  const parts = splitAtLinks(text).flatMap((it, index) => (index % 2 ? it : it.split(MENTION)));
-  const dress = (part: string, index: number) => {
-    if (index % 2 === 0) return part;
-    return part.startsWith("@") ? <b key={index}>{part}</b> : <Link key={index} address={part} />;
-  };
-  return parts.length > 2 * SPECIALS ? text : parts.map(dress);
 }
 
 export function Remark({

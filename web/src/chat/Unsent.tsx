@@ -3,11 +3,12 @@
 import { Check, Clock, X } from "lucide-react";
 import { useLayoutEffect, useRef, useState } from "react";
 import { call } from "../app/device";
+import { drafts } from "../app/drafts";
 import { count } from "../app/words";
 import { Cover } from "../files/Attachment";
 import type { Group, Stretch } from "../model";
 import { attempt, toast } from "../parts/Toasts";
-import { Words } from "./Rows";
+import { Words } from "./Words";
 
 const HOLDS = {
   revocation: "Waiting for a revoked device to be removed",
@@ -18,8 +19,9 @@ const HOLDS = {
 type Queued = Stretch["unsent"][0];
 
 async function retract(group: string, { id }: Queued) {
-  if (await call("retract", { group, id })) return;
-  toast("It is cancelled, unless it went before the app was last closed.");
+  const { sure, caption } = await call("retract", { group, id });
+  if (caption) drafts.of(group).giveBack({ text: caption });
+  if (!sure) toast("It is cancelled, unless it went before the app was last closed.");
 }
 
 /** A queued text, corrected where it stands. The device saves each change, and holds it back meanwhile. */
@@ -79,18 +81,18 @@ export function Unsent({
           <div className="bubble">
             {file && (
               <Cover {...{ file, progress }}>
-                {!withdrawn && !acknowledged && (
+                {queued.cancellable && (
                   <button
                     className="icon"
                     aria-label={`Stop sending ${file.name}`}
-                    onClick={() => attempt(call("cancel", { group, id }))}
+                    onClick={() => attempt(retract(group, queued))}
                   >
                     <X />
                   </button>
                 )}
               </Cover>
             )}
-            <Words text={text!} />
+            <Words text={text!} mentions={queued.mentions} />
             <span className="meta">
               {acknowledged
                 ? "Sent"

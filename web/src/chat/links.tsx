@@ -1,12 +1,20 @@
 // Finding the links in a message.
 
 import { find } from "linkifyjs";
+import type { ReactNode } from "react";
 
-/**
- * Where a link ends although no space follows: at Chinese or Japanese punctuation, and at a character
- * that turns the text's direction.
- */
-const BREAK = /(?=[、。〈-】！（），：；？\p{Bidi_Control}])|(?<=[^\0-~])(?=https:)/iu;
+/** Where a link ends although no space follows: at a character that turns the text's direction. */
+const BREAK = /(?=\p{Bidi_Control})|(?<=[^\0-~])(?=https:)/iu;
+/** Punctuation that may stand inside a word: a dash, an apostrophe, or a script's own sign. */
+const JOINER =
+  /(?!\p{Terminal_Punctuation})(?:[\p{Pd}\p{Case_Ignorable}]|(?=\p{Po})\P{scx=Common})/u;
+/** A quotation that is part of an address, as in the title of an encyclopedia's page. */
+const TITLE = /(?<=[_/])\p{Pi}[^\s\p{Pi}\p{Pf}]{1,100}\p{Pf}/u;
+/** Each empty match is before other punctuation, which ends a link too. The library knows ASCII's. */
+const PUNCTUATION = new RegExp(
+  `${TITLE.source}|(?=[^\\0-~])(?=\\p{P})(?:${JOINER.source}(?=[\\p{L}\\p{N}_])|)`,
+  "gu",
+);
 /**
  * Each empty match is another such place, where a script that has no spaces follows ASCII. The others
  * skip a link that begins the text or follows a space, as its writer would put a space after it too.
@@ -17,11 +25,17 @@ const SCRIPT_BREAK =
 const PARTICLE =
   /(?<=[a-z\d])(?=(?:[은는이가을를의와과도만]|에서?|으?로|입니다)(?![\p{L}\p{N}_/-]|\.\w)|を|です)/iu;
 
+/** A text cut at a pattern's empty matches. */
+function cut(text: string, pattern: RegExp) {
+  const cuts = [...text.matchAll(pattern)].flatMap((it) => (it[0] ? [] : it.index));
+  return [0, ...cuts].map((start, at) => text.slice(start, cuts[at]));
+}
+
 /** The stretches of a text that no link crosses. */
 function runs(text: string) {
-  const cuts = [...text.matchAll(SCRIPT_BREAK)].flatMap((it) => (it[0] ? [] : it.index));
-  return [0, ...cuts]
-    .flatMap((start, at) => text.slice(start, cuts[at]).split(BREAK))
+  return cut(text, SCRIPT_BREAK)
+    .flatMap((run) => cut(run, PUNCTUATION))
+    .flatMap((run) => run.split(BREAK))
     .flatMap((run) => run.split(PARTICLE));
 }
 
@@ -55,11 +69,11 @@ function host(address: string) {
 }
 
 /** If the address does not plainly begin with its host, that is shown too, as it may be a disguise. */
-export function Link({ address }: { address: string }) {
+export function Link({ address, children }: { address: string; children: ReactNode }) {
   const written = address.split(/[/?#]/)[2].replace(/:\d+$/, "").toLowerCase();
   return (
     <a href={address} dir="ltr" target="_blank" rel="noreferrer">
-      {address}
+      {children}
       {written !== host(address) && ` (${host(address)})`}
     </a>
   );

@@ -16,7 +16,7 @@ import { useArrival } from "../app/focus";
 import { useSearch } from "../app/search";
 import { useSignal } from "../app/signal";
 import { isSafariTab, persist, useEvictable } from "../app/storage";
-import { count, opening, preview, tamed, title, when } from "../app/words";
+import { count, opening, tamed, title, when } from "../app/words";
 import { intents } from "../chat/intents";
 import { trays } from "../files/trays";
 import type { Overview, Summary } from "../model";
@@ -24,12 +24,13 @@ import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
 import { NotificationOffer } from "../parts/Notifications";
 import { SearchBox } from "../parts/Page";
+import { Preview } from "../parts/Preview";
 import { Empty } from "../parts/Splash";
 import { toast } from "../parts/Toasts";
 import { Hits } from "./Search";
 
 /** Where the list stays beside an open screen, as in styles/screens.css. */
-const WIDE = matchMedia("(min-width: 760px)");
+const WIDE = matchMedia("(min-width: 47.5em)");
 
 interface Props {
   me: Overview;
@@ -132,7 +133,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
       <Avatar name={name} kind="group" />
       <span className="lines">
         <span>
-          <strong>
+          <strong dir="auto">
             {request?.paused && !last ? `Request from ${request.from}` : title(group)}
           </strong>
           {group.status === "unconfirmed" && (
@@ -147,11 +148,16 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
         </span>
         <span>
           {draft && !current && !warning ? (
-            <small>
-              <b className="danger">Draft:</b> {draft}
+            <small dir="auto">
+              <b className="danger" dir="ltr">
+                Draft:
+              </b>{" "}
+              {draft}
             </small>
+          ) : last && !warning ? (
+            <Preview row={last} />
           ) : (
-            <small>{warning || (last ? preview(last) : empty)}</small>
+            <small>{warning || empty}</small>
           )}
           {group.failure !== null && (
             <TriangleAlert size={15} className="danger" role="img" aria-label="Has a failure" />

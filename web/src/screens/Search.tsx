@@ -1,9 +1,10 @@
 import { SearchX } from "lucide-react";
 import { useSearch } from "../app/search";
-import { count, preview, title, when } from "../app/words";
+import { count, title, when } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Page, SearchBox } from "../parts/Page";
+import { Preview } from "../parts/Preview";
 import { Empty } from "../parts/Splash";
 
 interface Props {
@@ -53,15 +54,11 @@ export function Hits({
           <Avatar name={row.from} />
           <span className="lines">
             <span>
-              <strong>{me.groups.find(({ id }) => id === group)?.name}</strong>
+              <strong dir="auto">{me.groups.find(({ id }) => id === group)?.name}</strong>
               <time>{when(row.timeMs)}</time>
             </span>
             <span>
-              <small>
-                {row.unshown
-                  ? `${row.mine ? "You" : row.from}: A disappearing message`
-                  : preview(row)}
-              </small>
+              <Preview row={row.unshown ? { ...row, text: "A disappearing message" } : row} />
             </span>
           </span>
         </a>

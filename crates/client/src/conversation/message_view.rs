@@ -184,6 +184,11 @@ impl MessageView {
         self.sources.len() > 1
     }
 
+    /// The handles that its words only seem to mention, as another member's fits better.
+    pub fn not_mentioned(&self) -> &[String] {
+        &self.not_mentioned
+    }
+
     /// Whether it [`mentions`] this person, and not only another member whose handle fits better.
     pub fn mentions(&self, person: &str) -> bool {
         self.text().is_some_and(|text| mentions(text, person))

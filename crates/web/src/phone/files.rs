@@ -24,6 +24,8 @@ pub(crate) struct Sending {
     reply_to: Option<u64>,
     lifetime_s: Option<u32>,
     replaces: Option<Position>,
+    /// The same for all the files that are sent together.
+    album: Option<String>,
     name: String,
     media_type: String,
     width: Option<u32>,
@@ -33,7 +35,7 @@ pub(crate) struct Sending {
 #[derive(Default)]
 pub(crate) struct Files {
     /// Queued files, so that their sender need not fetch them, and can send them again.
-    unsent: BTreeMap<(GroupId, MessageId), Bytes>,
+    pub(super) unsent: BTreeMap<(GroupId, MessageId), Bytes>,
     fetches: BTreeMap<Position, (GroupId, FetchId)>,
     /// The saved copies with their sizes, oldest first.
     pub(crate) stored: Vec<(Position, u64)>,
@@ -63,6 +65,7 @@ impl Phone {
             self.forget_failures(entry.group);
         }
         let Some(Operation::Message(id)) = entry.ends else { return };
+        self.notes.albums.retain(|it| it.1 != id || it.0 != entry.group.to_string());
         let Some(file) = self.files.unsent.remove(&(entry.group, id)) else { return };
         let has_failed = matches!(entry.kind, Kind::Failed { .. } | Kind::Unknown { .. });
         if has_failed {
@@ -97,12 +100,6 @@ impl Phone {
         self.forget_files(&Vec::from_iter(failed.map(|(position, _)| *position)));
     }
 
-    /// A file that the user gives up is not kept to be sent again.
-    pub(crate) fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) {
-        self.device.cancel_file(group, id, now_ms);
-        self.files.unsent.remove(&(group, id));
-    }
-
     pub(crate) fn send_file(
         &mut self,
         about: Sending,
@@ -131,6 +128,7 @@ impl Phone {
         })?;
         self.timeline_writer.queued(group, id, payload);
         self.files.unsent.insert((group, id), file);
+        self.notes.albums.extend(about.album.map(|album| (group.to_string(), id, album)));
         Ok(())
     }
 
