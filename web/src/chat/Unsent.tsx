@@ -1,6 +1,6 @@
 // The user's messages that the timeline does not have yet.
 
-import { Check, Clock, X } from "lucide-react";
+import { Clock, X } from "lucide-react";
 import { useLayoutEffect, useRef, useState } from "react";
 import { call } from "../app/device";
 import { drafts } from "../app/drafts";
@@ -70,9 +70,9 @@ export function Unsent({
   group: Group;
   unsent: Stretch["unsent"];
 }) {
-  const changes = unsent.filter((it) => it.text === null && !it.acknowledged).length;
+  const changes = unsent.filter((it) => it.text === null).length;
   const bubble = (queued: Queued) => {
-    const { id, text, file, progress, hold, withdrawn, acknowledged } = queued;
+    const { id, text, file, progress, hold, withdrawn } = queued;
     if (queued.correcting) return <Correction key={id} {...{ group, queued }} />;
     const follows = unsent.some((it) => it.correcting && it.id < id);
     return (
@@ -94,18 +94,16 @@ export function Unsent({
             )}
             <Words text={text!} mentions={queued.mentions} />
             <span className="meta">
-              {acknowledged
-                ? "Sent"
-                : rejected
-                  ? "Not confirmed as sent"
-                  : withdrawn
-                    ? "Cancelling"
-                    : hold
-                      ? HOLDS[hold]
-                      : follows
-                        ? "Waiting for your correction"
-                        : "Sending"}{" "}
-              {acknowledged ? <Check size={14} /> : <Clock size={12} />}
+              {rejected
+                ? "Not confirmed as sent"
+                : withdrawn
+                  ? "Cancelling"
+                  : hold
+                    ? HOLDS[hold]
+                    : follows
+                      ? "Waiting for your correction"
+                      : "Sending"}{" "}
+              <Clock size={12} />
             </span>
           </div>
           {!file && queued.cancellable && (
