@@ -5,7 +5,6 @@
 
 mod deleted;
 mod error;
-mod mentions;
 mod notes;
 mod phone;
 mod queries;

@@ -2,6 +2,7 @@
 
 mod corrections;
 mod files;
+mod mentions;
 mod retractions;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,7 +18,6 @@ use serde_json::{Value, json};
 
 use self::files::Files;
 use crate::error::Error;
-use crate::mentions::LastHandles;
 use crate::notes::Notes;
 use crate::rows;
 
@@ -39,7 +39,7 @@ pub(crate) struct Phone {
     /// Each group's latest epochs since the start, with their agreement hashes.
     pub(crate) agreements: BTreeMap<GroupId, VecDeque<(u64, [u8; 32])>>,
     pub(crate) files: Files,
-    pub(crate) last_handles: LastHandles,
+    last_handles: mentions::LastHandles,
     pub(crate) timeline_writer: TimelineWriter,
     /// The last position that was applied before the batch that is being gathered.
     told: Option<Position>,
@@ -80,7 +80,7 @@ impl Phone {
             timeline_writer: TimelineWriter::new(&device),
             history: History::new(device.person()),
             files: Files::new(&device),
-            last_handles: LastHandles::default(),
+            last_handles: Default::default(),
             device,
             notes,
             search: None,

@@ -7,14 +7,14 @@ use hawser_protocol::GroupId;
 use hawser_protocol::text::{HandleIndex, Mentions};
 use serde_json::{Value, json};
 
-use crate::phone::Phone;
+use super::Phone;
 
 /// How many of one message's mentions are marked.
 const SPANS: usize = 1000;
 
 /// The handles of the group that was last asked about, as of an epoch. Listing them reads every
 /// member's certificate.
-pub(crate) type LastHandles = RefCell<Option<((GroupId, Option<u64>), HandleIndex)>>;
+pub(super) type LastHandles = RefCell<Option<((GroupId, Option<u64>), HandleIndex)>>;
 
 impl Phone {
     /// Adds [`Self::mention_spans`] to an item's row, whose words may be those of a queued edit.
