@@ -179,7 +179,7 @@ test("storage that fails where a device was may be full", async ({ harbor, phone
   ]) {
     await ada.prefaceWorker(`${method} = () => Promise.reject(new DOMException("", "${name}"))`);
     await ada.page.reload();
-    await ada.sees("perhaps because this device is out of room");
-    await expect(button(ada, "Open offline, to delete messages")).toBeVisible();
+    await ada.sees("If this device is out of room, free some");
+    await expect(button(ada, "Open offline, to delete messages")).toHaveCount(0);
   }
 });

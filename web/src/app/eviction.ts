@@ -1,9 +1,7 @@
-// A browser may delete the device to make room. This makes that less likely, and tells if it has.
-//
-// Firefox spares a site that has a database open, so the page keeps one open between its workers.
-// Chromium's eviction spares `localStorage`, so a mark there shows that there was a device.
+// Telling whether the browser has deleted the device, as it may to make room. Chromium's eviction
+// spares `localStorage`, so a mark there shows that there was one.
 
-import { type IDBPDatabase, openDB } from "idb";
+import { openDB } from "idb";
 import type { Standing } from "../model";
 import { ifPossible } from "./logging";
 
@@ -14,7 +12,6 @@ export const LOST =
 
 /** Firefox deletes the mark too, so a page also remembers that it ran the device. */
 let wasRunning = false;
-let held: Promise<IDBPDatabase | void> | undefined;
 
 export const hadDevice = () => wasRunning || Boolean(ifPossible(() => localStorage.getItem(MARK)));
 
@@ -23,9 +20,8 @@ export function noteStanding({ is }: Standing) {
     wasRunning = true;
     ifPossible(() => localStorage.setItem(MARK, "1"));
   }
-  if (is === "running" || is === "broken") held ??= open().catch(() => void (held = undefined));
   // The other tab may erase it on purpose.
-  if (is === "elsewhere") ((wasRunning = false), release());
+  if (is === "elsewhere") wasRunning = false;
 }
 
 export function noteErasure() {
@@ -36,22 +32,13 @@ export function noteErasure() {
 /** Whether the vault holds anything. It fails if the browser cannot say. */
 export async function hasVault(): Promise<boolean> {
   if (!(await indexedDB.databases()).some((it) => it.name === "hawser")) return false;
-  const db = await open();
-  return db
-    .count("slots")
-    .then(Boolean)
-    .finally(() => db.close());
-}
-
-/** It makes no database, and holds up no other tab's upgrade. */
-async function open() {
-  return openDB("hawser", undefined, {
+  // One that has gone meanwhile must not be made again.
+  const db = await openDB("hawser", undefined, {
     upgrade: (_db, _from, _to, tx) => (tx.done.catch(() => {}), tx.abort()),
-    blocking: release,
   });
-}
-
-function release() {
-  void held?.then((db) => db?.close());
-  held = undefined;
+  try {
+    return (await db.count("slots")) > 0;
+  } finally {
+    db.close();
+  }
 }

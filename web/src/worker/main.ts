@@ -57,15 +57,16 @@ async function start(how: Start, hadDevice: boolean) {
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
     // Chromium gives the second for a long value that its disk has no room for.
     const full = name === "QuotaExceededError" || /write blobs \(IOError\)/.test(message);
-    // Firefox gives the first for a file that it has no room to open.
+    // Firefox starts so on a full disk. Opening offline is not offered then, as it may delete the site
+    // (journal/bugs/wf16-an-evicted-device-was-said-to-be-kept.md).
     const mayBeFull = name === "NotFoundError" || (error instanceof StorageRefused && hadDevice);
     const why = full
       ? "this device is out of room, so free some"
       : mayBeFull
-        ? "its storage failed, perhaps because this device is out of room"
+        ? "its storage failed. If this device is out of room, free some"
         : message || name;
     if (error instanceof Unfit && !mayBeFull) stand({ is: "unfit", advice: message });
-    else stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full: full || mayBeFull });
+    else stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full });
     close();
   }
 }
