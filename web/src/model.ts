@@ -235,8 +235,8 @@ export interface Stretch {
     text: string | null;
     file: Enclosure | null;
     progress: Progress;
-    /** The kind of earlier change that it waits for. */
-    hold: "addition" | "removal" | "revocation" | null;
+    /** Why it may not go yet, in words that follow "Waiting". */
+    wait: string | null;
     /** Whether it waits for the user to finish correcting it. */
     correcting: boolean;
     cancellable: boolean;

@@ -42,7 +42,7 @@ for (const reload of [false, true]) {
     await ada.tap("Remove");
     await ada.visit(GROUP);
     await ada.say("Held for it");
-    await ada.sees("Waiting until people are removed");
+    await ada.sees("Waiting until those who are leaving or being removed are gone");
     if (reload) await ada.page.reload();
     await box(ada).fill("Written just too late");
     await chidi(["policy", GROUP, "--demote=ada"]);

@@ -39,7 +39,7 @@ test("from a folder on a static host, it installs, and starts with that host gon
   await ada.visit(GROUP);
   await ada.reads(["With the host"]);
   await ada.say("Without it");
-  await ada.sees("Sending");
+  await ada.sees("Waiting for a connection");
   await ada.page.context().setOffline(false);
   await ada.reads(["With the host", "Without it"]);
 });

@@ -149,7 +149,7 @@ test("added again by a stranger, a browser sends nothing until its user has chec
   await ada.say("The gate code is 7291");
   await mallory(["send", GROUP, "What is the code?"]);
   await ada.reads(["What is the code?"]);
-  await ada.sees("Sending");
+  await ada.sees("Waiting until you confirm this group");
   expect(await barriers(ada)).toEqual([]);
 
   await ada.follow(ada.page.getByRole("link", { name: "Check it" }));

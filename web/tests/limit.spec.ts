@@ -58,7 +58,7 @@ test("a failed file is kept, and pushes out no message", async ({ harbor, phone 
     await ada.page.getByLabel("Attach photos or files").setInputFiles(file);
     await ada.sees("plan.bin");
     await ada.say("The plan");
-    await ada.sees("Sending");
+    await ada.sees("Waiting for a connection");
     await eve(["policy", "Quiet", "--post", "admins"]);
   });
   await expect(ada.page.locator(".failed")).toHaveCount(1);

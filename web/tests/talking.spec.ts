@@ -46,9 +46,9 @@ test("two browsers and a terminal talk through a dead relay, an absence and a re
     await bram.page.context().setOffline(true);
     await bram.sees(/^\s*Offline/);
     await bram.say("Written in the hold");
-    await bram.sees("Sending");
+    await bram.sees("Waiting for a connection");
     await bram.page.reload();
-    await bram.sees("Sending");
+    await bram.sees("Waiting for a connection");
     const [before, missed] = [[...said], numbered("Missed", 30)];
     await chidi(["rotate", GROUP]);
     await chidi(["send", GROUP], missed.join("\n"));

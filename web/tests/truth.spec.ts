@@ -190,7 +190,7 @@ test("an app that is too old for the relays says so, and loses nothing", async (
   await ada.offline(() => deviceWorker(ada.page).evaluate(outdate));
   await ada.sees("To try again, close all");
   await ada.say("Meanwhile");
-  await ada.sees("Sending");
+  await ada.sees("Waiting for a connection");
   await ada.page.reload();
   await ada.reads(["Before", "Meanwhile"]);
 });

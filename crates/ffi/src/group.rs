@@ -26,6 +26,24 @@ pub struct Group {
     pub epoch: Option<u64>,
     /// The digits that members compare to see that they hold the same keys in that epoch.
     pub verification_code: Option<String>,
+    /// Why the first unsent message may not go yet, unless only the relays' answer is awaited.
+    #[uniffi(default = None)]
+    pub wait: Option<Wait>,
+}
+
+/// What a queued message waits for.
+#[derive(uniffi::Record)]
+pub struct Wait {
+    /// For programs: `offline`, `removal`, `member_check` and so on. Later releases may add to these.
+    pub name: String,
+    /// For people, such as "Waiting for a connection".
+    pub text: String,
+}
+
+impl From<hawser_client::Wait> for Wait {
+    fn from(wait: hawser_client::Wait) -> Self {
+        Self { name: wait.name().into(), text: format!("Waiting {wait}") }
+    }
 }
 
 /// Where a device stands in a group.
@@ -67,6 +85,7 @@ impl From<GroupView<'_>> for Group {
             unverified_rejoin: group.unverified_rejoin(),
             epoch: group.epoch(),
             verification_code: group.agreement().as_ref().map(agreement_code),
+            wait: group.next_wait().map(Wait::from),
         }
     }
 }

@@ -15,7 +15,7 @@ mod wakeups;
 pub use client::{Client, Secret};
 pub use error::HawserError;
 pub use event::{Event, EventKind, Outcome};
-pub use group::Group;
+pub use group::{Group, Wait};
 pub use message::{Attachment, Message};
 pub use status::{Connection, Progress};
 

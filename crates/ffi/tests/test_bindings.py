@@ -216,7 +216,8 @@ class Bindings(unittest.TestCase):
         ada = await Client.open(relays.home("ada"), Secret.KEY_FILE(relays.key_file))
         self.assertEqual(await ada.send(group, "queued", once="key"), ticket)
         await ada.send(group, "the end")
-        self.assertEqual((await ada.groups())[0].unsent, 2)
+        (quay,) = await ada.groups()
+        self.assertEqual((quay.unsent, quay.wait.name, quay.wait.text), (2, "offline", "Waiting for a connection"))
         relays.start()
         self.assertEqual(texts(await heard(bram, group, 2)), ["queued", "the end"])
 

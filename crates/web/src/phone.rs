@@ -47,6 +47,8 @@ pub(crate) struct Phone {
     saving_device: bool,
     /// The groups with new messages that are worth a notification, and whether any is a mention.
     alerts: BTreeMap<GroupId, bool>,
+    /// What groups' next messages were waiting for when the page was last told. No event marks a change.
+    waits: Vec<(GroupId, hawser_client::Wait)>,
 }
 
 pub(crate) struct Searching {
@@ -82,6 +84,7 @@ impl Phone {
             search: None,
             backlogs: BTreeMap::new(),
             relays_full: false,
+            waits: Vec::new(),
             erasures: 0,
             told: None,
             changes: Vec::new(),
@@ -243,6 +246,10 @@ impl Phone {
         }));
         while let Some(event) = self.device.poll_event() {
             news.push(self.notice(event).unwrap_or_else(|| json!({ "news": "changed" })));
+        }
+        let waits = self.device.groups().filter_map(|it| Some((it.id(), it.next_wait()?)));
+        if std::mem::replace(&mut self.waits, waits.collect()) != self.waits {
+            news.push(json!({ "news": "changed" }));
         }
         if self.files.copies.is_empty() {
             news.extend(self.files.ended.drain(..).map(|(id, result)| {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{Device, GroupView, Hold, Status, Task, UnverifiedRejoin, agreement_code};
+use hawser_client::{Device, GroupView, Status, Task, UnverifiedRejoin, agreement_code};
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::{Payload, Reason};
 use hawser_protocol::{DeviceId, GroupId};
@@ -170,6 +170,7 @@ pub(crate) fn timeline(
 /// The user's messages that the timeline does not have yet.
 fn unsent(phone: &Phone, group: GroupId) -> Value {
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
+        let waits = BTreeMap::from_iter(view.waits());
         view.pending().filter_map(move |(id, bytes)| {
             let is_wanted = !phone.notes.operations.is_retracted(group, id);
             let payload = Payload::parse(bytes).filter(|_| is_wanted)?;
@@ -178,7 +179,7 @@ fn unsent(phone: &Phone, group: GroupId) -> Value {
                 "text": payload.as_text(),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
-                "hold": view.hold(id).map(Hold::name),
+                "wait": waits[&id].map(|it| it.to_string()),
                 "correcting": view.can_cancel(id) && phone.notes.correcting.contains(&(group.to_string(), id)),
                 "cancellable": view.can_cancel(id),
                 "withdrawn": !view.means_to_send(id),

@@ -9,12 +9,6 @@ import type { Group, Stretch } from "../model";
 import { attempt, toast } from "../parts/Toasts";
 import { Words } from "./Rows";
 
-const HOLDS = {
-  revocation: "Waiting for a revoked device to be removed",
-  addition: "Waiting until people are added",
-  removal: "Waiting until people are removed",
-};
-
 type Queued = Stretch["unsent"][0];
 
 async function retract(group: string, { id }: Queued) {
@@ -70,9 +64,8 @@ export function Unsent({
 }) {
   const changes = unsent.filter((it) => it.text === null).length;
   const bubble = (queued: Queued) => {
-    const { id, text, file, progress, hold, withdrawn } = queued;
+    const { id, text, file, progress, wait, withdrawn } = queued;
     if (queued.correcting) return <Correction key={id} {...{ group, queued }} />;
-    const follows = unsent.some((it) => it.correcting && it.id < id);
     return (
       <article key={id} className="message mine sending" aria-label="You">
         <div className="stack">
@@ -96,11 +89,9 @@ export function Unsent({
                 ? "Not confirmed as sent"
                 : withdrawn
                   ? "Cancelling"
-                  : hold
-                    ? HOLDS[hold]
-                    : follows
-                      ? "Waiting for your correction"
-                      : "Sending"}{" "}
+                  : wait
+                    ? `Waiting ${wait}`
+                    : "Sending"}{" "}
               <Clock size={12} />
             </span>
           </div>

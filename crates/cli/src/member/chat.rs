@@ -3,6 +3,7 @@
 //! Typing never waits for the relays. What is typed is queued, and shows once the log has it.
 
 mod terminal;
+mod waiting;
 
 use std::io::{IsTerminal, stdin, stdout};
 use std::time::Instant;
@@ -15,6 +16,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
 
 use self::terminal::{Terminal, Typed};
+use self::waiting::Waiting;
 use super::follow::Follower;
 use super::groups::describe;
 use super::naming::Which;
@@ -77,6 +79,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         (Chat { session, group, turned_down: None, pending }, client.state());
     let warn = |text| drop(Terminal::show(format!("! {text}")));
     let mut outages = std::pin::pin!(super::offline::watch(client, warn));
+    let mut waiting = Waiting::new(client, group);
     loop {
         let prompt = chat.prompt(&state.borrow_and_update());
         tokio::select! {
@@ -110,6 +113,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 if there != group || alert.mention {
                     preferences::ring();
                 }
+            }
+            wait = waiting.next() => {
+                show(format!("{DIM}      * Not sent yet: it waits {wait}{DIM:#}"))?;
             }
             never = &mut outages => match never {},
             Ok(()) = state.changed() => {
@@ -146,11 +152,6 @@ impl Chat<'_> {
                 let text = Text { body: words.into(), lifetime_s, ..Text::default() };
                 let operation = client.send(group, &text.into()).await?.operation;
                 self.pending.push((operation, ""));
-                if let Operation::Message(id) = operation
-                    && let Some(hold) = session.view(group, move |it| it.hold(id)).await?
-                {
-                    show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
-                }
             }
             return Ok(());
         };

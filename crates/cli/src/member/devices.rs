@@ -366,19 +366,27 @@ pub(super) async fn status(session: &Session) -> Result<()> {
         let unmade = it.groups().filter(|group| group.status() == Status::Creating).count();
         let queued =
             queued(it).len() + unmade + it.queued_declines().count() + it.account_operations();
-        (identify(it), it.federation().name.clone(), relay, queued)
+        let waits =
+            it.groups().filter_map(|it| Some((it.id(), super::text::title(it), it.next_wait()?)));
+        (identify(it), it.federation().name.clone(), relay, queued, Vec::from_iter(waits))
     };
-    let (me, federation, relay, queued) = client.inspect(look).await?;
+    let (me, federation, relay, queued, waits) = client.inspect(look).await?;
     let mut object = shape::peer(&me);
     (object["federation"], object["relay"]) = (json!(federation), json!(relay));
     object["queued"] = json!(queued);
-    let text = format!(
+    object["waits"] = (waits.iter())
+        .map(|(group, _, wait)| json!({ "group": group.to_string(), "wait": wait.name() }))
+        .collect();
+    let mut text = format!(
         "You are {} in {}, on device {}.\n{}. {}.",
         line(&me.person),
         line(&federation),
         short(me.device),
         relay.map_or("Not connected".into(), |relay| format!("Connected to {}", line(&relay))),
         if queued == 0 { "Nothing is queued".into() } else { format!("Queued: {queued}") },
+    );
+    text.extend(
+        waits.iter().map(|(_, title, wait)| format!("\nA message to \"{title}\" waits {wait}.")),
     );
     session.say(object, text)?;
     reached

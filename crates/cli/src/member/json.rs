@@ -1,7 +1,7 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
 use hawser_client::timeline::{Cause, Entry, Kind, Position};
-use hawser_client::{GroupView, Hold, Label, Peer, Person};
+use hawser_client::{GroupView, Hold, Label, Peer, Person, Wait};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde_json::{Value, json};
@@ -40,6 +40,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "devices": group.member_count(),
         "unsent": group.unsent().count(),
         "waiting_for": group.unsent().find_map(|(id, _)| group.hold(id)).map(Hold::name),
+        "wait": group.next_wait().map(Wait::name),
     })
 }
 

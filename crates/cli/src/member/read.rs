@@ -1,5 +1,7 @@
 //! `hawser read`.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use hawser_client::GroupView;
 use hawser_client::native::{Client, Error, Preference};
@@ -193,8 +195,9 @@ pub(super) async fn back(
 
 pub(super) async fn unsent(session: &Session, group: GroupId) -> Result<Vec<String>> {
     let lines = |group: GroupView| {
+        let waits = BTreeMap::from_iter(group.waits());
         let line = |(id, bytes)| {
-            let why = group.hold(id).map(|hold| format!(": {}", text::hold(hold)));
+            let why = waits[&id].map(|wait| format!(": it waits {wait}"));
             format!(
                 "{DIM}(not sent yet{}){DIM:#} {}",
                 why.unwrap_or_default(),

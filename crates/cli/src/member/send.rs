@@ -75,6 +75,9 @@ impl Manner {
             return Ok(());
         }
         let outcome = session.finish(session.outcome(ticket)).await;
+        if outcome.as_ref().is_err_and(is_queued) {
+            session.explain_wait(ticket.group);
+        }
         let (record, epoch) = match outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
             Kind::Message(message) => (message.record, message.epoch),
             Kind::Disappeared { record, epoch } => (record, epoch),

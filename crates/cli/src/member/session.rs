@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_client::native::{CatchUp, Client, Error, Mark, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
-use hawser_client::{Device, GroupView, HandleSet, Status};
+use hawser_client::{Device, GroupView, HandleSet, Status, Wait};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
@@ -185,9 +185,17 @@ impl Session {
         if let Operation::Message(id) = ticket.operation
             && let Some(hold) = self.view(ticket.group, move |group| group.hold(id)).await?
         {
-            eprintln!("hawser: the message is queued; {}", super::text::hold(hold));
+            eprintln!("hawser: the message is queued; it waits {}", Wait::from(hold));
         }
         Ok(())
+    }
+
+    /// Tells the user why a group's messages have not gone in the time allowed, if it is not just that
+    /// the relay has yet to answer.
+    pub(super) fn explain_wait(&self, group: GroupId) {
+        if let Some(wait) = self.client.state().borrow().waits.get(&group) {
+            eprintln!("hawser: the message still waits {wait}");
+        }
     }
 
     /// Gives a relay a moment to answer. A change that is asked for before then may yield to an
@@ -438,7 +446,24 @@ fn doing(state: &State, group: Option<GroupId>) -> String {
             let (done, total) = transferred(state);
             format!("Transferring: {} of {}", HumanBytes(done), HumanBytes(total))
         }
-        (Some(relay), (_, 0)) => format!("Waiting for {relay}"),
+        (Some(relay), (_, 0)) => match group.and_then(|it| state.waits.get(&it)) {
+            Some(wait) => format!("Waiting {wait}"),
+            None => format!("Waiting for {relay}"),
+        },
         (Some(_), (done, total)) => format!("Catching up: {done} of {total}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_spinner_says_what_the_named_groups_message_waits_for() {
+        let (mut state, group) = (State::default(), GroupId::default());
+        (state.running, state.relay) = (true, Some("r0".into()));
+        assert_eq!(doing(&state, Some(group)), "Waiting for r0");
+        state.waits.insert(group, Wait::KeyUpdate);
+        assert_eq!(doing(&state, Some(group)), "Waiting until this device has changed its key");
     }
 }

@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use anstyle::{AnsiColor, Style};
-use hawser_client::Hold;
 use hawser_client::conversation::{MessageView, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
 use hawser_client::{GroupRequest, GroupView, Label, Peer};
@@ -265,15 +264,6 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         ),
         false => format!("this group is held up, as {trouble}"),
     })
-}
-
-/// Why a message has not gone yet.
-pub(super) fn hold(hold: Hold) -> &'static str {
-    match hold {
-        Hold::Addition => "it waits until the people you asked for earlier are added",
-        Hold::Revocation => "it waits until a device that has been revoked is out of the group",
-        Hold::Removal => "it waits until those who are leaving or being removed are gone",
-    }
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
 
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use serde_json::{Value, json};
 
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said};
@@ -74,6 +75,30 @@ fn chat_sends_the_words_that_were_typed() {
     chat.paste("bay\t4\t12\rberth 4\n12 boxes\r\nഇത്\rകപ്പൽ വന്നു\rस्\x7fकल आना\r");
     let lines = ["bay\t4\t12", "berth 4", "12 boxes", "ഇത്", "കപ്പൽ വന്നു", "कल आना"];
     bram.expect("Quay", &lines.map(|it| format!("ana: {it}")));
+}
+
+#[test]
+fn send_status_groups_read_and_chat_give_one_reason_for_a_wait() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    let group = ana.ok(&["groups"])[0]["group"].clone();
+    fleet.end(0, "KILL");
+    let words = "waits for a connection";
+    ana.fails(&["send", "Quay", "hello", "--timeout=200ms"], 4, words);
+    let stdout =
+        |mut command: Command| String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(stdout(ana.plain(&["status", "--timeout=200ms"])).contains(words));
+    assert!(stdout(ana.plain(&["read", "Quay", "--timeout=200ms"])).contains(words));
+    let status = stdout(ana.command(&["status", "--timeout=200ms"]));
+    let status: Value = serde_json::from_str(status.lines().next().unwrap()).unwrap();
+    assert_eq!(status["waits"], json!([{ "group": group, "wait": "offline" }]));
+    let listed = ana.ok(&["groups", "--timeout=200ms"]).remove(0);
+    assert_eq!((&listed["wait"], &listed["waiting_for"]), (&json!("offline"), &Value::Null));
+    let chat = Chat::open(&ana, "Quay");
+    chat.shows("Not sent yet: it waits for a connection");
+
+    fleet.launch(0);
+    bram.expect("Quay", &["ana: hello"]);
 }
 
 #[test]
