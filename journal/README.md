@@ -3,6 +3,7 @@
 Why Hawser is as it is: each problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
 It has [decisions](#decisions), [runs](#runs) and [bugs](#bugs). Each entry was written at the time, so where one differs from `docs/`,
 believe `docs/`. Many use [names that the code has since dropped](decisions/the-fields-terms.md).
+- [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 
 ## Read these first
 
@@ -237,6 +238,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A gap excuses nothing by itself](decisions/a-gap-excuses-nothing-by-itself.md)
 - [What a release stored opens in every later one](decisions/stored-formats.md)
 - [The code uses the field's terms, and published names stay](decisions/the-fields-terms.md)
+- [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 
 ## Runs
 
