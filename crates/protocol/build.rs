@@ -19,6 +19,7 @@ const NEVER_OPTIONAL: &[&str] = &[
     ".hawser.v1.Warrants",
     ".hawser.v1.Post",
     ".hawser.v1.Addition",
+    ".hawser.v1.Awaited",
 ];
 /// These are also kept in relays' snapshots and devices' databases.
 const STORED: &[&str] = &[

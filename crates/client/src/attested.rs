@@ -105,13 +105,20 @@ impl Open {
 pub(crate) struct Verdicts {
     /// By device and handle, each with its time.
     given: BTreeMap<(DeviceId, String), (bool, u64)>,
-    /// When each of them enrolled that its list shows as [passed over](hawser_protocol::Account::is_passed_over).
-    pub(crate) passed_over: BTreeMap<DeviceId, u64>,
+    pub(crate) never_due: BTreeMap<DeviceId, NeverDue>,
     /// The handles to look up, each with the devices that wait for a verdict.
     pub(crate) wanted: BTreeMap<String, BTreeSet<DeviceId>>,
     /// Whether any has come that a group may be waiting for.
     pub(crate) has_news: bool,
     pruned_ms: u64,
+}
+
+/// A valid device whose serial earns it no seat.
+#[derive(Debug)]
+pub(crate) struct NeverDue {
+    pub(crate) enrolled_ms: u64,
+    /// It shares another's invitation. Otherwise it was [passed over](hawser_protocol::Account::is_passed_over).
+    pub(crate) is_linked: bool,
 }
 
 impl Verdicts {
@@ -143,7 +150,7 @@ impl Verdicts {
             self.given.retain(|_, it| is_fresh(*it, now_ms));
             let first =
                 |device| self.given.range((device, String::new())..).next().map(|it| it.0.0);
-            self.passed_over.retain(|device, _| first(*device) == Some(*device));
+            self.never_due.retain(|device, _| first(*device) == Some(*device));
             self.pruned_ms = now_ms;
         }
         self.given.insert((device, handle.into()), (is_valid, now_ms));

@@ -1,6 +1,7 @@
 //! The device as its driver sees it.
 
 mod account;
+mod awaited;
 mod backlogs;
 mod blocking;
 mod chunks;
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Federation, Invitation, Retention, request};
+use hawser_protocol::wire::{Awaited, Federation, Invitation, Retention, request};
 use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
 
 use self::chunks::ChunkReceiver;
@@ -77,6 +78,7 @@ pub struct Device {
     federation: Arc<Federation>,
     connection: Connection,
     groups: BTreeMap<GroupId, Box<Group>>,
+    awaited: Awaited,
     shelf: Shelf,
     account: OwnAccount,
     blocks: Blocks,
@@ -161,6 +163,7 @@ impl Device {
             Arc::make_mut(&mut federation).fix_node_count();
         }
         Self {
+            awaited: Awaited::default(),
             account: OwnAccount::new(identity.account()),
             connection: Connection::new(
                 Arc::clone(&federation),

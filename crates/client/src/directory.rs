@@ -8,6 +8,7 @@ use hawser_protocol::wire::{Found, Lookup, Refusal, Reservation};
 use hawser_protocol::{Account, Denial, DeviceId, GroupId, handle};
 
 use crate::absence::Absence;
+use crate::attested::NeverDue;
 use crate::context::Context;
 use crate::event::{Event, Listing, LookupId, Peer, Person};
 use crate::lists::Suspicion;
@@ -200,8 +201,9 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
                 true => cx.verdicts.give(device.id, list.handle(), true, cx.now_ms),
                 false => cx.verdicts.withdraw(device.id, list.handle()),
             }
-            if device.ended.is_none() && list.is_passed_over(device) {
-                cx.verdicts.passed_over.insert(device.id, device.enrolled_ms);
+            let (enrolled_ms, is_linked) = (device.enrolled_ms, device.sponsor.is_some());
+            if device.ended.is_none() && (is_linked || list.is_passed_over(device)) {
+                cx.verdicts.never_due.insert(device.id, NeverDue { enrolled_ms, is_linked });
             }
         }
         is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));

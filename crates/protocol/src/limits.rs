@@ -212,3 +212,6 @@ pub const PERSON_UPLOADS: usize = 8;
 pub const THUMBNAIL_BYTES: usize = 16 << 10;
 /// No record is smaller than this, so their number alone can show that a backlog is long.
 pub const LEAST_RECORD_BYTES: u64 = 128;
+
+/// The most groups in an Awaited.
+pub const AWAITED_GROUPS: usize = 1024;

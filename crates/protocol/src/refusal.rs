@@ -39,6 +39,7 @@ impl Reason {
             | Self::Halted
             | Self::Queued
             | Self::NotAMember
+            | Self::Seating
             | Self::Full => false,
             Self::Malformed
             | Self::UnsupportedVersion
@@ -128,6 +129,7 @@ impl Request {
             Some(Kind::ReadGapAnswer(read)) => (Subject::ReadGapAnswer, read.group, read.next),
             Some(Kind::Enter(enter)) => (Subject::Enter, enter.group, enter.epoch),
             Some(Kind::Create(create)) => (Subject::Create, create.group, 0),
+            Some(Kind::OfferSeats(offer)) => (Subject::OfferSeats, offer.group, 0),
             Some(Kind::Ask(ask)) => (Subject::Ask, ask.group, 0),
             Some(Kind::Propose(propose)) => (Subject::Propose, propose.group, propose.epoch),
             Some(Kind::Commit(commit)) => (Subject::Commit, commit.group, commit.epoch),

@@ -103,6 +103,12 @@ impl<'a> Roll<'a> {
             })
     }
 
+    /// Whether a device's owner has a place with no device in it.
+    pub fn is_vacant_for(self, grant: &Grant) -> bool {
+        let place = self.place(grant.account);
+        place.is_some_and(|place| place.devices.is_empty() && place.handle == grant.handle)
+    }
+
     /// How many more devices the group can take. `None` if it has too many, or too many entries.
     pub fn room(self) -> Option<usize> {
         let entries = self.0.app_data().len().saturating_sub(SPARE_ROLL_ENTRIES);

@@ -120,6 +120,8 @@ pub enum Update {
         /// Whether an earlier answer has not helped, so that members on slow links count too.
         is_repeat: bool,
     },
+    /// Whether any device is due a seat in a group, by its leader.
+    SeatsDue(GroupId, bool),
     /// Tell a device on each of its open sessions.
     Push(DeviceId, Box<Notice>),
     /// A device must be cut off, as it has ended in this way.
@@ -158,6 +160,7 @@ impl Update {
             Self::Publish(_)
             | Self::Messages(_)
             | Self::PresenceQuery { .. }
+            | Self::SeatsDue(..)
             | Self::Push(..)
             | Self::Revoked(..)
             | Self::Relays(_)

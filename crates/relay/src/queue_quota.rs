@@ -108,7 +108,7 @@ pub(crate) fn footprint(request: &Request) -> usize {
     };
     let lists = request.kind.as_ref().map_or(0, |kind| match kind {
         Kind::Hello(it) => size_of_val(&it.cursors[..]) + size_of_val(&it.unfollowed[..]),
-        Kind::PostGapNote(_) | Kind::ReadGapAnswer(_) => 0,
+        Kind::PostGapNote(_) | Kind::ReadGapAnswer(_) | Kind::OfferSeats(_) => 0,
         Kind::Offers(it) => size_of_val(&it.cursors[..]),
         Kind::Ask(it) => {
             size_of_val(&it.removals[..])

@@ -15,7 +15,9 @@ use serde::de::DeserializeOwned;
 
 /// The version that is written. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
-pub const VERSION: u8 = 14;
+pub const VERSION: u8 = 15;
+/// The last version in which a device's first key packages were not acknowledged by every shard.
+pub(crate) const V14: u8 = 14;
 /// The last version that logged no voiding of invitations.
 pub(crate) const V13: u8 = 13;
 /// The last version in which only the authority counted the nodes.

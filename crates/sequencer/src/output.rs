@@ -49,6 +49,9 @@ pub enum Output {
     /// group and are up to date. Pass each answer to `handle_present`.
     /// Devices on slow links are passed over, unless it `is_repeat`: the others may be of no use.
     PresenceQuery { group: GroupId, is_repeat: bool },
+    /// Tell every node, this one included, whether any device is due a seat in this group. That is
+    /// repeated at least every minute while members are being looked for.
+    SeatsDue(GroupId, bool),
     /// The shard's history from before this time may go, and its key history from before the other.
     /// Every node is told the same.
     Expire { shard: ShardId, before_ms: u64, key_history_before_ms: u64 },

@@ -68,6 +68,10 @@ impl Places {
         self.get(account).filter(|place| place.since <= epoch)
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Place> {
+        self.0.values()
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.0.len()
     }

@@ -2,7 +2,7 @@
 
 mod entries;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -35,6 +35,8 @@ pub struct Host {
     pub keeps_key_history: bool,
     /// The format that committed entries are marked with. Lower it to stand for an earlier release.
     pub version: u8,
+    /// The groups in which the nodes have been told that a device is due a seat.
+    pub seats_due: BTreeSet<GroupId>,
     page_items: usize,
     keys: DirectoryKeys,
 }
@@ -67,6 +69,7 @@ impl Host {
             unreadable_trees,
             keeps_key_history: true,
             version: crate::format::VERSION,
+            seats_due: BTreeSet::new(),
             page_items,
             keys,
         }
@@ -114,6 +117,8 @@ impl Host {
             Output::PresenceQuery { group, .. } => return Some(Operation::PresenceQuery(group)),
             Output::Push { to, notice } => return Some(Operation::Push(to, notice)),
             Output::Revoked(device, _) => return Some(Operation::Revoked(device)),
+            Output::SeatsDue(group, true) => _ = self.seats_due.insert(group),
+            Output::SeatsDue(group, false) => _ = self.seats_due.remove(&group),
             Output::TreeUnreadable(group) => self.unreadable_trees.push(group),
             Output::Propose { entry, .. } => self.uncommitted.push_back(entry),
             Output::Append { stream, number, time_ms, bytes, .. } => {

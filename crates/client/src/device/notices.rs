@@ -122,7 +122,10 @@ impl Device {
             }
             Kind::SeatList(list) if PlaceChecks::is_answer(&list) => {}
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
-            Kind::Seat(seat) => self.handle_seat(seat),
+            Kind::Seat(seat) => {
+                self.awaited.groups.retain(|it| it.group != seat.group);
+                self.handle_seat(seat);
+            }
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => self.handle_entry(&entry),
             Kind::Collect(call) => {
@@ -132,6 +135,8 @@ impl Device {
                 self.tell(wanted.group, |group, cx| group.handle_tree_wanted(wanted.epoch, cx));
             }
             Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
+            Kind::Seated(it) => self.tell(it.group, |group, _| group.handle_seated(it.epoch)),
+            Kind::Awaited(awaited) => self.handle_awaited(awaited),
             Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
             Kind::Claimed(claimed) => {
                 self.account.shares.handle_claimed(claimed.id);
@@ -285,6 +290,7 @@ impl Device {
         self.cx.learn_retention(ready.retention);
         self.learn_node_count(&ready.node_counts);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
+        self.handle_awaited(ready.awaited);
         self.inbox.hold.handle_ready(ready.held_ms);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);

@@ -18,6 +18,7 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use super::agenda::Agenda;
 use super::ousted::Ousted;
+use crate::attested::NeverDue;
 use crate::context::Scope;
 use crate::event::Change;
 use crate::roster::Roster;
@@ -129,15 +130,20 @@ pub(super) fn keep_attested(turn: &Turn, cx: &mut Scope) -> (Box<Turn>, bool) {
 pub(super) fn keep_owed(turn: &mut Turn, roster: &Roster, ousted: Option<&Ousted>, cx: &Scope) {
     let (roll, time_ms) = (roster.roll(), cx.device.now_ms.max(cx.device.log_ms()));
     let may_add = roster.policy().may_add_others(cx.device.identity.account());
-    let is_passed_over = |owner: &Certificate| {
-        let known = ousted.zip(cx.device.verdicts.passed_over.get(&owner.device()));
-        known.is_some_and(|(ousted, enrolled_ms)| ousted.rules_out(owner.device(), *enrolled_ms))
-            && roll.may_pass_over(owner, time_ms)
+    let is_left_out = |owner: &Certificate| {
+        let known = ousted.zip(cx.device.verdicts.never_due.get(&owner.device()));
+        known.is_some_and(|(ousted, NeverDue { enrolled_ms, is_linked })| {
+            let has_place = match is_linked {
+                true => roll.is_vacant_for(&owner.grant),
+                false => roll.may_pass_over(owner, time_ms),
+            };
+            has_place && ousted.rules_out(owner.device(), *enrolled_ms)
+        })
     };
     turn.seat.retain(|package| {
         let Ok(package) = KeyPackage::from_bytes(package) else { return false };
         let owner = Certificate::in_leaf(&package.leaf_node);
         roll.is_due(&owner.grant, time_ms)
-            || (may_add && (roll.is_reserved_for(&owner, time_ms) || is_passed_over(&owner)))
+            || (may_add && (roll.is_reserved_for(&owner, time_ms) || is_left_out(&owner)))
     });
 }

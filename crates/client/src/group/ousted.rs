@@ -1,8 +1,8 @@
 //! The valid devices that have been removed while their owners stayed.
 //!
 //! The roll keeps such a device out by calling its invitation spent. It says the same of one that was
-//! only [passed over](hawser_protocol::Account::is_passed_over), so a member that seats one of those
-//! must know the difference by itself.
+//! only [passed over](hawser_protocol::Account::is_passed_over), or was linked and never added, so a
+//! member that seats one of those must know the difference by itself.
 
 use std::collections::BTreeSet;
 

@@ -114,6 +114,11 @@ impl Outbox {
         self.pending_messages.front().map(|pending| pending.id)
     }
 
+    /// The number that the last pending message will have.
+    pub(super) fn last_sequence(&self) -> Option<u64> {
+        self.first().map(|_| self.counters.taken.saturating_add(self.pending_messages.len() as u64))
+    }
+
     /// The first pending message that an addition or a leave must follow. A repeat of the name need
     /// not.
     pub(super) fn first_in_order(&self) -> Option<MessageId> {

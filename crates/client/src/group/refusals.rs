@@ -180,6 +180,12 @@ impl Group {
             }
             return;
         }
+        if refusal.subject() == Subject::OfferSeats {
+            return self.seating.handle_refusal(refusal, cx);
+        } else if refusal.reason() == Reason::Seating {
+            self.outbox.repeat.progress();
+            return self.seating.begin();
+        }
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
         if (refusal.subject(), denial.reason) == (Subject::Ask, Reason::NotAMember)

@@ -123,6 +123,10 @@ impl Group {
         }
     }
 
+    pub(crate) fn handle_seated(&mut self, epoch: u64) {
+        self.seating.handle_seated(epoch);
+    }
+
     pub(crate) fn handle_turn(&mut self, mut turn: Turn) {
         self.drop_additions_unless_wanted(&mut turn);
         self.turns.turn = Some(Box::new(turn));

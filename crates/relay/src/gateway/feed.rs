@@ -56,6 +56,8 @@ pub(super) struct Feed {
     pub(super) followed: FollowedGroups,
     pub(super) pages: Pages,
     pub(super) searches: Searches,
+    /// The searches that are for a member to seat somebody.
+    pub(super) seats_due: Searches,
 }
 
 /// What a live record did to a subscription.
@@ -75,6 +77,7 @@ impl Feed {
     pub(super) fn new(cache_bytes: usize) -> Self {
         Self {
             searches: Searches::default(),
+            seats_due: Searches::default(),
             channels: HashMap::default(),
             followed: FollowedGroups::new(),
             pages: Pages::new(cache_bytes),
@@ -190,6 +193,7 @@ impl Feed {
             epoch,
             sequence,
             wants_committer,
+            has_seats_due: access == Access::Open && self.seats_due.is_under_way(group, now),
         });
         if suspended {
             let index = session.find(group).expect("it has just been located");

@@ -24,7 +24,6 @@ impl Searches {
         self.0.insert(group, now + MEMORY);
     }
 
-    /// A commit has changed the group's members, which is what a search is usually for.
     pub(super) fn end(&mut self, group: GroupId) {
         self.0.remove(&group);
     }

@@ -53,6 +53,8 @@ impl Gateway {
                 }
                 self.presence_query(asker, group, count, is_repeat)
             }
+            Update::SeatsDue(group, true) => self.feed.seats_due.note(group, now.instant),
+            Update::SeatsDue(group, false) => self.feed.seats_due.end(group),
             Update::Push(device, notice) => {
                 for id in self.sessions_of(device) {
                     self.notify(now, Caller { session: id, device }, Notice::clone(&notice));
@@ -135,6 +137,7 @@ impl Gateway {
     fn deliver(&mut self, now: Now, publication: &Publication) {
         let group = publication.group;
         if let Some(seating) = &publication.seating {
+            // That is what a search is usually for.
             self.feed.searches.end(group);
             self.end_seats(publication, seating);
         }

@@ -26,6 +26,8 @@ pub(crate) enum Datagram {
         is_repeat: bool,
     },
     Present(GroupId, Vec<Caller>),
+    /// To every node: whether any device is due a seat in a group that the sender leads.
+    SeatsDue(GroupId, bool),
     Archive(Bytes),
     /// To a shard's leader: put this number in the log.
     Mark {
@@ -64,6 +66,11 @@ impl Datagram {
                 out.put_u8(3);
                 out.put_slice(&group.to_bytes());
                 out.put_u8((*is_repeat).into());
+            }
+            Self::SeatsDue(group, are_due) => {
+                out.put_u8(37);
+                out.put_slice(&group.to_bytes());
+                out.put_u8((*are_due).into());
             }
             Self::Present(group, callers) => {
                 out.put_u8(4);
@@ -128,6 +135,10 @@ impl Datagram {
                     std::iter::from_fn(|| bytes.has_remaining().then(|| get_caller(&mut bytes)));
                 Self::Present(group, callers.collect::<Result<_, _>>()?)
             }
+            37 => Self::SeatsDue(
+                GroupId::from_bytes(get_id(&mut bytes)?),
+                bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+            ),
             5 => Self::Archive(bytes),
             6 => Self::Mark {
                 shard: bytes.try_get_u16().map_err(|_| Unreadable)?,
@@ -206,6 +217,7 @@ mod tests {
             Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::PresenceQuery { group, is_repeat: true },
+            Datagram::SeatsDue(group, true),
             Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
             Datagram::Space(
                 DiskSpace {

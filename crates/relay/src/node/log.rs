@@ -194,10 +194,10 @@ impl Node {
                     self.jobs.push_back(Job(Work::Sequencer(job)));
                 }
                 Output::PresenceQuery { group, is_repeat } => {
-                    let nodes: Vec<NodeId> = self.cluster.members().map(|node| node.id).collect();
-                    nodes.into_iter().for_each(|to| {
-                        _ = self.send(to, Datagram::PresenceQuery { group, is_repeat })
-                    });
+                    self.send_to_all(|| Datagram::PresenceQuery { group, is_repeat });
+                }
+                Output::SeatsDue(group, are_due) => {
+                    self.send_to_all(|| Datagram::SeatsDue(group, are_due));
                 }
                 Output::Expire { shard, before_ms, key_history_before_ms } => {
                     // Devices must know of a shorter period before they are told of its gaps.

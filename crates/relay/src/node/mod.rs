@@ -513,6 +513,9 @@ impl Node {
                     is_repeat,
                 });
             }
+            Ok(Datagram::SeatsDue(group, are_due)) => {
+                self.updates.push_back(Update::SeatsDue(group, are_due));
+            }
             Ok(Datagram::Present(group, callers)) => {
                 let origins: Vec<_> =
                     callers.into_iter().map(|caller| self.origin(from, caller)).collect();

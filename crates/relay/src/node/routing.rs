@@ -306,6 +306,12 @@ impl Node {
         self.cluster.send(to, lane, bytes).inspect_err(|_| self.stats.unsent_datagrams += 1)
     }
 
+    /// Sends a datagram to every node, this one included.
+    pub(super) fn send_to_all(&mut self, datagram: impl Fn() -> Datagram) {
+        let nodes = Vec::from_iter(self.cluster.members().map(|node| node.id));
+        nodes.into_iter().for_each(|to| _ = self.send(to, datagram()));
+    }
+
     /// There is a new way to a shard's leader, and what was sent the old way may be lost.
     pub(super) fn reroute(&mut self, shard: u16) {
         let (senders, held) = self.traffic(shard).in_transit.take();

@@ -177,7 +177,7 @@ impl Additions {
         });
     }
 
-    pub(super) fn ready(&self) -> impl Iterator<Item = &Addition> {
+    pub(crate) fn ready(&self) -> impl Iterator<Item = &Addition> {
         self.kept.iter().filter(|it| matches!(it.stage, Stage::Ready(..))).map(|it| &it.addition)
     }
 }

@@ -19,6 +19,8 @@ mod repair;
 mod reprieves;
 mod reseat_packages;
 mod search;
+mod seat_gate;
+mod seat_offers;
 mod seatings;
 mod starved_senders;
 mod suspended_proposals;
@@ -26,7 +28,7 @@ mod tree_search;
 mod turned_away;
 mod turns;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,6 +53,8 @@ pub(crate) use self::removals::{check_removal, check_targets};
 pub(crate) use self::removals::{find_siblings, split};
 use self::repair::Repair;
 pub(crate) use self::reseat_packages::ReseatPackages;
+use self::seat_offers::SeatOffers;
+pub(crate) use self::seat_offers::TurnEnd;
 pub(crate) use self::seatings::{Ground, Seating};
 use self::seatings::{Seatings, may_add};
 use self::starved_senders::{Left, StarvedSenders};
@@ -84,6 +88,7 @@ pub(crate) struct CommitScheduler {
     pub(crate) removals: Removals,
     pub(crate) additions: Additions,
     pub(crate) seatings: Seatings,
+    pub(crate) seat_offers: SeatOffers,
     pub(crate) suspended_proposals: SuspendedProposals,
     pub(crate) repair: Repair,
     pub(crate) recovery: Recovery,
@@ -126,6 +131,7 @@ impl CommitScheduler {
         let (turns, removals, repair) = (Turns::new(now), Removals::default(), Repair::new(now));
         Self {
             recovery: Recovery::new(tip.reseats()),
+            seat_offers: SeatOffers::new(&tip),
             tip,
             turns,
             removals,
@@ -153,12 +159,6 @@ impl CommitScheduler {
     /// Whether any member's removal is waiting, or has been logged as a departure.
     fn is_removing(&self) -> bool {
         !self.removals.is_empty() || self.tip.has_departure()
-    }
-
-    /// Whether any device is waiting for this member, or whichever will add it.
-    pub(crate) fn has_chores(&self, member: DeviceId, state: &State) -> bool {
-        self.seatings.suit(may_add(member, &self.tip, state))
-            || self.additions.ready().next().is_some()
     }
 
     /// The wait for what is under way, if anything is.
@@ -202,6 +202,12 @@ impl CommitScheduler {
         if let Some(until) = paused_until.filter(|_| !removing) {
             return self.during_pause(until, state, now);
         }
+        if !(removing || std::mem::take(&mut self.seat_offers.has_gone_first))
+            && let Some(next) = self.seating_turn(false, state, time)
+        {
+            self.seat_offers.has_gone_first = true;
+            return self.with_cooldown(next, state, now);
+        }
         let unanswered = self.removals.is_unanswered(now);
         let paused_until = paused_until.max(self.turns.rejoins.leased_until(now));
         let demand = Demand {
@@ -224,11 +230,15 @@ impl CommitScheduler {
             (!self.tip.is_departing(standby.device)).then_some(Move::Invite(standby, Task::Change))
         };
         let wait = next.waking_by(self.additions.due()).waking_by(paused_until);
-        spare.or_else(standby).unwrap_or(wait)
+        let spare = spare.or_else(standby);
+        spare.or_else(|| self.seating_turn(true, state, time).filter(|_| !removing)).unwrap_or(wait)
     }
 
     /// What can be done for a group in which nobody is waiting to commit.
     fn chore(&mut self, tree: &Tree, state: &State, time: Now) -> Move {
+        if let Some(next) = self.seating_turn(false, state, time) {
+            return next;
+        }
         let (now, suspended) = (time.instant, self.suspended(state, time.wall_ms));
         let reliable = |device| {
             let owner = Owner::of(state, device);
@@ -326,6 +336,10 @@ impl CommitScheduler {
                         self.check_not_suspended(member.owner, state, now).is_err();
                     turn_terms.is_early = self.pacing.paused_until(now.instant).is_some();
                 }
+                if batch.devices.is_empty() && !batch.strike.is_empty() {
+                    // This halts no message, so no sender may wait for ever if members will not do it.
+                    self.seat_offers.note_turn(holder, Vec::new());
+                }
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
                 (turn_terms.named, turn_terms.strike) = (batch.named, batch.strike);
                 if !turn.removals_only {
@@ -339,17 +353,8 @@ impl CommitScheduler {
                         turn.proposals = proposals;
                         turn_terms.foreign_adds.extend(proposed);
                         self.suspended_proposals.hand(task, room, &mut turn, &mut turn_terms);
-                        let going = BTreeSet::from_iter(
-                            turn.warrants.removals.iter().flat_map(|it| &it.accounts),
-                        );
-                        let (seat, adds) = self.seatings.hand(
-                            (task, may_add(holder, &self.tip, state)),
-                            |it| going.contains(&it),
-                            room,
-                            (tree, state),
-                            now,
-                        );
-                        turn.seat = seat;
+                        let seats = (holder, task, &mut turn);
+                        let adds = self.hand_seats(seats, room, (tree, state), now);
                         turn_terms.foreign_adds.extend(adds);
                     }
                 }
@@ -502,6 +507,7 @@ impl CommitScheduler {
         }
         if culprits.is_empty() && !overtaken {
             self.turns.refused(committer, &denial, now.instant);
+            self.seat_offers.end_turn(origin.device, TurnEnd::Refused);
             return denial;
         }
         self.turns.excused(committer);
@@ -534,6 +540,7 @@ impl CommitScheduler {
         }
         if let Some(change) = &change {
             self.additions.prune(change);
+            self.seat_offers.end_turn(change.committer, TurnEnd::Committed);
             let owner = Owner::of(state, change.committer);
             if turn_terms.is_reprieve || turn_terms.must_govern {
                 self.use_reprieve(owner, change.committer, now);
@@ -559,6 +566,7 @@ impl CommitScheduler {
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
         self.seatings.end_epoch();
+        self.seat_offers.end_epoch(&self.tip, !self.seatings.is_empty());
         self.suspended_proposals.end_epoch(served);
         let suspended = self.suspended(state, wall_ms);
         // Those who may not commit lose their places, and are told why when they ask again.

@@ -1,10 +1,11 @@
 //! New devices of people on a group's roll, which wait for any member to add them.
 //!
-//! They ride on the next turn, whoever holds it. If nobody wants one, the nodes are asked who is online.
+//! They ride on the next turn, whoever holds it. If nobody wants one, a member that has
+//! [offered](super::seat_offers) is invited, or else the nodes are asked who is online.
 //! One whose invitation the roll calls spent waits for a member that may add anybody.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
@@ -13,6 +14,7 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use super::moves::{Move, Task};
 use super::search::{Found, Search};
+use super::seat_offers::{Offer, Ticket};
 use crate::origin::{Now, Origin};
 use crate::places::{Place, PlaceUpdates};
 use crate::room::Room;
@@ -21,13 +23,15 @@ use crate::trees::Tree;
 use crate::turn_terms::ForeignAdd;
 
 /// The most in one turn. Checking and welcoming so many takes a phone a small part of its lease.
-const TURN_SEATINGS: usize = 128;
+pub(super) const TURN_SEATINGS: usize = 128;
 /// For so long after a device has become due, the nodes are asked at least this often.
 const EAGER_SPAN: Duration = Duration::from_secs(60 * 60);
 const EAGER_GAP: Duration = Duration::from_secs(7);
+/// The least time before the nodes are told again that a device is due.
+const ANNOUNCEMENT_GAP: Duration = Duration::from_secs(5);
 
 /// By account and serial, since seating a device spends every lower serial.
-type Devices = BTreeMap<(AccountId, u64, DeviceId), Seating>;
+type Devices = BTreeMap<(AccountId, u64, DeviceId), (Ticket, Seating)>;
 
 #[derive(Clone)]
 pub(crate) struct Seating {
@@ -45,6 +49,8 @@ pub(crate) enum Ground {
     Reserved,
     /// A later invitation of its owner's was used first.
     PassedOver,
+    /// It was linked by a device that ended before adding it, and left its owner's place vacant.
+    Orphaned,
 }
 
 #[derive(Default)]
@@ -57,6 +63,10 @@ pub(crate) struct Seatings {
     present: Found,
     /// Whether a turn of this epoch has carried any.
     handed: bool,
+    /// The ticket of the next to come.
+    next_ticket: Ticket,
+    /// When the nodes were last told that there are some, unless they have since been told otherwise.
+    announced: Option<Instant>,
 }
 
 impl Seatings {
@@ -64,18 +74,58 @@ impl Seatings {
         self.due.is_empty()
     }
 
-    /// Whether there is any that a member can seat, by whether it may add anybody.
-    pub(super) fn suit(&self, may_add: bool) -> bool {
-        self.due.values().any(|it| may_add || it.ground == Ground::Due)
+    pub(super) fn next_ticket(&self) -> Ticket {
+        self.next_ticket
     }
 
+    /// Those that are due, each with its ticket.
+    pub(super) fn due(&self) -> impl Iterator<Item = (Ticket, Ground)> {
+        self.due.values().map(|(ticket, seating)| (*ticket, seating.ground))
+    }
+
+    /// One that is here already keeps its ticket.
     pub(crate) fn add(&mut self, seating: Seating) {
         let grant = &seating.add.certificate.grant;
         let key = (grant.account, grant.serial, seating.add.device);
-        self.unfit.remove(&key);
-        if self.due.insert(key, seating).is_none() {
+        let known = self.due.remove(&key);
+        if known.is_none() {
+            self.unfit.remove(&key);
             self.search = Search::default();
         }
+        let ticket = known.map_or(self.next_ticket, |(ticket, _)| ticket);
+        self.next_ticket = self.next_ticket.max(ticket + 1);
+        self.due.insert(key, (ticket, seating));
+    }
+
+    /// Whether any is due, if it is time to tell the nodes.
+    pub(crate) fn announce(&mut self, now: Instant) -> Option<bool> {
+        if self.is_empty() {
+            return self.announced.take().map(|_| false);
+        }
+        let is_time = self.announced.is_none_or(|at| at + ANNOUNCEMENT_GAP <= now);
+        is_time.then(|| self.announced = Some(now)).map(|()| true)
+    }
+
+    /// Whether a commit that is made soon can seat any whose ticket and ground pass this test. Those
+    /// that turn out not to be due, or not to fit, are set aside.
+    pub(super) fn can_seat_any(
+        &mut self,
+        is_wanted: impl Fn(Ticket, Ground) -> bool,
+        (tree, state): (&Tree, &State),
+        now: Now,
+    ) -> bool {
+        let mut useless = Vec::new();
+        let mut wanted = self.due.iter().filter(|(_, (ticket, it))| is_wanted(*ticket, it.ground));
+        let is_found = wanted.any(|(key, (_, seating))| {
+            let is_due = is_still_due(seating, (tree, state), now);
+            let is_useful = is_due && fits(seating, tree);
+            useless.extend((!is_useful).then_some((*key, is_due)));
+            is_useful
+        });
+        for (key, is_due) in useless {
+            self.unfit.extend(self.due.remove_entry(&key).filter(|_| is_due));
+        }
+        is_found && Roll::of(&tree.public).room().is_some_and(|room| room > 0)
     }
 
     pub(crate) fn note_present(&mut self, present: &[Origin]) {
@@ -92,20 +142,11 @@ impl Seatings {
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> Move {
-        while let Some(first) = self.due.first_entry() {
-            if !is_still_due(first.get(), (tree, state), now) {
-                first.remove();
-            } else if !fits(first.get(), tree) {
-                self.unfit.extend([first.remove_entry()]);
-            } else {
-                break;
-            }
-        }
-        if self.is_empty() || Roll::of(&tree.public).room() == Some(0) {
+        if !self.can_seat_any(|_, _| true, (tree, state), now) {
             self.present = Found::default();
             return Move::Wait(None);
         }
-        let suits_all = self.suit(false);
+        let suits_all = self.due().any(|(_, ground)| ground == Ground::Due);
         let is_able = |it: &Origin| is_reliable(it.device) && (suits_all || may_add(it.device));
         match self.present.take(is_able) {
             Some(holder) => Move::Invite(holder, Task::Add),
@@ -113,39 +154,55 @@ impl Seatings {
         }
     }
 
-    /// Those for one turn, but for the accounts that it `is_striking`.
+    /// Those for one turn, but for the accounts that it `is_striking`. If the turn is for its holder's
+    /// `offer`, they are only of the people that this waits for, so that no latecomer goes before them.
     ///
     /// One may be why a turn came to nothing. So for the rest of that epoch they get only turns of
     /// their own, and hold up no removal.
     pub(super) fn hand(
         &mut self,
-        (task, may_add): (Task, bool),
+        (task, may_add, offer): (Task, bool, Option<&Offer>),
         is_striking: impl Fn(AccountId) -> bool,
         room: &mut Room,
         (tree, state): (&Tree, &State),
         now: Now,
-    ) -> (Vec<Bytes>, Vec<ForeignAdd>) {
+    ) -> Vec<(Ticket, Seating)> {
         let (mut chosen, mut stale, mut last) = (Vec::new(), Vec::new(), None);
-        let most = if self.handed && task != Task::Add { 0 } else { TURN_SEATINGS };
-        for (&key @ (account, serial, _), seating) in &self.due {
+        let most = offer.map_or(TURN_SEATINGS, Offer::batch);
+        let most = if self.handed && task != Task::Add { 0 } else { most };
+        // A person's devices go together, since seating one spends the lower serials.
+        let people = offer.map(|offer| {
+            let awaited = self.due.iter().filter(|(_, (at, it))| offer.awaits(*at, it.ground));
+            BTreeSet::from_iter(awaited.map(|((account, ..), _)| *account))
+        });
+        for (&key @ (account, serial, _), entry @ (ticket, seating)) in &self.due {
             if chosen.len() == most {
                 break;
+            } else if people.as_ref().is_some_and(|it| !it.contains(&account))
+                || offer.is_some_and(|it| it.has_given_up(*ticket))
+            {
+                continue;
             } else if !is_still_due(seating, (tree, state), now) {
                 stale.push(key);
             } else if !fits(seating, tree) {
-                self.unfit.insert(key, seating.clone());
+                self.unfit.insert(key, entry.clone());
                 stale.push(key);
             } else if (may_add || seating.ground == Ground::Due)
                 && last.replace((account, serial)) != Some((account, serial))
                 && !is_striking(account)
                 && room.reserve(std::slice::from_ref(&seating.add))
             {
-                chosen.push((seating.package.clone(), seating.add.clone()));
+                chosen.push(entry.clone());
             }
         }
         stale.iter().for_each(|key| _ = self.due.remove(key));
         self.handed |= !chosen.is_empty();
-        chosen.into_iter().unzip()
+        chosen
+    }
+
+    /// Drops these devices, which are in order, as a commit has added them.
+    pub(super) fn forget_seated(&mut self, added: &[DeviceId]) {
+        self.due.retain(|(.., device), _| added.binary_search(device).is_err());
     }
 
     /// Drops those of the accounts whose places a commit has barred.
@@ -183,6 +240,7 @@ fn is_still_due(
             Ground::Due => roll.is_due(grant, until_ms),
             Ground::Reserved => roll.is_reserved_for(&add.certificate, now.wall_ms),
             Ground::PassedOver => roll.may_pass_over(&add.certificate, until_ms),
+            Ground::Orphaned => roll.is_vacant_for(grant),
         }
 }
 

@@ -57,7 +57,8 @@ impl Sequencer {
                 block_list: differs.then(|| blocks.cloned().unwrap_or_default()),
                 held_ms: Some(self.state.held_ms(id).unwrap_or(0)),
                 time_ms: now.wall_ms,
-                shelf: device.shelf(now.wall_ms),
+                shelf: self.confirmed_shelf(id, now.wall_ms),
+                awaited: self.awaited_by(id, now.wall_ms),
                 list,
                 node_counts: self.decrees().node_counts.after(hello.node_count.as_deref()),
                 push_subscribed: self.state.subscriber(id).is_some_and(|it| !it.is_dropped),
@@ -202,6 +203,7 @@ impl Sequencer {
     }
 
     pub(super) fn endings_acknowledged(&mut self, shard: ShardId) {
+        self.answer_arrivals();
         if let Ok(leadership) = self.leadership(shard) {
             leadership.is_acknowledging = false;
             self.acknowledge_endings(shard);
@@ -303,9 +305,7 @@ impl Sequencer {
     fn answer(&mut self, to: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
         match request {
             DeviceRequest::List(request) => self.answer_listed(to, *request)?,
-            DeviceRequest::Stock(..) => {
-                self.notify(to, self.state.active(to.device)?.shelf(self.now.wall_ms));
-            }
+            DeviceRequest::Stock(stock, _) => self.answer_stock(to, !stock.last_resort.is_empty())?,
             DeviceRequest::Claim(Claim { id, device }) => {
                 self.state.active(device)?;
                 let claim = ClaimId { device, claimer: to.device, id };

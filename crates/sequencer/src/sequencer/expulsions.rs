@@ -183,7 +183,10 @@ impl Sequencer {
             });
             work += visited;
             if wait.next.is_none() {
-                wait.revokers.into_iter().for_each(|to| self.notify(to, Revoked { device }));
+                for to in wait.revokers {
+                    self.tell_awaited(to);
+                    self.notify(to, Revoked { device });
+                }
                 continue;
             }
             self.revokers.waits.push_back(wait);

@@ -1,15 +1,16 @@
 //! One unbroken spell as a shard's leader.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hawser_protocol::{About, GroupId};
+use hawser_protocol::{About, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::expulsions::Expulsion;
 use super::list_gate::ListGate;
 use super::seatings::PlaceVisits;
+use crate::ending_mark::EndingMark;
 use crate::entry::Action;
 use crate::job::DeviceRequest;
 use crate::layout::ShardId;
@@ -33,6 +34,10 @@ pub(super) struct LeaderState {
     /// The people whose ended devices' groups are being halted, in the order of their next slices.
     pub(super) expulsions: VecDeque<Expulsion>,
     pub(super) visits: PlaceVisits,
+    /// Whether this node is known to have applied every mark that the shard's log has acknowledged.
+    pub(super) has_caught_up: bool,
+    /// The devices whose Stocks are answered once every shard has acknowledged these marks.
+    pub(super) arrivals: BTreeMap<(EndingMark, DeviceId), Origin>,
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,
@@ -66,6 +71,7 @@ pub(super) struct LeaderState {
 impl LeaderState {
     pub(super) fn restart_review(&mut self) {
         self.unreviewed = Some(GroupId::default());
+        self.visits.reviewed_early.clear();
     }
 
     /// The entry with this time was committed by now, and perhaps no sooner.

@@ -1,6 +1,7 @@
 //! The sequencer itself: its inputs, and which part handles each.
 
 mod additions;
+mod arrivals;
 mod blocks;
 mod clerks;
 mod commits;
@@ -30,6 +31,7 @@ mod retention;
 mod review;
 mod rollbacks;
 mod schedule;
+mod seat_gate;
 mod seat_queries;
 mod seatings;
 mod upkeep;
@@ -221,7 +223,7 @@ impl Sequencer {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
             Some(Kind::ReadGapAnswer(_)) => true,
             Some(Amend(_)) => self.job_quota.has_job(device),
-            Some(Ask(_)) => self.job_quota.has_job(device) && self.lacks_tree(group),
+            Some(Ask(_) | Kind::OfferSeats(_)) => self.job_quota.has_job(device) && self.lacks_tree(group),
             Some(Post(_) | DatedPost(_)) => {
                 self.job_quota.has_job(device)
                     && self.state.group(group).is_some_and(|it| it.is_halted())
@@ -263,6 +265,7 @@ impl Sequencer {
             Some(Kind::PostGapNote(post)) => self.post_gap_note(origin, post),
             Some(Kind::ReadGapAnswer(read)) => self.read_gap_answer(origin, read),
             Some(Kind::Ask(ask)) => self.ask(origin, ask),
+            Some(Kind::OfferSeats(offer)) => self.take_seat_offer(origin, &offer),
             Some(Kind::Propose(propose)) => self.take_proposals(origin, about, propose),
             Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
             Some(Kind::Create(create)) => self.create(origin, about, create),
@@ -323,10 +326,8 @@ impl Sequencer {
             Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
             Applied::Stocked { device, has_last_resort, is_first } => {
                 self.charge(time_ms, device, entry.len());
-                let owner = self.state.person(device).filter(|_| has_last_resort);
-                owner.into_iter().for_each(|account| self.visit_places_of(account));
-                if let Some(account) = owner {
-                    self.visit_for_latecomer(account, device, is_first);
+                if has_last_resort {
+                    self.last_resort_stocked(device, is_first);
                 }
             }
             Applied::Epoch(group, author, added, accounts) => {

@@ -124,6 +124,9 @@ impl Sequencer {
                 return Err(Reason::Forbidden.because("only admins may post in this group"));
             }
         }
+        if Purpose::of(&post.ciphertext) == Purpose::Message {
+            self.check_seats(group, origin, header)?;
+        }
         let (sequence, epoch) = (header.sequence, header.epoch);
         let bytes = post.ciphertext.len() + size_of_val(&post.mentions[..]);
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
@@ -146,13 +149,7 @@ impl Sequencer {
         taken?;
         let members = scheduler.tip.member_count();
         scheduler.fan_out.charge(Owner::of(state, sender), bytes, members, rate, now.instant);
-        let is_served = scheduler.starved_senders.note_taken(sender, sequence, now.instant);
-        // A sender may be gone again before the nodes are next asked who is online.
-        let can_seat = !scheduler.seatings.is_empty() && self.can_spare(sender);
-        if can_seat {
-            self.scheduler(group)?.seatings.note_present(&[origin]);
-        }
-        if is_served || can_seat {
+        if scheduler.starved_senders.note_taken(sender, sequence, now.instant) {
             self.schedule(group);
         }
         Ok(())

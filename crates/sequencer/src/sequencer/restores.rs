@@ -81,6 +81,7 @@ impl Sequencer {
         self.push.restart_reviews();
         self.acknowledge_endings_everywhere();
         self.answer_revokers();
+        self.answer_arrivals();
     }
 }
 

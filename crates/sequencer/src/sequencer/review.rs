@@ -8,6 +8,7 @@
 use hawser_protocol::DeviceId;
 
 use super::Sequencer;
+use super::seatings::may_be_owed_seats;
 use crate::layout::ShardId;
 
 /// A slice ends once it has checked this many members.
@@ -35,8 +36,9 @@ impl Sequencer {
             let is_revoked = |it: &DeviceId| self.state.has_ended(*it) && !group.has_expelled(*it);
             let mut revoked = Vec::from_iter(group.members().filter(is_revoked));
             revoked.sort_by_cached_key(|device| (self.state.person(*device), *device));
-            let superseded = group.members().filter_map(|it| self.state.superseded_owner(it));
-            leadership.visits.add(id, superseded.chain(group.places.may_await_devices()).collect());
+            if !leadership.visits.reviewed_early.remove(&id) {
+                leadership.visits.add(id, may_be_owed_seats(group, &self.state));
+            }
             work += 1 + 2 * group.members().len() + group.places.len();
             if !revoked.is_empty() || group.has_departure() {
                 work += SCHEDULE_MEMBERS * (1 + revoked.len());

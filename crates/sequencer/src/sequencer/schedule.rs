@@ -14,7 +14,7 @@ use super::seat_queries::list_seats;
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::owner::Candidate;
-use crate::scheduler::{Move, Task, check_removal, check_targets, find_siblings, split};
+use crate::scheduler::{Move, Task, TurnEnd, check_removal, check_targets, find_siblings, split};
 use crate::trees::Tree;
 
 /// The least time before the end of a group is logged again, and how much more for each byte of it.
@@ -79,6 +79,9 @@ impl Sequencer {
         // A slow device has yet to read the reseat. If that leaves it without keys, it asks again.
         let is_answered =
             need == Need::Rejoin && scheduler.recovery.has_reseated(seated, ask.unreadable);
+        if need == Need::Rejoin {
+            scheduler.seat_offers.withdraw(origin.device);
+        }
         let need = if is_answered { Need::Nothing } else { need };
         let (need, volunteers) = if need == Need::Departure || is_summoned {
             (Need::Nothing, true)
@@ -113,15 +116,17 @@ impl Sequencer {
                 scheduler.turned_away.note(now);
                 scheduler.volunteer(member, state, time.wall_ms)
             }
-            (true, _) if can_spare && scheduler.has_chores(origin.device, state) => {
-                scheduler.seatings.note_present(&[origin]);
+            (true, _) if can_spare && scheduler.additions.ready().next().is_some() => {
                 scheduler.additions.note_present(&[origin]);
             }
             (true, _) if is_summoned => {
                 outcome = Err(Reason::Unavailable.because("no commit is wanted"))
             }
             (true, _) if volunteers => {}
-            (true, Need::Nothing) if !wants_more => scheduler.turns.pass(member, now),
+            (true, Need::Nothing) if !wants_more => {
+                scheduler.turns.pass(member, now);
+                scheduler.seat_offers.end_turn(origin.device, TurnEnd::GivenBack);
+            }
             (true, _) | (false, Need::Rejoin) => {}
             (false, _) => scheduler.volunteer(member, state, time.wall_ms),
         }
@@ -267,6 +272,7 @@ impl Sequencer {
     /// Moves a group on, if this node leads it and it is not waiting for something.
     pub(super) fn schedule(&mut self, group: GroupId) {
         let now = self.now.instant;
+        self.announce_seats(group);
         let Ok(scheduler) = self.scheduler(group) else { return };
         // A reseat can take seconds, and a removal must take effect sooner than that.
         if scheduler.turns.is_reseating() && !scheduler.removals.is_empty() {
@@ -302,6 +308,7 @@ impl Sequencer {
         self.log_overdue_removals(group);
         self.adopt_additions(group, tree)?;
         self.prepare_reseat(group, tree)?;
+        self.release_seat_offers(group, tree)?;
         let (scheduler, state) = self.scheduler_and_state(group)?;
         match scheduler.next(tree, state, time) {
             Move::Wait(until) => self.set_alarm(group, until),

@@ -3,9 +3,10 @@
 //!
 //! An account and a group are in different shards, so either may change first. A leader visits the
 //! place after each change, and a new leader's review visits all that may be unsettled. Visits are
-//! made a slice at a time, and people take turns.
+//! made a slice at a time, and people take turns. A group's are finished before it takes a message.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use hawser_mls::KeyPackage;
 use hawser_protocol::roll::LEAST_ABSENCE_MS;
@@ -16,7 +17,7 @@ use super::Sequencer;
 use crate::layout::ShardId;
 use crate::places::Place;
 use crate::scheduler::{Ground, Seating};
-use crate::state::Span;
+use crate::state::{Group, Span, State};
 use crate::turn_terms::ForeignAdd;
 
 /// A slice ends once it has visited this many places and entries of device lists.
@@ -27,6 +28,11 @@ const GROUPS: usize = 64;
 /// The places that one shard's leader has yet to visit.
 #[derive(Default)]
 pub(super) struct PlaceVisits {
+    /// Single places.
+    places: BTreeSet<(GroupId, AccountId)>,
+    /// The groups whose places were looked over before the leader's review came to them.
+    pub(super) reviewed_early: BTreeSet<GroupId>,
+    /// Walks through people's groups.
     queue: VecDeque<(AccountId, Groups)>,
     /// The walks in the queue that have not begun, by account and device. Asking again adds nothing.
     unbegun: BTreeSet<(AccountId, Option<DeviceId>)>,
@@ -34,7 +40,6 @@ pub(super) struct PlaceVisits {
 
 /// Some of an account's groups.
 enum Groups {
-    One(GroupId),
     /// Those in which its place is vacant, from this one on.
     Vacant(Option<GroupId>),
     /// Those of one of its devices, from this membership on.
@@ -43,7 +48,22 @@ enum Groups {
 
 impl PlaceVisits {
     pub(super) fn add(&mut self, group: GroupId, accounts: BTreeSet<AccountId>) {
-        self.queue.extend(accounts.into_iter().map(|account| (account, Groups::One(group))));
+        self.places.extend(accounts.into_iter().map(|account| (group, account)));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.places.is_empty() && self.queue.is_empty()
+    }
+
+    /// Takes a group's single places, and adds those that a walk may have yet to reach.
+    fn take_for(&mut self, id: GroupId, group: &Group) -> BTreeSet<AccountId> {
+        let all = (id, AccountId::default())..=(id, AccountId::from_bytes([u8::MAX; 16]));
+        let single = self.places.extract_if(all, |_| true).map(|(_, account)| account);
+        let walking = self.queue.iter().filter(|(account, groups)| match groups {
+            Groups::Vacant(_) => group.places.is_vacant(*account),
+            Groups::Of(device, _) => group.find_seat(*device).is_some(),
+        });
+        single.chain(walking.map(|(account, _)| *account)).collect()
     }
 
     fn add_walk(&mut self, account: AccountId, device: Option<DeviceId>) {
@@ -56,7 +76,6 @@ impl PlaceVisits {
     fn pop(&mut self) -> Option<(AccountId, Groups)> {
         let (account, groups) = self.queue.pop_front()?;
         let (device, has_begun) = match groups {
-            Groups::One(_) => return Some((account, groups)),
             Groups::Vacant(next) => (None, next.is_some()),
             Groups::Of(device, next) => (Some(device), next.is_some()),
         };
@@ -76,7 +95,8 @@ impl Sequencer {
     }
 
     /// A device has stocked a last-resort key package. If it was passed over, or its earlier ones had
-    /// expired, it may be owed the groups of devices that it does not supersede.
+    /// expired, it may be owed the groups of devices that it does not supersede. A new one may be owed
+    /// those that have yet to remove a device that has ended.
     pub(super) fn visit_for_latecomer(&mut self, account: AccountId, id: DeviceId, is_first: bool) {
         let list = self.state.account(account);
         let is_late = |it| (is_first && list.is_passed_over(it)) || self.may_have_lapsed(it);
@@ -84,6 +104,9 @@ impl Sequencer {
             let others = list.valid_devices().map(|it| it.id).filter(|it| *it != id);
             self.visit_groups_of(account, &Vec::from_iter(others));
         }
+        let ended = list.devices().iter().filter(|it| is_first && it.ended.is_some());
+        let ended = ended.map(|it| it.id).filter(|it| self.state.spans(*it).next().is_some());
+        self.visit_groups_of(account, &Vec::from_iter(ended));
     }
 
     /// Whether a device can have had only expired key packages before it last stocked.
@@ -104,7 +127,7 @@ impl Sequencer {
         }
     }
 
-    /// A commit or a creation has added these devices, and changed these accounts' places.
+    /// A commit or a creation adds these devices, and changes these accounts' places.
     pub(super) fn visit_changed_places(
         &mut self,
         group: GroupId,
@@ -121,12 +144,22 @@ impl Sequencer {
     pub(super) fn shard_with_visits(&self) -> Option<ShardId> {
         let mut leaderships = (0..).zip(&self.leaderships);
         let found =
-            leaderships.find(|(_, it)| it.as_ref().is_some_and(|it| !it.visits.queue.is_empty()));
+            leaderships.find(|(_, it)| it.as_ref().is_some_and(|it| !it.visits.is_empty()));
         found.map(|(shard, _)| shard)
     }
 
     pub(super) fn visit_slice(&mut self, shard: ShardId) {
+        // Single places and walks each get a half, unless the other has no use for it.
+        let is_shared = self.leadership(shard).is_ok_and(|it| !it.visits.queue.is_empty());
         let mut work = 0;
+        while work < SLICE / (1 + usize::from(is_shared))
+            && let Some((group, id)) =
+                self.leadership(shard).ok().and_then(|it| it.visits.places.pop_first())
+        {
+            let account = self.state.account(id);
+            work += 2 + account.entries().len();
+            self.visit_place(group, &account);
+        }
         while work < SLICE
             && let Some((id, groups)) = self.leadership(shard).ok().and_then(|it| it.visits.pop())
         {
@@ -141,6 +174,23 @@ impl Sequencer {
         }
     }
 
+    /// Makes the visits to one group's places that are queued, or that its review would queue.
+    pub(super) fn finish_visits(&mut self, shard: ShardId, id: GroupId) {
+        let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return };
+        let (visits, unreviewed) = (&mut leadership.visits, leadership.unreviewed);
+        let needs_review = unreviewed.is_some_and(|it| it <= id) && visits.reviewed_early.insert(id);
+        if !needs_review && visits.is_empty() {
+            return;
+        }
+        let Some(group) = self.state.group(id) else { return };
+        if needs_review {
+            visits.add(id, may_be_owed_seats(group, &self.state));
+        }
+        for account in visits.take_for(id, group) {
+            self.visit_place(id, &self.state.account(account));
+        }
+    }
+
     /// The first few of these groups, and the rest if there are any.
     fn next_groups(
         &self,
@@ -149,7 +199,6 @@ impl Sequencer {
         groups: Groups,
     ) -> (Vec<GroupId>, Option<Groups>) {
         match groups {
-            Groups::One(group) => (vec![group], None),
             Groups::Vacant(first) => {
                 let index = &self.state.shard(shard).roll_index;
                 let mut groups = index.vacancies(account, first.unwrap_or_default());
@@ -165,36 +214,17 @@ impl Sequencer {
         }
     }
 
-    /// It goes by what is applied, so that a settled group needs no scheduler. A commit that is on its
-    /// way brings another visit.
+    /// A settled group needs no scheduler. If there is one, its tip counts, as a member may read a
+    /// commit and write in its epoch before this node has applied it.
     fn visit_place(&mut self, id: GroupId, account: &Account) {
-        let Some(group) = self.state.group(id).filter(|group| !group.is_over()) else { return };
-        if account.is_closed() {
+        let leadership = &self.leaderships[usize::from(self.state.layout.group_shard(id))];
+        let tip = leadership.as_ref().and_then(|it| it.schedulers.get(&id)).map(|it| &it.tip);
+        let Some(group) = tip.or(self.state.group(id).map(Arc::as_ref)) else { return };
+        if account.is_closed() && !group.is_over() {
             return self.strike_closed(id, account);
         }
-        let seated = account.devices().iter().filter(|it| group.find_seat(it.id).is_some());
-        let implied = || seated.map(|it| it.certificate.grant.serial.saturating_add(1)).max();
-        let place = group.places.get(account.id());
-        let stored = place.map(|place| place.next_serial);
-        let Some(next_serial) = stored.or_else(implied) else { return };
         let due = Vec::from_iter(account.valid_devices().filter_map(|device| {
-            let grant = &device.certificate.grant;
-            let is_fresh =
-                self.now.wall_ms <= grant.seat_by_ms() && account.has_first_claim(device);
-            let has_sat = || self.state.last_span_in(device.id, id, |_| true).is_some();
-            let ground = if next_serial <= grant.serial {
-                is_fresh.then_some(Ground::Due)?
-            } else if place.is_some_and(Place::is_barred) {
-                return None;
-            } else if place.is_some_and(|it| it.devices.is_empty() && it.adder.is_reserver()) {
-                Ground::Reserved
-            } else if is_fresh && account.is_passed_over(device) {
-                (!has_sat()).then_some(Ground::PassedOver)?
-            } else {
-                // Only the roll itself shows whether a filled place was reserved for it.
-                (place.is_some() && self.may_have_lapsed(device) && !has_sat())
-                    .then_some(Ground::Reserved)?
-            };
+            let ground = self.ground_for_seat((id, group), account, device, self.now.wall_ms)?;
             let package = self.state.device(device.id)?.last_resort.clone();
             // It is its own author, as no member is to blame if it cannot be added after all.
             let add =
@@ -209,6 +239,46 @@ impl Sequencer {
         }
     }
 
+    /// Why a group owes one of an account's valid devices a seat, if it does.
+    pub(super) fn ground_for_seat(
+        &self,
+        (id, group): (GroupId, &Group),
+        account: &Account,
+        device: &ListedDevice,
+        time_ms: u64,
+    ) -> Option<Ground> {
+        if group.is_over() || group.find_seat(device.id).is_some() {
+            return None;
+        }
+        let seated = account.devices().iter().filter(|it| group.find_seat(it.id).is_some());
+        let serials = seated.clone().map(|it| it.certificate.grant.serial.saturating_add(1));
+        let place = group.places.get(account.id());
+        let next_serial = place.map(|place| place.next_serial).or_else(|| serials.max())?;
+        let grant = &device.certificate.grant;
+        let is_fresh = time_ms <= grant.seat_by_ms() && account.has_first_claim(device);
+        let has_sat = || self.state.last_span_in(device.id, id, |_| true).is_some();
+        if next_serial <= grant.serial && is_fresh {
+            Some(Ground::Due)
+        } else if place.is_some_and(Place::is_barred) {
+            None
+        } else if device.sponsor.is_some()
+            && place.is_none_or(|it| !it.adder.is_reserver() || !it.devices.is_empty())
+            && seated.clone().all(|it| it.ended.is_some())
+        {
+            (!has_sat()).then_some(Ground::Orphaned)
+        } else if next_serial <= grant.serial {
+            None
+        } else if place.is_some_and(|it| it.devices.is_empty() && it.adder.is_reserver()) {
+            Some(Ground::Reserved)
+        } else if is_fresh && account.is_passed_over(device) {
+            (!has_sat()).then_some(Ground::PassedOver)
+        } else {
+            // Only the roll itself shows whether a filled place was reserved for it.
+            (place.is_some() && self.may_have_lapsed(device) && !has_sat())
+                .then_some(Ground::Reserved)
+        }
+    }
+
     /// Has the group's next commit end the place of someone who is off-boarded, if it is vacant.
     /// That is logged even if a Removal names her, in case members doubt that warrant.
     fn strike_closed(&mut self, group: GroupId, account: &Account) {
@@ -220,4 +290,11 @@ impl Sequencer {
             self.schedule(group);
         }
     }
+}
+
+/// The accounts whose places in a group may be unsettled, in O(n).
+pub(super) fn may_be_owed_seats(group: &Group, state: &State) -> BTreeSet<AccountId> {
+    let ended = |device| state.has_ended(device).then(|| state.person(device)).flatten();
+    let replaced = group.members().filter_map(|it| state.superseded_owner(it).or_else(|| ended(it)));
+    replaced.chain(group.places.may_await_devices()).collect()
 }

@@ -174,6 +174,9 @@ impl StateMachine {
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
+                if is_first && version > format::V14 {
+                    state.directory.last_ending = state.directory.last_ending.next(time_ms);
+                }
                 return Ok(Applied::Stocked { device: id, has_last_resort, is_first });
             }
             Action::Claim { device, claimer, person, id } => {

@@ -3,6 +3,8 @@
 //! Logs are applied independently, so a group's leader may not know of a revocation that is already
 //! committed. Each leader therefore logs what it has applied. Nothing after that entry adds a device
 //! that had ended by then: its own leader knows of the ending, and a later one can tell if it does not.
+//!
+//! A device's first key packages take a mark in the same order, as they can make it due a seat anywhere.
 
 use std::collections::BTreeMap;
 
@@ -38,6 +40,20 @@ impl State {
         (0..).zip(latest).filter(|(source, mark)| known.of(*source) < *mark).collect()
     }
 
+    /// The latest of a shard's marks that every shard's log has acknowledged.
+    pub(crate) fn acknowledged_mark(&self, source: ShardId) -> EndingMark {
+        self.shards().map(|it| it.known_endings.of(source)).min().unwrap_or_default()
+    }
+
+    /// A mark that covers a device's first key packages, if some leader may not know of those.
+    pub(crate) fn unacknowledged_stock(&self, id: DeviceId) -> Option<EndingMark> {
+        let source = self.layout.device_shard(id);
+        let stocked_ms = self.device(id).filter(|it| !it.last_resort.is_empty())?.last_resort_ms;
+        let (latest, known) =
+            (self.shard(source).directory.last_ending, self.acknowledged_mark(source));
+        (known < latest && known.time_ms <= stocked_ms).then_some(latest)
+    }
+
     /// Whether a device has ended, and every shard's log has acknowledged that.
     pub(crate) fn is_ending_acknowledged(&self, device: DeviceId) -> bool {
         let source = self.layout.device_shard(device);
@@ -48,7 +64,11 @@ impl State {
     /// Refuses if a shard's log has acknowledged an ending that may be this device's, and that this
     /// node has yet to apply. Only a new leader can be in that position.
     pub(crate) fn check_caught_up(&self, shard: ShardId, device: DeviceId) -> Result<(), Denial> {
-        let source = self.layout.device_shard(device);
+        self.check_has_applied(shard, self.layout.device_shard(device))
+    }
+
+    /// The same, for any mark of this source's.
+    pub(crate) fn check_has_applied(&self, shard: ShardId, source: ShardId) -> Result<(), Denial> {
         let (known, applied) = (self.shard(shard).known_endings.of(source), self.shard(source));
         // A log that has passed the ending's time without it has been rolled back.
         match applied.directory.last_ending < known && applied.time_ms <= known.time_ms {

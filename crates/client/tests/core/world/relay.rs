@@ -159,7 +159,8 @@ impl Relay {
         let epoch = self.host.sequencer.epoch(group).filter(|_| is_told);
         let sequence = epoch.and(self.host.sequencer.next_sequence(device, group));
         let wants_committer = self.wanting_committers.contains(&group);
-        self.tell(id, Head { group, next: end, suspended, epoch, sequence, wants_committer });
+        let has_seats_due = self.host.seats_due.contains(&group);
+        self.tell(id, Head { group, next: end, suspended, epoch, sequence, wants_committer, has_seats_due });
     }
 
     fn read_range(&mut self, id: u64, request: ReadRange) {

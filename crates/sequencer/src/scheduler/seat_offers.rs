@@ -1,0 +1,240 @@
+//! The members that are seating whoever is due, and whose messages wait until they have.
+//!
+//! The gate takes no message that a device which is due a seat could not read. Its sender offers to
+//! seat them. The offer covers only the devices that are due, and the messages that are written, when
+//! it is made. So however many more become due, those messages wait for none of them.
+//!
+//! Only its own failures release a sender early. Another member's wasted turns cannot make a message
+//! pass somebody by.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hawser_protocol::wire::OfferSeats;
+use hawser_protocol::{DeviceId, PostHeader};
+
+use super::seatings::{Ground, Seatings, TURN_SEATINGS};
+use crate::origin::Origin;
+use crate::state::Group;
+
+/// The order in which devices have become due, to one leader.
+pub(super) type Ticket = u64;
+
+/// A member that has failed so often to seat a device no longer waits for it.
+const FAILURES: u8 = 2;
+
+pub(crate) struct SeatOffers {
+    /// The latest epoch that gave a device a place which its owner had already.
+    seated_epoch: u64,
+    /// Each member's latest.
+    offers: BTreeMap<DeviceId, Offer>,
+    /// How many turns they have had.
+    turns: u64,
+    /// Whether the latest turn went ahead of the queue, which then has the next.
+    pub(super) has_gone_first: bool,
+}
+
+pub(super) struct Offer {
+    origin: Origin,
+    is_slow: bool,
+    may_add: bool,
+    /// The devices that it covers. An earlier offer of this member's has dealt with those before them.
+    tickets: Range<Ticket>,
+    /// The last message that it covers, or 0.
+    last_sequence: u64,
+    /// Once it is over, the epoch from which those messages are taken.
+    released: Option<u64>,
+    /// Whether it has been heard from since its last turn, and the number of that turn.
+    is_ready: bool,
+    last_turn: u64,
+    /// The devices of that turn, until it is known what came of it.
+    handed: Option<Vec<Ticket>>,
+    /// The most for the next turn.
+    batch: usize,
+    failures: BTreeMap<Ticket, u8>,
+    /// How many turns with no device in them have come to nothing.
+    empty_turns: u8,
+}
+
+/// How a member's turn ended.
+pub(crate) enum TurnEnd {
+    Committed,
+    GivenBack,
+    /// Through its own fault, or that of a device which it added.
+    Refused,
+}
+
+impl Offer {
+    pub(super) fn awaits(&self, ticket: Ticket, ground: Ground) -> bool {
+        self.tickets.contains(&ticket)
+            && self.empty_turns < FAILURES
+            && (self.may_add || ground == Ground::Due)
+            && !self.has_given_up(ticket)
+    }
+
+    pub(super) fn has_given_up(&self, ticket: Ticket) -> bool {
+        self.failures.get(&ticket).is_some_and(|count| *count >= FAILURES)
+    }
+
+    pub(super) fn batch(&self) -> usize {
+        self.batch
+    }
+}
+
+impl SeatOffers {
+    /// A new leader finds the last seating in the group itself.
+    pub(super) fn new(group: &Group) -> Self {
+        let seated = group.places.iter().flat_map(|place| {
+            let seats = place.devices.iter().filter_map(|device| group.find_seat(*device));
+            seats.map(|seat| seat.epoch).filter(|epoch| *epoch > place.since)
+        });
+        let seated_epoch = seated.max().unwrap_or(0);
+        Self { seated_epoch, offers: BTreeMap::new(), turns: 0, has_gone_first: false }
+    }
+
+    /// A commit that begins this epoch has been proposed, and fills a place.
+    pub(super) fn note_seated(&mut self, epoch: u64) {
+        self.seated_epoch = epoch;
+    }
+
+    pub(crate) fn seated_epoch(&self) -> u64 {
+        self.seated_epoch
+    }
+
+    /// Whether a message may enter the log. `can_seat` says which devices its sender could seat.
+    pub(super) fn admits(
+        &self,
+        sender: Origin,
+        header: PostHeader,
+        seatings: &Seatings,
+        can_seat: impl Fn(Ground) -> bool,
+    ) -> bool {
+        let offer = self.offers.get(&sender.device);
+        let covering = offer.filter(|it| it.origin == sender && header.sequence <= it.last_sequence);
+        if let Some(epoch) = covering.and_then(|it| it.released) {
+            return epoch <= header.epoch;
+        }
+        let first = self.first_ticket(sender.device);
+        self.seated_epoch <= header.epoch
+            && !seatings.due().any(|(ticket, ground)| first <= ticket && can_seat(ground))
+    }
+
+    /// The first device that none of a member's offers has finished with.
+    fn first_ticket(&self, member: DeviceId) -> Ticket {
+        let first = |it: &Offer| it.released.map_or(it.tickets.start, |_| it.tickets.end);
+        self.offers.get(&member).map_or(0, first)
+    }
+
+    /// Takes an offer to seat the devices before this ticket, or none if its maker is not able to.
+    pub(super) fn take(
+        &mut self,
+        origin: Origin,
+        request: &OfferSeats,
+        (end, may_add): (Option<Ticket>, bool),
+    ) {
+        let (first, last_sequence) = (self.first_ticket(origin.device), request.last_sequence);
+        let is_repeat = |it: &&mut Offer| {
+            let is_same = match it.released {
+                Some(_) => (1..=it.last_sequence).contains(&last_sequence),
+                None => it.last_sequence > 0 || last_sequence == 0,
+            };
+            it.origin == origin && is_same && end.is_some()
+        };
+        if let Some(offer) = self.offers.get_mut(&origin.device).filter(is_repeat) {
+            return offer.is_ready = true;
+        }
+        let earlier = self.offers.remove(&origin.device).filter(|it| it.released.is_none());
+        let (last_turn, batch, failures) = earlier
+            .map_or((0, TURN_SEATINGS, BTreeMap::new()), |it| (it.last_turn, it.batch, it.failures));
+        let offer = Offer {
+            origin,
+            is_slow: request.slow,
+            may_add,
+            tickets: first..end.unwrap_or(first),
+            last_sequence,
+            released: None,
+            is_ready: true,
+            last_turn,
+            handed: None,
+            batch,
+            failures,
+            empty_turns: 0,
+        };
+        self.offers.insert(origin.device, offer);
+    }
+
+    /// Ends a member's offer if nobody is left for it. Returns the epoch for its Seated, if it is over.
+    pub(super) fn answer(&mut self, member: DeviceId, seatings: &Seatings) -> Option<u64> {
+        let offer = self.offers.get_mut(&member)?;
+        if !seatings.due().any(|(ticket, ground)| offer.awaits(ticket, ground)) {
+            offer.released.get_or_insert(self.seated_epoch);
+        }
+        offer.released
+    }
+
+    /// Ends the offers that have no work left, and returns their makers.
+    pub(super) fn release(&mut self, mut has_work: impl FnMut(&Offer) -> bool) -> Vec<Origin> {
+        let open = self.offers.values_mut().filter(|it| it.released.is_none());
+        let release = |offer: &mut Offer| {
+            (offer.released, offer.failures) = (Some(self.seated_epoch), BTreeMap::new());
+            offer.origin
+        };
+        open.filter(|it| !has_work(it)).map(release).collect()
+    }
+
+    /// Who is to have the next turn. Senders go first, then those on quick links, and they take turns.
+    pub(super) fn next(&self, is_able: impl Fn(DeviceId) -> bool) -> Option<Origin> {
+        let ready = self.offers.values().filter(|it| it.released.is_none() && it.is_ready);
+        let able = ready.filter(|it| is_able(it.origin.device));
+        able.min_by_key(|it| (it.last_sequence == 0, it.is_slow, it.last_turn)).map(|it| it.origin)
+    }
+
+    /// A member's offer, unless that is over.
+    pub(super) fn open(&self, member: DeviceId) -> Option<&Offer> {
+        self.offers.get(&member).filter(|it| it.released.is_none())
+    }
+
+    /// A member has been given a turn with these devices. If that lapses, it must offer again.
+    pub(super) fn note_turn(&mut self, member: DeviceId, handed: Vec<Ticket>) {
+        if let Some(offer) = self.offers.get_mut(&member) {
+            self.turns += 1;
+            (offer.is_ready, offer.last_turn, offer.handed) = (false, self.turns, Some(handed));
+        }
+    }
+
+    /// Counts a turn against the devices that it carried. That means nothing for those that it seated.
+    pub(crate) fn end_turn(&mut self, member: DeviceId, end: TurnEnd) {
+        let Some(offer) = self.offers.get_mut(&member) else { return };
+        offer.is_ready = true;
+        let Some(handed) = offer.handed.take() else { return };
+        match end {
+            TurnEnd::Committed => offer.batch = TURN_SEATINGS.min(2 * offer.batch),
+            // One bad device spoils a whole commit, and must not take the others with it.
+            TurnEnd::Refused if handed.len() > 1 => return offer.batch = handed.len() / 2,
+            // It can make no commit, or none of the devices can be handed to it.
+            TurnEnd::GivenBack | TurnEnd::Refused if handed.is_empty() => {
+                offer.empty_turns = offer.empty_turns.saturating_add(1);
+            }
+            TurnEnd::GivenBack | TurnEnd::Refused => {}
+        }
+        for ticket in handed {
+            let count = offer.failures.entry(ticket).or_default();
+            *count = count.saturating_add(1);
+        }
+    }
+
+    /// Drops a member's offer, as it has lost its keys. It will make another when it has new ones.
+    pub(crate) fn withdraw(&mut self, member: DeviceId) {
+        self.offers.remove(&member);
+    }
+
+    /// An epoch has begun. Forgets the offers that can no longer matter.
+    pub(super) fn end_epoch(&mut self, tip: &Group, is_any_due: bool) {
+        self.offers.retain(|device, offer| {
+            offer.handed = None;
+            tip.find_seat(*device).is_some_and(|seat| {
+                is_any_due || offer.released.is_none() || seat.sequence <= offer.last_sequence
+            })
+        });
+    }
+}

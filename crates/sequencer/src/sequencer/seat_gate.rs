@@ -1,0 +1,74 @@
+//! The rule that a message waits until whoever is due has a seat.
+//!
+//! A leader knows of every device whose key packages have been [confirmed](super::arrivals). Before it
+//! judges a message, it makes whatever visits to that group's places are still queued.
+
+use hawser_protocol::wire::{OfferSeats, Reason, Seated};
+use hawser_protocol::{Denial, GroupId, PostHeader};
+
+use super::Sequencer;
+use crate::origin::Origin;
+use crate::output::Output;
+use crate::trees::Tree;
+
+impl Sequencer {
+    /// Refuses a message that a device which is due a seat could not read. In a halted group, the
+    /// refusal that is about the departure comes first.
+    pub(super) fn check_seats(
+        &mut self,
+        group: GroupId,
+        sender: Origin,
+        header: PostHeader,
+    ) -> Result<(), Denial> {
+        self.find_due_devices(group)?;
+        let now = self.now;
+        let (scheduler, state) = self.scheduler_and_state(group)?;
+        match !scheduler.tip.is_halted() && scheduler.awaits_seats(sender, header, state, now) {
+            true => Err(Reason::Seating.because("new members must be seated first")),
+            false => Ok(()),
+        }
+    }
+
+    /// Has the group's scheduler learn of all that are due. With nothing queued, that costs nothing.
+    fn find_due_devices(&mut self, group: GroupId) -> Result<(), Denial> {
+        let shard = self.state.layout.group_shard(group);
+        if !self.leadership(shard)?.has_caught_up {
+            let mut sources = 0..self.state.layout.shards();
+            sources.try_for_each(|source| self.state.check_has_applied(shard, source))?;
+            self.leadership(shard)?.has_caught_up = true;
+        }
+        self.finish_visits(shard, group);
+        Ok(())
+    }
+
+    pub(super) fn take_seat_offer(&mut self, to: Origin, offer: &OfferSeats) -> Result<(), Denial> {
+        let (group, now) = (offer.group, self.now);
+        self.scheduler(group)?.tip.seat(to.device)?;
+        self.find_due_devices(group)?;
+        // A sender pays for the commits whatever is left of its quota, or its messages would miss people.
+        let is_willing = offer.last_sequence > 0 || self.can_spare(to.device);
+        let (scheduler, state) = self.scheduler_and_state(group)?;
+        match scheduler.take_seat_offer((to, is_willing), offer, state, now) {
+            Some(epoch) => self.notify(to, Seated { group, epoch }),
+            None => self.schedule(group),
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_seat_offers(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
+        let now = self.now;
+        let (scheduler, state) = self.scheduler_and_state(group)?;
+        let released = scheduler.release_seat_offers(tree, state, now);
+        let epoch = scheduler.seat_offers.seated_epoch();
+        released.into_iter().for_each(|to| self.notify(to, Seated { group, epoch }));
+        self.announce_seats(group);
+        Ok(())
+    }
+
+    /// Tells the nodes whether any device is due, so that they can tell the members that connect.
+    pub(super) fn announce_seats(&mut self, group: GroupId) {
+        let now = self.now.instant;
+        let are_due = self.open_scheduler(group).and_then(|it| it.seatings.announce(now));
+        self.out.extend(are_due.map(|are_due| Output::SeatsDue(group, are_due)));
+    }
+}
