@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Ask, Create, Reason, Request, notice::Kind};
+use hawser_protocol::{DeviceId, Terms};
+use hawser_protocol::wire::{Ask, Create, Reason, Request, Stock, notice::Kind};
 use hawser_sequencer::{DirectoryKeys, Layout, Now, Origin, Output, Route, Sequencer, Stream};
 
 use crate::dock::Dock;
-use crate::phone::GROUP;
+use crate::phone::{GROUP, Phone};
 
 const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 2 };
 
@@ -224,4 +224,63 @@ fn a_new_leader_that_lags_behind_an_enrolment_does_not_remove_a_person_in_part()
 #[test]
 fn a_new_leader_that_lags_behind_an_enrolment_does_not_take_a_swapped_person_for_gone() {
     remove_a_person_at_a_lagging_leader(true);
+}
+
+/// The group gets a member whose account another shard holds. Returns a phone of hers that has enrolled
+/// by a later invitation, and its first Stock.
+fn with_second_phone(dock: &mut Dock, cluster: &mut Cluster, owner: usize) -> (usize, Stock) {
+    let add = dock.add(owner);
+    let commit = dock.build(0, vec![add]);
+    cluster.request(dock.id(0), commit.clone());
+    dock.node.request(dock.id(0), commit);
+    dock.follow();
+    let (federation, now_ms) = (dock.invite().federation, cluster.now.wall_ms);
+    let Phone { identity, rng, .. } = &mut dock.phones[owner];
+    let terms = Terms { serial: 1, ..Terms::new(identity.account(), identity.handle(), now_ms) };
+    let invitation = dock.authority.invite(federation, terms, rng).unwrap();
+    let phone = dock.unbox(&invitation);
+    cluster.request(dock.id(phone), dock.hello(phone));
+    let last_resort = dock.phones[phone].key_package(now_ms).key_package().to_bytes().into();
+    (phone, Stock { batch: 1, one_time: Vec::new(), last_resort })
+}
+
+fn is_stocked(cluster: &Cluster) -> bool {
+    cluster.notices.iter().any(|notice| match notice {
+        Kind::Shelf(shelf) => shelf.last_resort,
+        Kind::Ready(ready) => ready.shelf.last_resort,
+        _ => false,
+    })
+}
+
+/// No timer runs in these tests, so the leaders make no visit but those that a message forces.
+#[test]
+fn first_key_packages_are_not_confirmed_while_a_lagging_leader_would_let_a_message_pass_them_by() {
+    let (mut dock, mut cluster, owner) = cluster();
+    let (phone, stock) = with_second_phone(&mut dock, &mut cluster, owner);
+    cluster.lagging.push((1, LAYOUT.device_shard(dock.id(phone))));
+    cluster.request(dock.id(phone), stock);
+    assert!(!is_stocked(&cluster));
+    cluster.request(dock.id(phone), dock.hello(phone));
+    assert!(!is_stocked(&cluster));
+    cluster.catch_up();
+    assert!(is_stocked(&cluster));
+    cluster.request(dock.id(1), dock.phones[1].post(1));
+    assert_eq!(cluster.refusal(), Some(Reason::Seating));
+}
+
+#[test]
+fn a_new_leader_that_lags_behind_confirmed_key_packages_takes_no_message() {
+    let (mut dock, mut cluster, owner) = cluster();
+    let (phone, stock) = with_second_phone(&mut dock, &mut cluster, owner);
+    cluster.lagging.push((2, LAYOUT.device_shard(dock.id(phone))));
+    cluster.request(dock.id(phone), stock);
+    assert!(is_stocked(&cluster));
+
+    cluster.lead(2, LAYOUT.group_shard(GROUP));
+    let post = dock.phones[1].post(1);
+    cluster.request(dock.id(1), post.clone());
+    assert_eq!(cluster.refusal(), Some(Reason::Unavailable));
+    cluster.catch_up();
+    cluster.request(dock.id(1), post);
+    assert_eq!(cluster.refusal(), Some(Reason::Seating));
 }
