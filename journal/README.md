@@ -47,6 +47,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
+- [The gate keeps a message out until whoever is due has a seat](decisions/seating-comes-before-sending.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](decisions/removals-cover-siblings.md)
@@ -486,6 +487,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GC8: One empty disk dated all to 1970](bugs/gc8-one-empty-disk-dated-all-to-1970.md)
 - [GD2: A phone that was switched off kept an earlier invitation's device out](bugs/gd2-a-phone-that-was-off-kept-another-out.md)
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
+- [WF1: A sender wrote before it seated people who had enrolled](bugs/wf1-a-sender-wrote-before-it-seated.md)
+- [WF6: A linked device got no groups if its parent was revoked first](bugs/wf6-a-linked-device-outlived-its-parent-unseated.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
 - [GE5, GE3: A member forgot a true revocation after a restore](bugs/ge5-a-member-forgot-a-true-revocation.md)

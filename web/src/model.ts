@@ -34,6 +34,8 @@ export interface Overview {
   nameRefusal: string | null;
   /** Whether a later invitation was used before this device’s, until the user has dismissed that. */
   passedOver: boolean;
+  /** The groups that wait for a member to add this device. The adder may be unknown, and empty. */
+  awaited: { id: string; adder: string }[];
   /** The person's valid devices, each with the invitation that it used. */
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */

@@ -45,3 +45,31 @@ test("a person is added before enrolling, and a recovery code brings her group a
   await found.manage("Quay");
   await found.sees("Edit name and topic");
 });
+
+// Bugs WF1 and WF5.
+test("a recovered phone says which groups it waits for, and gets what was written offline", async ({
+  harbor,
+  phone,
+}) => {
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await harbor.member("noor");
+  const code = await harbor.invite("noor", undefined, "--recovery");
+  await ada.visit("New group");
+  await ada.page.getByLabel("Name", { exact: true }).fill("Quay");
+  await ada.page.getByRole("checkbox", { name: /noor/ }).check();
+  await ada.tap(/^Create/);
+  await ada.sees(/noor (joined|was added)/);
+
+  const found = await phone();
+  const words = ["one", "two", "three"];
+  await ada.offline(async () => {
+    await found.join(code);
+    await found.sees("Waiting to join 1 group");
+    await expect(found.page.getByText("No groups yet")).toHaveCount(0);
+    for (const text of words) await ada.say(text);
+  });
+  await found.visit("Quay");
+  await found.reads(words);
+  await found.visit();
+  await expect(found.page.getByText("Waiting to join")).toHaveCount(0);
+});

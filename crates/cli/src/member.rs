@@ -1,5 +1,6 @@
 //! The commands that a member runs, each on the device in `--home`.
 
+mod awaited;
 mod blocks;
 mod changes;
 mod chat;

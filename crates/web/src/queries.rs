@@ -58,6 +58,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "erasures": phone.erasures,
         "displayName": device.device_list().display_name(),
         "passedOver": device.is_passed_over() && !phone.notes.knows_passed_over,
+        "awaited": device.awaited_groups().groups.iter().map(|it| json!({ "id": it.group.to_string(), "adder": it.adder })).collect::<Value>(),
         "nameRefusal": phone.notes.name_refusal,
         "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
         "blocks": device.blocks().iter().map(rows::block).collect::<Value>(),

@@ -2,6 +2,7 @@
 //! recovering, hiring and off-boarding. [`oracles`] holds the outcome to what they asked for.
 
 mod oracles;
+mod seating;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -82,6 +83,9 @@ pub(crate) struct People {
     /// Makes messages, handles and serials differ.
     counter: u64,
     wishes: Wishes,
+    /// The phones that have finished enrolling, and have been written to at once.
+    greeted: BTreeSet<usize>,
+    writings: BTreeMap<(usize, GroupId, MessageId), seating::Writing>,
 }
 
 impl People {
@@ -95,6 +99,8 @@ impl People {
             groups: 0,
             counter: 0,
             wishes: Wishes::default(),
+            greeted: (0..world.phones.len()).collect(),
+            writings: BTreeMap::new(),
         }
     }
 
@@ -102,6 +108,7 @@ impl People {
     pub(crate) fn act(&mut self, world: &mut World) {
         let gap = if world.dice.one_in(4) { ms(10) } else { ms(400) };
         self.next_at = world.now() + world.dice.up_to(gap);
+        self.greet_newcomers(world);
         let able = Vec::from_iter(valid_phones(world).filter(|it| is_stocked(world, *it)));
         if let (Some(phone), Some(&deed)) = (world.dice.pick(able), world.dice.pick(&self.deeds))
             && let Some(object) = self.perform(world, phone, deed)
@@ -213,10 +220,12 @@ impl People {
         self.counter += 1;
         let padding = ".".repeat(world.dice.of([0, 0, 2000]));
         let payload = Payload::text(format!("m{}{padding}", self.counter)).to_bytes();
+        let writing = seating::Writing::new(world, phone, group);
         let id = world.with_device(phone, |it, now_ms| {
             it.device.dismiss_failed_removal(group);
             it.device.send(group, payload.clone(), now_ms).ok()
         })?;
+        self.writings.insert((phone, group, id), writing);
         self.wishes.messages.insert((phone, group, id), payload);
         Some(())
     }

@@ -113,6 +113,15 @@ fn people_are_seated_and_woken_and_leave_only_when_they_ask() {
     }
 }
 
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_message_that_passes_a_due_phone_by_is_caught() {
+    let mut soak = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
+    soak.env("HAWSER_PLANT", "unseated").args(["soak", "--from=0", "--seeds=24", "--people"]);
+    let report = String::from_utf8(soak.output().unwrap().stdout).unwrap();
+    assert!(report.contains(" by, in epoch"), "{report}");
+}
+
 #[test]
 fn honest_members_keep_going_whatever_attackers_send() {
     let run = |seeds| {

@@ -21,6 +21,7 @@ import { intents } from "../chat/intents";
 import { trays } from "../files/trays";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Awaited } from "../parts/Awaited";
 import { Connection } from "../parts/Connection";
 import { NotificationOffer } from "../parts/Notifications";
 import { SearchBox } from "../parts/Page";
@@ -61,10 +62,13 @@ export function Groups({ me, current, alone, searching }: Props) {
       <div className="scroll">
         {words.trim() ? (
           <Results me={me} words={words.trim()} shown={alone || WIDE.matches} />
-        ) : me.groups.length > 0 ? (
-          me.groups.map((group) => (
-            <Line key={group.id} group={group} current={group.id === current} />
-          ))
+        ) : me.groups.length + me.awaited.length > 0 ? (
+          <>
+            {me.groups.map((group) => (
+              <Line key={group.id} group={group} current={group.id === current} />
+            ))}
+            <Awaited groups={me.awaited} />
+          </>
         ) : (
           <Empty
             icon={Users}

@@ -8,6 +8,7 @@ use hawser_client::{Announcement, Device, GroupView, Peer, Person, Status};
 use hawser_protocol::DeviceId;
 use serde_json::json;
 
+use super::awaited;
 use super::json as shape;
 use super::session::{Session, queued};
 use super::text::{count, line, short, table, time};
@@ -372,6 +373,8 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     let mut object = shape::peer(&me);
     (object["federation"], object["relay"]) = (json!(federation), json!(relay));
     object["queued"] = json!(queued);
+    let awaited = client.inspect(awaited::of).await?;
+    object["awaited_groups"] = awaited::json(&awaited);
     let text = format!(
         "You are {} in {}, on device {}.\n{}. {}.",
         line(&me.person),
@@ -381,5 +384,6 @@ pub(super) async fn status(session: &Session) -> Result<()> {
         if queued == 0 { "Nothing is queued".into() } else { format!("Queued: {queued}") },
     );
     session.say(object, text)?;
+    awaited::describe(&awaited).map(|text| session.options.say_aside(text)).transpose()?;
     reached
 }

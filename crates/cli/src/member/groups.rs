@@ -9,6 +9,7 @@ use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
+use super::awaited;
 use super::json as shape;
 use super::naming::matching;
 use super::session::Session;
@@ -97,9 +98,13 @@ pub(super) async fn list(session: &Session) -> Result<()> {
         let (at, hush) = (if mentioned { " @" } else { "" }, if muted { " (muted)" } else { "" });
         rows.push([name, id, status, devices, epoch, format!("{count}{at}{hush}")]);
     }
-    session.options.say_aside(match rows.is_empty() {
+    let listed = (!rows.is_empty())
+        .then(|| table(["NAME", "ID", "STATUS", "DEVICES", "EPOCH", "UNREAD"], &rows));
+    let awaited = awaited::describe(&session.client.inspect(awaited::of).await?);
+    let parts = Vec::from_iter(listed.into_iter().chain(awaited));
+    session.options.say_aside(match parts.is_empty() {
         true => "You are in no group yet. To make one: hawser create NAME PERSON...".into(),
-        false => table(["NAME", "ID", "STATUS", "DEVICES", "EPOCH", "UNREAD"], &rows),
+        false => parts.join("\n\n"),
     })
 }
 

@@ -129,6 +129,8 @@ impl Trickle {
     pub(super) fn headway(&self, device: &Device) -> BTreeMap<GroupId, u64> {
         let behind = device.groups().filter(|it| !is_read(*it));
         let checks = device.groups().filter_map(|it| Some((it.id(), it.check_progress()?)));
+        let seatings = device.groups().filter(GroupView::is_seating);
+        let checks = checks.chain(seatings.filter_map(|it| Some((it.id(), it.epoch()?))));
         checks.chain(behind.map(|it| (it.id(), it.progress().wrapping_add(self.count)))).collect()
     }
 }

@@ -20,6 +20,9 @@ impl Sequencer {
         sender: Origin,
         header: PostHeader,
     ) -> Result<(), Denial> {
+        if hawser_protocol::planted("unseated") {
+            return Ok(());
+        }
         self.find_due_devices(group)?;
         let now = self.now;
         let (scheduler, state) = self.scheduler_and_state(group)?;

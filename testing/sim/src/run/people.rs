@@ -27,6 +27,8 @@ pub(super) fn play(world: &mut World) -> Verdict {
         is_quiet(world, operator).and_then(|()| people.check_seats(world))
     })?;
 
+    people.check_seated_first(world)?;
+
     if let Some(succession) = Succession::draw(world) {
         world.coverage.hit("people: an admin is off-boarded with a successor");
         settle(world, &mut operator, |world, operator| {

@@ -12,7 +12,7 @@ use hawser_client::{Device, Status};
 use hawser_protocol::GroupId;
 use tokio::time::{Instant, sleep};
 
-use super::{SPIN, Session, TIMEOUT, able_groups, queued};
+use super::{POLL, SPIN, Session, TIMEOUT, able_groups, queued};
 use crate::member::text::{count, names, title};
 
 /// How long a command stays for other groups' queued work.
@@ -20,7 +20,8 @@ const OTHER_GROUPS: Duration = Duration::from_secs(2);
 
 impl Session {
     /// Reads the backlogs that the command went ahead of. If it has connected, it also reads every
-    /// group's overdue records, and carries out what is queued in the groups that it did not name.
+    /// group's overdue records, carries out what is queued in the groups that it did not name, and seats
+    /// whoever is due.
     pub(in crate::member) async fn stay_for_leftovers(&self) -> Result<()> {
         let named = self.named.get();
         for group in self.ahead.take() {
@@ -35,6 +36,7 @@ impl Session {
             if !self.has_flushed_all.get() {
                 self.stay_for_queued(named).await?;
             }
+            self.stay_for_seats().await?;
         }
         Ok(())
     }
@@ -67,6 +69,26 @@ impl Session {
 
     fn has_connected(&self) -> bool {
         self.client.state().borrow().has_connected
+    }
+
+    /// It stays for as long as commits come, but only a moment for a group's backlog.
+    async fn stay_for_seats(&self) -> Result<()> {
+        let began = Instant::now();
+        let is_seating = move |device: &Device| {
+            let is_early = began.elapsed() < OTHER_GROUPS;
+            device.serving_relay().is_some()
+                && able_groups(device).any(|it| it.is_seating() && (is_early || it.is_caught_up()))
+        };
+        let seated = async {
+            while self.client.inspect(is_seating).await? {
+                sleep(POLL).await;
+            }
+            Ok(())
+        };
+        self.wait(TIMEOUT, seated).await.unwrap_or_else(|| {
+            eprintln!("hawser: some new members have yet to be seated, and wait for the next command");
+            Ok(())
+        })
     }
 
     /// It waits only for what is queued already, as another process may go on adding to that.

@@ -1,0 +1,90 @@
+//! No message passes by a device that was due a seat when the message was written.
+
+use hawser_client::{Device, GroupEvent};
+use hawser_protocol::GroupId;
+
+use super::{People, ordinary_groups, valid_phones};
+use crate::users::is_stocked;
+use crate::violation::{Verdict, ensure};
+use crate::world::World;
+
+/// The phones that had finished enrolling, and had a place but no seat, when a message was written.
+pub(super) struct Writing {
+    due: Vec<usize>,
+}
+
+impl Writing {
+    /// It counts only the places that the writer knows of.
+    pub(super) fn new(world: &World, writer: usize, group: GroupId) -> Self {
+        let view = world.phones[writer].device.group(group);
+        let is_due = |phone: &usize| {
+            let device = &world.phones[*phone].device;
+            let serial = |it: &Device| it.identity().certificate().grant.serial;
+            let mut siblings = world.phones.iter().enumerate().filter(|(at, it)| {
+                at != phone && it.device.account() == device.account()
+            });
+            // A device that it has linked shares its serial, and comes after it.
+            let is_newest = siblings.all(|(at, it)| {
+                serial(&it.device) < serial(device) || (serial(&it.device) == serial(device) && at > *phone)
+            });
+            is_newest
+                && is_stocked(world, *phone)
+                && view.is_some_and(|it| {
+                    it.member_since(device.account()).is_some() && it.member(device.id()).is_none()
+                })
+                && !world.ledger.has_lost_seat(group, device.id())
+        };
+        Self { due: valid_phones(world).filter(is_due).collect() }
+    }
+}
+
+impl People {
+    /// Has members write wherever a phone that has just finished enrolling has a place.
+    pub(super) fn greet_newcomers(&mut self, world: &mut World) {
+        for newcomer in Vec::from_iter(valid_phones(world).filter(|it| is_stocked(world, *it))) {
+            if !self.greeted.insert(newcomer) {
+                continue;
+            }
+            let account = world.phones[newcomer].device.account();
+            for phone in Vec::from_iter(valid_phones(world).filter(|it| *it != newcomer)) {
+                for group in ordinary_groups(world, phone) {
+                    let view = world.phones[phone].device.group(group);
+                    if view.is_some_and(|it| it.member_since(account).is_some()) {
+                        self.talk(world, phone, group);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Each message was logged in an epoch in which the phones that were due had seats. A phone that has
+    /// since ended, or whose owner may have been taken off the roll, is owed nothing.
+    pub(crate) fn check_seated_first(&self, world: &mut World) -> Verdict {
+        for ((writer, group, sent), Writing { due }) in &self.writings {
+            let epoch = world.phones[*writer].diary.seen_in(*group).find_map(|(_, it)| match it {
+                GroupEvent::Saved { id, epoch, .. } if id == sent => *epoch,
+                _ => None,
+            });
+            for (phone, epoch) in due.iter().flat_map(|it| Some(*it).zip(epoch)) {
+                let device = &world.phones[phone].device;
+                if device.rejection().is_some() || self.may_have_left(world, phone, *group) {
+                    continue;
+                }
+                ensure!(
+                    world.ledger.was_member(*group, device.id(), epoch),
+                    Delivered,
+                    "message {sent} of phone {writer} passed phone {phone} by, in epoch {epoch} of {group}"
+                );
+                world.coverage.hit("people: a message is written while a phone is due");
+            }
+        }
+        Ok(())
+    }
+
+    fn may_have_left(&self, world: &World, phone: usize, group: GroupId) -> bool {
+        let owner = world.phones[phone].device.account();
+        let mut hers = world.phones.iter().map(|it| &it.device).filter(|it| it.account() == owner);
+        self.wishes.exits.contains(&(group, owner))
+            || hers.any(|it| it.rejection().is_none() && world.ledger.has_lost_seat(group, it.id()))
+    }
+}
