@@ -14,9 +14,7 @@ pub(super) fn of(device: &Device) -> Awaited {
 }
 
 pub(super) fn json(awaited: &Awaited) -> Value {
-    let shape = |AwaitedGroup { group, adder }: &AwaitedGroup| {
-        json!({ "group": group.to_string(), "adder": Some(adder).filter(|it| !it.is_empty()) })
-    };
+    let shape = |AwaitedGroup { group, adder }: &AwaitedGroup| json!({ "group": group.to_string(), "adder": Some(adder).filter(|it| !it.is_empty()) });
     awaited.groups.iter().map(shape).collect()
 }
 

@@ -46,7 +46,8 @@ fn one_command_seats_a_newcomer_in_every_group_whichever_it_names() {
         move |()| create(clerk, &names.next().unwrap(), &["bot", "ada"])
     });
     let commands: [&[&str]; 2] = [&["status"], &["send", &other, "a note"]];
-    for ((person, invitation), command) in ["bot", "ada"].into_iter().zip(invitations).zip(commands) {
+    for ((person, invitation), command) in ["bot", "ada"].into_iter().zip(invitations).zip(commands)
+    {
         let newcomer = Member::at(&fleet, person);
         newcomer.ok(&["enrol", &invitation]);
         let waiting = awaited(&newcomer);

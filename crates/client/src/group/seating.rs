@@ -65,7 +65,12 @@ impl Seating {
 
     /// For a member that has caught up to this epoch, and whose last queued message has this number.
     /// Returns whether the seating has just ended, so that what was refused can be encrypted again.
-    pub(super) fn advance(&mut self, epoch: u64, last_sequence: Option<u64>, cx: &mut Scope) -> bool {
+    pub(super) fn advance(
+        &mut self,
+        epoch: u64,
+        last_sequence: Option<u64>,
+        cx: &mut Scope,
+    ) -> bool {
         let has_messages = last_sequence.is_some();
         let offered = Stage::Offered { epoch, has_messages };
         match self.stage {

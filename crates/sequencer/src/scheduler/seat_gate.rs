@@ -60,14 +60,24 @@ impl CommitScheduler {
     }
 
     /// Ends the offers for which nobody is left who can be seated, and returns their makers.
-    pub(crate) fn release_seat_offers(&mut self, tree: &Tree, state: &State, now: Now) -> Vec<Origin> {
+    pub(crate) fn release_seat_offers(
+        &mut self,
+        tree: &Tree,
+        state: &State,
+        now: Now,
+    ) -> Vec<Origin> {
         self.seat_offers.release(|offer| {
             self.seatings.can_seat_any(|at, ground| offer.awaits(at, ground), (tree, state), now)
         })
     }
 
     /// A turn for an offer, whose maker may be in backoff only if it `is_last_resort`.
-    pub(super) fn seating_turn(&self, is_last_resort: bool, state: &State, now: Now) -> Option<Move> {
+    pub(super) fn seating_turn(
+        &self,
+        is_last_resort: bool,
+        state: &State,
+        now: Now,
+    ) -> Option<Move> {
         let holder = self.seat_offers.next(|device| {
             let owner = Owner::of(state, device);
             (is_last_resort || !self.turns.is_backing_off(owner, now.instant))

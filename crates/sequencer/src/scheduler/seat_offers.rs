@@ -110,7 +110,8 @@ impl SeatOffers {
         can_seat: impl Fn(Ground) -> bool,
     ) -> bool {
         let offer = self.offers.get(&sender.device);
-        let covering = offer.filter(|it| it.origin == sender && header.sequence <= it.last_sequence);
+        let covering =
+            offer.filter(|it| it.origin == sender && header.sequence <= it.last_sequence);
         if let Some(epoch) = covering.and_then(|it| it.released) {
             return epoch <= header.epoch;
         }
@@ -145,7 +146,9 @@ impl SeatOffers {
         }
         let earlier = self.offers.remove(&origin.device).filter(|it| it.released.is_none());
         let (last_turn, batch, failures) = earlier
-            .map_or((0, TURN_SEATINGS, BTreeMap::new()), |it| (it.last_turn, it.batch, it.failures));
+            .map_or((0, TURN_SEATINGS, BTreeMap::new()), |it| {
+                (it.last_turn, it.batch, it.failures)
+            });
         let offer = Offer {
             origin,
             is_slow: request.slow,

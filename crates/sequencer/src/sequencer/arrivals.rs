@@ -24,7 +24,8 @@ impl Sequencer {
     /// A device's shelf, for a Ready. One that some leader may not know of is shown as empty, so that
     /// the device sends its Stock again and waits for the answer.
     pub(super) fn confirmed_shelf(&self, id: DeviceId, time_ms: u64) -> Shelf {
-        let device = self.state.device(id).filter(|_| self.state.unacknowledged_stock(id).is_none());
+        let device =
+            self.state.device(id).filter(|_| self.state.unacknowledged_stock(id).is_none());
         device.map(|it| it.shelf(time_ms)).unwrap_or_default()
     }
 
@@ -43,7 +44,8 @@ impl Sequencer {
         for shard in 0..self.state.layout.shards() {
             let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { continue };
             let (known, mut confirmed) = (self.state.acknowledged_mark(shard), Vec::new());
-            while let Some(first) = leadership.arrivals.first_entry().filter(|it| it.key().0 <= known)
+            while let Some(first) =
+                leadership.arrivals.first_entry().filter(|it| it.key().0 <= known)
             {
                 confirmed.push(first.remove());
             }
@@ -84,7 +86,8 @@ impl Sequencer {
         let serial = device.certificate.grant.serial;
         // A sibling that shares its invitation adds it by itself.
         let others = account.devices().iter().rev();
-        let others = others.filter(|it| it.ended.is_some() || it.certificate.grant.serial != serial);
+        let others =
+            others.filter(|it| it.ended.is_some() || it.certificate.grant.serial != serial);
         let held = others.flat_map(|it| state.spans(it.id));
         let held = held.map(|span| span.last_record.is_none().then_some(span.group));
         let mut places = vacant.map(Some).chain(held);

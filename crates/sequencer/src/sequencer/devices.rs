@@ -305,7 +305,9 @@ impl Sequencer {
     fn answer(&mut self, to: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
         match request {
             DeviceRequest::List(request) => self.answer_listed(to, *request)?,
-            DeviceRequest::Stock(stock, _) => self.answer_stock(to, !stock.last_resort.is_empty())?,
+            DeviceRequest::Stock(stock, _) => {
+                self.answer_stock(to, !stock.last_resort.is_empty())?
+            }
             DeviceRequest::Claim(Claim { id, device }) => {
                 self.state.active(device)?;
                 let claim = ClaimId { device, claimer: to.device, id };

@@ -223,7 +223,9 @@ impl Sequencer {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
             Some(Kind::ReadGapAnswer(_)) => true,
             Some(Amend(_)) => self.job_quota.has_job(device),
-            Some(Ask(_) | Kind::OfferSeats(_)) => self.job_quota.has_job(device) && self.lacks_tree(group),
+            Some(Ask(_) | Kind::OfferSeats(_)) => {
+                self.job_quota.has_job(device) && self.lacks_tree(group)
+            }
             Some(Post(_) | DatedPost(_)) => {
                 self.job_quota.has_job(device)
                     && self.state.group(group).is_some_and(|it| it.is_halted())

@@ -58,7 +58,11 @@ impl Sequencer {
         Ok(())
     }
 
-    pub(super) fn release_seat_offers(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
+    pub(super) fn release_seat_offers(
+        &mut self,
+        group: GroupId,
+        tree: &Tree,
+    ) -> Result<(), Denial> {
         let now = self.now;
         let (scheduler, state) = self.scheduler_and_state(group)?;
         let released = scheduler.release_seat_offers(tree, state, now);

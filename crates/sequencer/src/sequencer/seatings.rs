@@ -143,8 +143,7 @@ impl Sequencer {
 
     pub(super) fn shard_with_visits(&self) -> Option<ShardId> {
         let mut leaderships = (0..).zip(&self.leaderships);
-        let found =
-            leaderships.find(|(_, it)| it.as_ref().is_some_and(|it| !it.visits.is_empty()));
+        let found = leaderships.find(|(_, it)| it.as_ref().is_some_and(|it| !it.visits.is_empty()));
         found.map(|(shard, _)| shard)
     }
 
@@ -178,7 +177,8 @@ impl Sequencer {
     pub(super) fn finish_visits(&mut self, shard: ShardId, id: GroupId) {
         let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return };
         let (visits, unreviewed) = (&mut leadership.visits, leadership.unreviewed);
-        let needs_review = unreviewed.is_some_and(|it| it <= id) && visits.reviewed_early.insert(id);
+        let needs_review =
+            unreviewed.is_some_and(|it| it <= id) && visits.reviewed_early.insert(id);
         if !needs_review && visits.is_empty() {
             return;
         }
@@ -295,6 +295,7 @@ impl Sequencer {
 /// The accounts whose places in a group may be unsettled, in O(n).
 pub(super) fn may_be_owed_seats(group: &Group, state: &State) -> BTreeSet<AccountId> {
     let ended = |device| state.has_ended(device).then(|| state.person(device)).flatten();
-    let replaced = group.members().filter_map(|it| state.superseded_owner(it).or_else(|| ended(it)));
+    let replaced =
+        group.members().filter_map(|it| state.superseded_owner(it).or_else(|| ended(it)));
     replaced.chain(group.places.may_await_devices()).collect()
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use hawser_protocol::{DeviceId, Terms};
 use hawser_protocol::wire::{Ask, Create, Reason, Request, Stock, notice::Kind};
+use hawser_protocol::{DeviceId, Terms};
 use hawser_sequencer::{DirectoryKeys, Layout, Now, Origin, Output, Route, Sequencer, Stream};
 
 use crate::dock::Dock;

@@ -20,12 +20,15 @@ impl Writing {
         let is_due = |phone: &usize| {
             let device = &world.phones[*phone].device;
             let serial = |it: &Device| it.identity().certificate().grant.serial;
-            let mut siblings = world.phones.iter().enumerate().filter(|(at, it)| {
-                at != phone && it.device.account() == device.account()
-            });
+            let mut siblings = world
+                .phones
+                .iter()
+                .enumerate()
+                .filter(|(at, it)| at != phone && it.device.account() == device.account());
             // A device that it has linked shares its serial, and comes after it.
             let is_newest = siblings.all(|(at, it)| {
-                serial(&it.device) < serial(device) || (serial(&it.device) == serial(device) && at > *phone)
+                serial(&it.device) < serial(device)
+                    || (serial(&it.device) == serial(device) && at > *phone)
             });
             is_newest
                 && is_stocked(world, *phone)

@@ -86,7 +86,9 @@ impl Session {
             Ok(())
         };
         self.wait(TIMEOUT, seated).await.unwrap_or_else(|| {
-            eprintln!("hawser: some new members have yet to be seated, and wait for the next command");
+            eprintln!(
+                "hawser: some new members have yet to be seated, and wait for the next command"
+            );
             Ok(())
         })
     }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use hawser_client::{Event, GroupEvent, Intent};
+use hawser_client::{Event, GroupEvent, Intent, Wait};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Invitation, Request, notice, record::Body, request::Kind};
 
@@ -59,7 +59,9 @@ fn heard_on_return(world: &mut World, phone: usize, group: GroupId) -> Vec<Strin
 /// How many Posts and offers have been made since this was last asked.
 fn take_counts(world: &mut World) -> (usize, usize) {
     let requests = std::mem::take(&mut world.requests);
-    let count = |test: fn(&Kind) -> bool| requests.iter().flat_map(|it| &it.1.kind).filter(|it| test(it)).count();
+    let count = |test: fn(&Kind) -> bool| {
+        requests.iter().flat_map(|it| &it.1.kind).filter(|it| test(it)).count()
+    };
     let posts = count(|it| matches!(it, Kind::Post(_) | Kind::PackedPost(_)));
     (posts, count(|it| matches!(it, Kind::OfferSeats(_))))
 }
@@ -92,6 +94,20 @@ fn the_gate_keeps_out_a_message_whose_sender_had_no_hint_even_under_a_new_leader
     for worker in workers {
         assert_eq!(heard_on_return(&mut world, worker, group), ["one", "two"]);
     }
+}
+
+#[test]
+fn a_message_says_that_it_waits_for_seats_and_is_not_encrypted_meanwhile() {
+    let (mut world, group, workers) = enrolled_unseen(1);
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::Commit(_))).then(Vec::new));
+    let id = world.send(0, group, "patient");
+    world.go_online(0);
+    world.run(120_000);
+    let view = world.view(0, group);
+    assert!(view.wait(id) == Some(Wait::Seating) && view.can_cancel(id));
+    world.intercept = Box::new(|_| None);
+    world.settle();
+    assert_eq!(heard_on_return(&mut world, workers[0], group), ["patient"]);
 }
 
 #[test]
