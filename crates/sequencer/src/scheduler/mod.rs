@@ -4,6 +4,7 @@ mod additions;
 mod attempts;
 mod backoff;
 mod bucket;
+mod chores;
 pub(crate) mod commit_check;
 mod cooldown;
 mod early_turns;
@@ -55,8 +56,8 @@ use self::repair::Repair;
 pub(crate) use self::reseat_packages::ReseatPackages;
 use self::seat_offers::SeatOffers;
 pub(crate) use self::seat_offers::TurnEnd;
+use self::seatings::Seatings;
 pub(crate) use self::seatings::{Ground, Seating};
-use self::seatings::{Seatings, may_add};
 use self::starved_senders::{Left, StarvedSenders};
 use self::suspended_proposals::SuspendedProposals;
 pub(crate) use self::tree_search::TreeSearch;
@@ -232,35 +233,6 @@ impl CommitScheduler {
         let wait = next.waking_by(self.additions.due()).waking_by(paused_until);
         let spare = spare.or_else(standby);
         spare.or_else(|| self.seating_turn(true, state, time).filter(|_| !removing)).unwrap_or(wait)
-    }
-
-    /// What can be done for a group in which nobody is waiting to commit.
-    fn chore(&mut self, tree: &Tree, state: &State, time: Now) -> Move {
-        if let Some(next) = self.seating_turn(false, state, time) {
-            return next;
-        }
-        let (now, suspended) = (time.instant, self.suspended(state, time.wall_ms));
-        let reliable = |device| {
-            let owner = Owner::of(state, device);
-            !self.turns.is_backing_off(owner, now)
-                && !suspended.contains(&owner)
-                && self.pacing.wait(owner, now).is_none()
-        };
-        let able = |device, it: &Addition| can_add(device, it, &self.tip, tree) && reliable(device);
-        let until = match self.suspended_proposals.next(|it| reliable(it.device), now) {
-            Move::Wait(until) => until,
-            next => return next,
-        };
-        let next =
-            self.seatings.next(reliable, |it| may_add(it, &self.tip, state), (tree, state), time);
-        let until = match next.waking_by(until) {
-            Move::Wait(until) => until,
-            next => return next,
-        };
-        match self.additions.next(able, now).waking_by(until) {
-            Move::Wait(until) => self.repair.next(tree, reliable, now).waking_by(until),
-            next => next,
-        }
     }
 
     /// Keeps a removal that has been checked, unless it is out of proportion to what it does.
@@ -507,7 +479,9 @@ impl CommitScheduler {
         }
         if culprits.is_empty() && !overtaken {
             self.turns.refused(committer, &denial, now.instant);
-            self.seat_offers.end_turn(origin.device, TurnEnd::Refused);
+            if denial.reason.is_final() {
+                self.seat_offers.end_turn(origin.device, TurnEnd::Refused);
+            }
             return denial;
         }
         self.turns.excused(committer);

@@ -4,7 +4,7 @@
 //! [acknowledged](crate::state::State::acknowledged_mark) them. So no message that is written after
 //! that can reach a leader which does not know that the device is due.
 
-use hawser_protocol::limits::AWAITED_GROUPS;
+use hawser_protocol::limits::{AWAITED_GROUPS, FREE_LIST_ENTRIES};
 use hawser_protocol::wire::{Awaited, AwaitedGroup, Shelf};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
@@ -64,11 +64,13 @@ impl Sequencer {
     }
 
     /// Tells a device which groups it waits for, if there are any. Seats take them off its list.
-    pub(super) fn tell_awaited(&mut self, to: Origin) {
+    /// Returns the most work that this can have taken.
+    pub(super) fn tell_awaited(&mut self, to: Origin) -> usize {
         let awaited = self.awaited_by(to.device, self.now.wall_ms);
         if awaited != Awaited::default() {
             self.notify(to, awaited);
         }
+        AWAITED_GROUPS
     }
 
     /// The groups in which a device is owed a seat, as far as this node has applied.
@@ -77,8 +79,9 @@ impl Sequencer {
         let Some(owner) = state.person(id) else { return Awaited::default() };
         let shards = (0..state.layout.shards()).map(|shard| &state.shard(shard).roll_index);
         let mut vacant = shards.flat_map(|it| it.vacancies(owner, GroupId::default())).peekable();
-        // Its invitation and its enrolment are all that most accounts have.
-        if vacant.peek().is_none() && state.directory(owner).entries(owner).len() <= 2 {
+        // Most lists have just an invitation and an enrolment. A very long one is too slow to read for this.
+        let entries = state.directory(owner).entries(owner).len() as u64;
+        if (entries <= 2 && vacant.peek().is_none()) || entries > FREE_LIST_ENTRIES {
             return Awaited::default();
         }
         let account = state.account(owner);

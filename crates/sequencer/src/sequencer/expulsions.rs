@@ -184,7 +184,10 @@ impl Sequencer {
             work += visited;
             if wait.next.is_none() {
                 for to in wait.revokers {
-                    self.tell_awaited(to);
+                    // A device that has no seat may just have revoked the one that would have added it.
+                    if self.state.spans(to.device).next().is_none() {
+                        work += self.tell_awaited(to);
+                    }
                     self.notify(to, Revoked { device });
                 }
                 continue;
