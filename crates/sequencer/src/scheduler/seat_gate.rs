@@ -9,7 +9,7 @@ use hawser_protocol::{DeviceId, PostHeader};
 
 use super::CommitScheduler;
 use super::moves::{Move, Task};
-use super::seatings::{Ground, may_add};
+use super::seatings::{Ground, Selection, may_add};
 use crate::origin::{Now, Origin};
 use crate::owner::{Candidate, Owner};
 use crate::room::Room;

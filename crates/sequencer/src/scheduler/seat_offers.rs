@@ -13,12 +13,9 @@ use std::ops::Range;
 use hawser_protocol::wire::OfferSeats;
 use hawser_protocol::{DeviceId, PostHeader};
 
-use super::seatings::{Ground, Seatings, TURN_SEATINGS};
+use super::seatings::{Ground, Seatings, Selection, TURN_SEATINGS, Ticket};
 use crate::origin::Origin;
 use crate::state::Group;
-
-/// The order in which devices have become due, to one leader.
-pub(super) type Ticket = u64;
 
 /// A member that has failed so often to seat a device no longer waits for it.
 const FAILURES: u8 = 2;
@@ -64,19 +61,19 @@ pub(crate) enum TurnEnd {
     Refused,
 }
 
-impl Offer {
-    pub(super) fn awaits(&self, ticket: Ticket, ground: Ground) -> bool {
+impl Selection for Offer {
+    fn awaits(&self, ticket: Ticket, ground: Ground) -> bool {
         self.tickets.contains(&ticket)
             && self.empty_turns < FAILURES
             && (self.may_add || ground == Ground::Due)
             && !self.has_given_up(ticket)
     }
 
-    pub(super) fn has_given_up(&self, ticket: Ticket) -> bool {
+    fn has_given_up(&self, ticket: Ticket) -> bool {
         self.failures.get(&ticket).is_some_and(|count| *count >= FAILURES)
     }
 
-    pub(super) fn batch(&self) -> usize {
+    fn batch(&self) -> usize {
         self.batch
     }
 }

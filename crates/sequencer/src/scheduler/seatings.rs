@@ -1,7 +1,7 @@
 //! New devices of people on a group's roll, which wait for any member to add them.
 //!
 //! They ride on the next turn, whoever holds it. If nobody wants one, a member that has
-//! [offered](super::seat_offers) is invited, or else the nodes are asked who is online.
+//! offered is invited, or else the nodes are asked who is online.
 //! One whose invitation the roll calls spent waits for a member that may add anybody.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,6 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use super::moves::{Move, Task};
 use super::search::{Found, Search};
-use super::seat_offers::{Offer, Ticket};
 use crate::origin::{Now, Origin};
 use crate::places::{Place, PlaceUpdates};
 use crate::room::Room;
@@ -29,6 +28,17 @@ const EAGER_SPAN: Duration = Duration::from_secs(60 * 60);
 const EAGER_GAP: Duration = Duration::from_secs(7);
 /// The least time before the nodes are told again that a device is due.
 const ANNOUNCEMENT_GAP: Duration = Duration::from_secs(5);
+
+/// The order in which devices have become due, to one leader.
+pub(super) type Ticket = u64;
+
+/// Which devices a member has offered to seat.
+pub(super) trait Selection {
+    fn awaits(&self, ticket: Ticket, ground: Ground) -> bool;
+    fn has_given_up(&self, ticket: Ticket) -> bool;
+    /// The most for one turn.
+    fn batch(&self) -> usize;
+}
 
 /// By account and serial, since seating a device spends every lower serial.
 type Devices = BTreeMap<(AccountId, u64, DeviceId), (Ticket, Seating)>;
@@ -161,14 +171,14 @@ impl Seatings {
     /// their own, and hold up no removal.
     pub(super) fn hand(
         &mut self,
-        (task, may_add, offer): (Task, bool, Option<&Offer>),
+        (task, may_add, offer): (Task, bool, Option<&impl Selection>),
         is_striking: impl Fn(AccountId) -> bool,
         room: &mut Room,
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> Vec<(Ticket, Seating)> {
         let (mut chosen, mut stale, mut last) = (Vec::new(), Vec::new(), None);
-        let most = offer.map_or(TURN_SEATINGS, Offer::batch);
+        let most = offer.map_or(TURN_SEATINGS, Selection::batch);
         let most = if self.handed && task != Task::Add { 0 } else { most };
         // A person's devices go together, since seating one spends the lower serials.
         let people = offer.map(|offer| {

@@ -1,5 +1,7 @@
 //! No message passes by a device that was due a seat when the message was written.
 
+use std::cmp::Ordering;
+
 use hawser_client::{Device, GroupEvent};
 use hawser_protocol::GroupId;
 
@@ -25,11 +27,18 @@ impl Writing {
                 .iter()
                 .enumerate()
                 .filter(|(at, it)| at != phone && it.device.account() == device.account());
-            // A device that it has linked shares its serial, and comes after it.
-            let is_newest = siblings.all(|(at, it)| {
-                serial(&it.device) < serial(device)
-                    || (serial(&it.device) == serial(device) && at > *phone)
-            });
+            let has_sat = |it: &Device| {
+                view.is_some_and(|view| view.member(it.id()).is_some())
+                    || world.ledger.has_seat(group, it.id())
+                    || world.ledger.has_lost_seat(group, it.id())
+            };
+            // Of the devices that share a serial only the first is due, and only until one has had a seat.
+            let is_newest =
+                siblings.all(|(at, it)| match serial(&it.device).cmp(&serial(device)) {
+                    Ordering::Less => true,
+                    Ordering::Equal => at > *phone && !has_sat(&it.device),
+                    Ordering::Greater => false,
+                });
             is_newest
                 && is_stocked(world, *phone)
                 && view.is_some_and(|it| {
