@@ -10,8 +10,8 @@ export function Awaited({ groups }: { groups: Overview["awaited"] }) {
       <p className="banner">
         <Clock size={18} />
         <span>
-          <strong>Waiting to join {count(groups.length, "group")}.</strong> Each opens, and
-          shows its name, when one of its members next connects.
+          <strong>Waiting to join {count(groups.length, "group")}.</strong> Each opens, and shows
+          its name, when one of its members next connects.
         </span>
       </p>
       {groups.map(({ id, adder }) => (

@@ -23,11 +23,15 @@ pub(crate) fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &
 pub(crate) fn copy_and_launch(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
     nodes.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
     for &node in nodes {
-        let [from, to] = [from, to].map(|name| fleet.path(node, name));
-        _ = fs::remove_dir_all(&to);
-        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        copy(fleet, node, from, to);
         fleet.launch(node);
     }
+}
+
+fn copy(fleet: &Fleet, node: usize, from: &str, to: &str) {
+    let [from, to] = [from, to].map(|name| fleet.path(node, name));
+    _ = fs::remove_dir_all(&to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 fn alarms(member: &Member, group: &str) -> Vec<String> {
@@ -72,7 +76,7 @@ fn restoring_every_relay_alarms_the_devices_that_are_ahead_and_the_operator() {
     assert_alarmed_once(&ada, "Quay");
     assert_operator_is_told(&fleet);
     // Chidi missed what was lost, and takes the log past Bram's cursor before Bram connects.
-    (0..3).for_each(|_| drop(chidi.ok(&["send", "Quay", "on another branch"])));
+    (0..3).for_each(|_| drop(chidi.ok(&["send", &chidi.id("Quay"), "on another branch"])));
     assert_alarmed_once(&bram, "Quay");
     assert_eq!(said(&bram.ok(&["read", "Quay", "--all"])), ["ada: kept", "ada: lost"]);
     ada.fails(&["--timeout=1s", "send", "Quay", "held"], 4, "not confirmed");
@@ -101,7 +105,7 @@ fn a_rolled_back_group_resumes_when_the_newer_disks_are_put_back() {
     // The relays do not even know of the group.
     assert_alarmed_once(&bram, "Quay");
     assert_operator_is_told(&fleet);
-    bram.fails(&["--timeout=1s", "send", "Quay", "two"], 4, "not confirmed");
+    bram.fails(&["--timeout=1s", "send", &bram.id("Quay"), "two"], 4, "not confirmed");
 
     copy_folders(&mut fleet, &NODES, "newer", "data");
     bram.ok(&["send", "Quay", "three"]);
@@ -249,7 +253,7 @@ fn a_lost_removal() -> (Fleet, Member, Member) {
     let mut fleet = Fleet::start(3, ATTENDED);
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram"]);
-    bram.ok(&["send", "Quay", "hello"]);
+    bram.ok(&["send", &bram.id("Quay"), "hello"]);
     copy_folders(&mut fleet, &NODES, "data", "backup");
     ada.ok(&["create", "Lost"]);
     ada.ok(&["remove", "Quay", "bram"]);
@@ -298,4 +302,28 @@ fn a_relay_that_is_put_back_from_a_lost_period_rejoins_with_the_clusters_history
     assert!(fleet.path(2, "data/log/damaged/diverged-1/archive").exists(), "{}", fleet.log(2));
     fleet.end(0, "KILL");
     bram.expect("Quay", &sent.map(|text| format!("ada: {text}")));
+}
+
+#[test]
+fn such_a_relay_starts_again_although_its_program_has_been_replaced() {
+    let mut fleet = Fleet::start(3, ATTENDED);
+    let ada = Member::enrol(&fleet, "ada", 0);
+    copy_folders(&mut fleet, &NODES, "data", "monday");
+    ada.ok(&["create", "Lost"]);
+    copy_folders(&mut fleet, &NODES, "data", "tuesday");
+    copy_folders(&mut fleet, &NODES, "monday", "data");
+    Member::enrol(&fleet, "bram", 0).ok(&["create", "Quay"]);
+
+    // It cannot find out that it has diverged until the others answer.
+    [0, 1].into_iter().for_each(|node| fleet.signal(node, "STOP"));
+    fleet.end(2, "KILL");
+    copy(&fleet, 2, "tuesday", "data");
+    let program = fleet.path(2, "hawser").display().to_string();
+    fleet.launch_after(2, &format!("cp \"$0\" {program} && exec {program} relay --config \"$1\""));
+    eventually("its start", || fleet.get(2, "/healthz"));
+    fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink(crate::fleet::HAWSER, &program).unwrap();
+    [0, 1].into_iter().for_each(|node| fleet.signal(node, "CONT"));
+    fleet.await_resumed(2);
+    assert!(fleet.path(2, "data/log/damaged/diverged-1/archive").exists(), "{}", fleet.log(2));
 }
