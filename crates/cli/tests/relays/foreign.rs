@@ -124,7 +124,7 @@ fn enrol(
     let credential =
         Certificate { device_key: <_>::default(), ..certificate.clone() }.encode_to_vec();
     let greeted = line.greet_with(|challenge| Hello {
-        version: 5,
+        version: 6,
         certificate: certificate.encode_to_vec().into(),
         proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),
         credit: 1 << 30,
