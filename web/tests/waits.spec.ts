@@ -42,18 +42,17 @@ test("a message says that it waits for a connection, the daily check, and a chan
 }) => {
   const { ada, said } = await begin(harbor, await phone());
   const withholdOnly = (kinds: number[]) =>
-    ada.offline(() =>
-      deviceWorker(ada.page).evaluate((withheld) => void Object.assign(self, { withheld }), kinds),
-    );
+    deviceWorker(ada.page).evaluate((withheld) => void Object.assign(self, { withheld }), kinds);
   await ada.say("Before");
   await ada.reads(["Before"]);
-  await ada.offline(async () => {
-    // After a reload a browser cannot tell that it is no copy.
-    await ada.page.reload();
-    await ada.say("Berth 4");
-    await ada.sees("Waiting for a connection");
-    await deviceWorker(ada.page).evaluate(withhold, [COLLECT, TURN, FOUND]);
-  });
+  await ada.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await ada.page.context().setOffline(true);
+  // After a reload a browser cannot tell that it is no copy.
+  await ada.page.reload();
+  await ada.say("Berth 4");
+  await ada.sees("Waiting for a connection");
+  await deviceWorker(ada.page).evaluate(withhold, [COLLECT, TURN, FOUND]);
+  await ada.page.context().setOffline(false);
   await ada.sees("Waiting until the relays say that no member is revoked");
   await withholdOnly([COLLECT, TURN]);
   await ada.sees("Waiting until this device has changed its key");

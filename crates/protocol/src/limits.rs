@@ -62,8 +62,8 @@ pub const ROLL_ENTRIES_PER_LEAF: usize = 6;
 pub const ROLL_ENTRIES: usize = SPARE_ROLL_ENTRIES + ROLL_ENTRIES_PER_LEAF * GROUP_MEMBERS;
 const _: () = assert!(ROLL_ENTRIES <= hawser_mls::AppData::ENTRIES);
 
-/// The longest reaction. Members ignore a longer one.
-pub const EMOJI_BYTES: usize = 32;
+/// The longest reaction. Members ignore a longer one. Unicode's longest emoji take 35 bytes.
+pub const EMOJI_BYTES: usize = 64;
 
 /// The most bytes in a leaf besides its certificate. Hawser's own have about 200.
 pub const LEAF_OVERHEAD_BYTES: usize = 384;
@@ -212,3 +212,6 @@ pub const PERSON_UPLOADS: usize = 8;
 pub const THUMBNAIL_BYTES: usize = 16 << 10;
 /// No record is smaller than this, so their number alone can show that a backlog is long.
 pub const LEAST_RECORD_BYTES: u64 = 128;
+
+/// The most groups in an Awaited.
+pub const AWAITED_GROUPS: usize = 1024;

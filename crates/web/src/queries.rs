@@ -58,6 +58,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "erasures": phone.erasures,
         "displayName": device.device_list().display_name(),
         "passedOver": device.is_passed_over() && !phone.notes.knows_passed_over,
+        "awaited": device.awaited_groups().groups.iter().map(|it| json!({ "id": it.group.to_string(), "adder": it.adder })).collect::<Value>(),
         "nameRefusal": phone.notes.name_refusal,
         "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
         "blocks": device.blocks().iter().map(rows::block).collect::<Value>(),
@@ -150,6 +151,7 @@ pub(crate) fn timeline(
     let queued = Queued::of(&phone.device, group);
     let shown = items.iter().zip(quoted).map(|(item, quoted)| {
         let mut row = rows::row(item, quoted, &queued, phone.device.person());
+        phone.mark_mentions(group, item, &mut row);
         row["progress"] = json!(phone.fetch_progress(item.position));
         row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
         if item.said().is_none()
@@ -177,6 +179,7 @@ fn unsent(phone: &Phone, group: GroupId) -> Value {
             Some(json!({
                 "id": id,
                 "text": payload.as_text(),
+                "mentions": phone.mention_spans(group, payload.as_text().unwrap_or_default(), &payload.not_mentioned),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
                 "wait": waits[&id].map(|it| it.to_string()),

@@ -8,6 +8,7 @@ use hawser_client::{Announcement, Device, GroupView, Peer, Person, Status};
 use hawser_protocol::DeviceId;
 use serde_json::json;
 
+use super::awaited;
 use super::json as shape;
 use super::session::{Session, queued};
 use super::text::{count, line, short, table, time};
@@ -377,6 +378,8 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     object["waits"] = (waits.iter())
         .map(|(group, _, wait)| json!({ "group": group.to_string(), "wait": wait.name() }))
         .collect();
+    let awaited = client.inspect(awaited::of).await?;
+    object["awaited_groups"] = awaited::json(&awaited);
     let mut text = format!(
         "You are {} in {}, on device {}.\n{}. {}.",
         line(&me.person),
@@ -389,5 +392,6 @@ pub(super) async fn status(session: &Session) -> Result<()> {
         waits.iter().map(|(_, title, wait)| format!("\nA message to \"{title}\" waits {wait}.")),
     );
     session.say(object, text)?;
+    awaited::describe(&awaited).map(|text| session.options.say_aside(text)).transpose()?;
     reached
 }

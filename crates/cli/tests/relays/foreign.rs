@@ -49,8 +49,8 @@ fn an_mls_rs_member_joins_talks_commits_and_agrees() {
     assert_eq!(rusty.next_message(), "ada: can you read this?");
     rusty.say("loud and clear");
 
-    bram.ok(&["rotate", "Quay"]);
-    bram.ok(&["send", "Quay", "and with my new key?"]);
+    bram.ok(&["rotate", &bram.id("Quay")]);
+    bram.ok(&["send", &bram.id("Quay"), "and with my new key?"]);
     assert_eq!(rusty.next_message(), "bram: and with my new key?");
     rusty.rotate();
     rusty.say("and with mine");
@@ -124,7 +124,7 @@ fn enrol(
     let credential =
         Certificate { device_key: <_>::default(), ..certificate.clone() }.encode_to_vec();
     let greeted = line.greet_with(|challenge| Hello {
-        version: 5,
+        version: 6,
         certificate: certificate.encode_to_vec().into(),
         proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),
         credit: 1 << 30,

@@ -83,6 +83,7 @@ impl Group {
             has_departing_member: !self.departing.is_empty(),
             first_change: self.intents.first_hold(),
             is_checking_members: self.awaits_attestation(),
+            is_seating: self.seating.is_under_way(),
             right: self.right(device),
             may_lose_right: self.is_restricting_posts(device.id),
         }

@@ -2,6 +2,7 @@
 
 mod changing_phones;
 mod owed_seats;
+mod seating_first;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};

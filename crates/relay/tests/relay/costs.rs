@@ -16,10 +16,10 @@ use hawser_protocol::limits::{
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
     Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
-    Enter, Federation, Fetch, Follow, GapNote, Hold, Lookup, Message, MessageBody, Need, Offers,
-    Ping, PlaceCursor, Post, PostGapNote, Propose, PushCursor, PushReport, PushSubscription,
-    ReadGapAnswer, ReadRange, Record, Request, Resume, Sleep, Stock, Unfollow, Upload,
-    record::Body, request::Kind,
+    Enter, Federation, Fetch, Follow, GapNote, Hold, Lookup, Message, MessageBody, Need,
+    OfferSeats, Offers, Ping, PlaceCursor, Post, PostGapNote, Propose, PushCursor, PushReport,
+    PushSubscription, ReadGapAnswer, ReadRange, Record, Request, Resume, Sleep, Stock, Unfollow,
+    Upload, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -90,6 +90,9 @@ fn costliest(
             ("PostGapNote", 8, PostGapNote { group, note }.into())
         }
         Kind::ReadGapAnswer(_) => ("ReadGapAnswer", MANY, ReadGapAnswer { group, next: 0 }.into()),
+        Kind::OfferSeats(_) => {
+            ("OfferSeats", MANY, OfferSeats { group, last_sequence: id + 1, slow: false }.into())
+        }
         Kind::Ask(_) => {
             let others =
                 eve[..SPARE].iter().filter(|it| it.device() != me.device()).take(ASK_REMOVALS);

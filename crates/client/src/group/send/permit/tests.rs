@@ -18,7 +18,7 @@ const CLASSES: [Class; 7] = [
 type Rule = (fn(&mut SendFacts), Wait, &'static str);
 
 /// Each fact, the reason that it gives, and an `x` for each class that it stops.
-const RULES: [Rule; 17] = [
+const RULES: [Rule; 18] = [
     (|it| it.has_revoked_member = true, Wait::Revocation, "xxx...."),
     (|it| it.has_departing_member = true, Wait::Removal, "xxx...."),
     (|it| it.first_change = Some((5, Hold::Removal)), Wait::Removal, "xxx...."),
@@ -33,6 +33,7 @@ const RULES: [Rule; 17] = [
     (|it| it.lacks_keys = true, Wait::NoKeys, "xxxxxxx"),
     (|it| it.has_backlog = true, Wait::Backlog, "xxxxxxx"),
     (|it| it.is_checking_members = true, Wait::MemberCheck, "xxx...."),
+    (|it| it.is_seating = true, Wait::Seating, "xx....."),
     (|it| it.may_lose_right = true, Wait::Succession, "xx....."),
     (|it| it.right = Right::Undecided, Wait::Succession, "xx.xx.."),
     (|it| it.may_be_copy = true, Wait::KeyUpdate, "xxxxxxx"),
