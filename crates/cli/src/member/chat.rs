@@ -179,7 +179,7 @@ impl Chat<'_> {
     }
 
     async fn send(&mut self, words: &str) -> Result<()> {
-        let (session, group, client) = (self.session, self.group, &self.session.client);
+        let (group, client) = (self.group, &self.session.client);
         if words.is_empty() {
             return Ok(());
         }
