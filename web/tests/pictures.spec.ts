@@ -62,7 +62,7 @@ test("a picture keeps its detail, transparency and movement, and loses its metad
     await attach(ada, { [name]: original });
     await ada.say(name);
     await expect(ada.saved().last()).toHaveText(name);
-    const { record } = (await eve(["read", GROUP, "--all"])).at(-1);
+    const { record } = (await eve(["read", GROUP, "--all"])).findLast((it) => it.file);
     await eve(["save", GROUP, `${record}`, `${harbor.dir}/${name}`]);
     const got = readFileSync(`${harbor.dir}/${name}`);
     const seen = await page.evaluate(inspect, [got.toString("base64"), type]).catch(String);
