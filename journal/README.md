@@ -47,6 +47,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
+- [The gate keeps a message out until whoever is due has a seat](decisions/seating-comes-before-sending.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](decisions/removals-cover-siblings.md)
@@ -301,7 +302,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md) (not reached)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md) (not reached)
-- [EE5: A stranger's group stands in for one that no device of hers has seen](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
@@ -421,6 +421,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
 - [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
+- [EE5: A name picked a stranger's group](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md)
+- [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
+- [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE6: A blocked person's second addition erased an earlier request](bugs/ee6-a-second-addition-erased-a-request.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
@@ -485,6 +488,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GC8: One empty disk dated all to 1970](bugs/gc8-one-empty-disk-dated-all-to-1970.md)
 - [GD2: A phone that was switched off kept an earlier invitation's device out](bugs/gd2-a-phone-that-was-off-kept-another-out.md)
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
+- [WF1: A sender wrote before it seated people who had enrolled](bugs/wf1-a-sender-wrote-before-it-seated.md)
+- [WF6: A linked device got no groups if its parent was revoked first](bugs/wf6-a-linked-device-outlived-its-parent-unseated.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
 - [GE5, GE3: A member forgot a true revocation after a restore](bugs/ge5-a-member-forgot-a-true-revocation.md)

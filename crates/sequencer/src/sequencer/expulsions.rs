@@ -183,7 +183,13 @@ impl Sequencer {
             });
             work += visited;
             if wait.next.is_none() {
-                wait.revokers.into_iter().for_each(|to| self.notify(to, Revoked { device }));
+                for to in wait.revokers {
+                    // A device that has no seat may just have revoked the one that would have added it.
+                    if self.state.spans(to.device).next().is_none() {
+                        work += self.tell_awaited(to);
+                    }
+                    self.notify(to, Revoked { device });
+                }
                 continue;
             }
             self.revokers.waits.push_back(wait);
