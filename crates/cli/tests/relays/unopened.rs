@@ -12,7 +12,8 @@ fn scene() -> (Fleet, Member, String) {
     bram.ok(&["create", "Quay", "ada"]);
     let path = fleet.dir.path().join("plan.txt");
     std::fs::write(&path, "berth 4").unwrap();
-    let sent = ada.ok(&["attach", "Quay", "--disappear=1h", path.to_str().unwrap(), "the plan"]);
+    let sent =
+        ada.ok(&["attach", &ada.id("Quay"), "--disappear=1h", path.to_str().unwrap(), "the plan"]);
     bram.ok(&["groups"]);
     (fleet, bram, sent[0]["record"].to_string())
 }

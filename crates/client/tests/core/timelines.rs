@@ -407,7 +407,12 @@ fn a_reaction_to_a_delayed_message_counts_as_it_does_for_others() {
     // A field that this version does not know makes it long.
     let padded = [&Payload::reaction(record, "+").to_bytes()[..], &[0x7a, 100], &[0; 100]].concat();
     world.phones[3].device.send(group, padded.into(), world.now_ms).unwrap();
-    say(&mut world, 3, group, Payload::reaction(record, "-".repeat(33)));
+    say(
+        &mut world,
+        3,
+        group,
+        Payload::reaction(record, "-".repeat(hawser_protocol::limits::EMOJI_BYTES + 1)),
+    );
     come_back(&mut world, [0]);
     for phone in [0, 2] {
         assert_eq!(shown(&world, phone, group, record).1, ["+"], "phone {phone}");

@@ -102,7 +102,7 @@ fn a_workload_whose_group_begins_or_grows_too_large_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("large.toml");
         let text = format!(
-            "duration_s = 10\n[cluster]\nnodes = [1, 1, 1]\n[population]\ndevices = 21000\ngroups = 0\n\
+            "seed = 1\nduration_s = 10\n[cluster]\nnodes = [1, 1, 1]\n[population]\ndevices = 21000\ngroups = 0\n\
              [traffic]\nrate = 0\n[[group]]\nname = 'hall'\nsize = {size}\n\
              [[event]]\nat_s = 1\nkind = 'join'\ngroup = 'hall'\ncount = 20\n"
         );

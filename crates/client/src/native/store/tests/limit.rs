@@ -142,6 +142,7 @@ fn the_last_copy_of_a_file_outlasts_older_messages() {
 fn a_file_is_not_to_be_had_once_its_time_is_up() {
     let ((_dir, mut store), [group, _]) = (new_store(), GROUPS);
     append(&mut store, file_at(group, 1, b"plan", 2), 0);
+    store.keep_copy(1, 0, b"plan").unwrap();
     store.mark_shown(group, [1..=1], 0).unwrap();
     assert!(store.attachment(1, 1999.into()).is_ok());
     assert!(matches!(store.attachment(1, 2000.into()), Err(Error::NoFile)));
