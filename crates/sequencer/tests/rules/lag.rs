@@ -284,3 +284,20 @@ fn a_new_leader_that_lags_behind_confirmed_key_packages_takes_no_message() {
     cluster.request(dock.id(1), post);
     assert_eq!(cluster.refusal(), Some(Reason::Seating));
 }
+
+#[test]
+fn a_crowds_first_key_packages_share_their_acknowledgements() {
+    let mut dock = Dock::open(2);
+    let crowd = [(); 40].map(|()| dock.enrol());
+    dock.node.host.stalled = true;
+    for phone in crowd {
+        let package = dock.phones[phone].key_package(dock.node.host.now.wall_ms);
+        let last_resort = package.key_package().to_bytes().into();
+        dock.node.request(dock.id(phone), Stock { batch: 1, one_time: Vec::new(), last_resort });
+    }
+    let entries = std::iter::from_fn(|| dock.node.commit_one().then_some(())).count();
+    assert_eq!(entries, crowd.len() + 2);
+    for phone in crowd {
+        assert!(matches!(dock.node.notices(dock.id(phone))[..], [Kind::Shelf(_)]));
+    }
+}
