@@ -34,6 +34,16 @@ The other choice was a barrier through every log before a message, which would p
 
 Visits to places are still made in slices. A message forces those that are queued for its own group. The latest epoch that seated anybody is found again from the places after a failover.
 
+## On real relays
+
+Three relays, a roster for one group, and everybody enrols while the clerk is offline. She then runs `send`. One run each, on a machine whose load was 50 to 150, so the times show little.
+
+| Program | Workers | `send` took | Seating commits before the message | Got it |
+|---|---|---|---|---|
+| `f1688e7b` | 200 | 0.8 s | 0 | 0 |
+| With the gate, a debug build | 200 | 3.8 s | 2 | 200 |
+| The same | 1,000 | 6.8 s | 8 | Not read back |
+
 ## Wrong guesses
 
 - **That a sender past half of its quota could be excused,** as it is from other chores. That is a silent miss for just the clerk who has been busiest. It now pays. A member who keeps making people due can therefore use up
