@@ -14,6 +14,7 @@ mod answers;
 mod blocking;
 mod chunks;
 mod forgeries;
+mod histories;
 mod overdue;
 mod returns;
 mod unseen;
