@@ -38,8 +38,8 @@ export interface Overview {
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
   announcements: { device: string | null }[];
-  /** Each is a person who is blocked, or one request of theirs that was declined. */
-  blocks: { account: string; person: string; declined: boolean }[];
+  /** The people who are blocked. */
+  blocks: { account: string; person: string }[];
   /** Whether the user wants notifications, once they have said. */
   notifying: boolean | null;
   /** What messages and copies of files take, and may take. */
@@ -369,6 +369,7 @@ export interface Commands {
   confirm(_: In<{ number: number }>): void;
   accept(_: In): void;
   decline(_: In): void;
+  declineFrom(_: { account: string }): void;
   block(_: { account: string; person: string }): void;
   unblock(_: { account: string }): void;
   retry(_: In): void;

@@ -53,7 +53,7 @@ test("an admin deletes another's message, and a member cannot", async ({ harbor,
   await expect.poll(() => eve(["search", "Quay", "Buy"])).toEqual([]);
 });
 
-test("a blocked person's groups do not show until they are unblocked", async ({
+test("a blocked person is refused until unblocked, and their requests stay until declined", async ({
   harbor,
   phone,
 }) => {
@@ -65,14 +65,15 @@ test("a blocked person's groups do not show until they are unblocked", async ({
   await bram.sees("You were added by");
   await bram.tap("Block");
   await bram.tap("Block them");
+  await bram.sees("whom you have blocked");
+  await eve(["create", "More prizes"]);
+  // The relays have the block once they refuse her.
+  await expect(async () => {
+    await expect(eve(["create", "Prizes again", "bram"])).rejects.toThrow("has blocked you");
+  }).toPass();
+  await bram.tap("Decline all");
+  await bram.tap("Decline them");
   await bram.page.waitForURL(/#\/$/);
-  await eve(["create", "More prizes", "bram"]);
-  await expect
-    .poll(async () => {
-      await eve(["send", "More prizes", "Hello?"]);
-      return (await eve(["show", "More prizes"]))[0].devices;
-    })
-    .toBe(1);
   await expect(bram.page.getByRole("link", { name: "prizes" })).toHaveCount(0);
 
   await bram.visit("You and your devices", "Blocked people");
@@ -85,4 +86,27 @@ test("a blocked person's groups do not show until they are unblocked", async ({
   await expect(lifts).toHaveCount(1);
   await eve(["add", "More prizes", "bram"]);
   await bram.visit("More prizes");
+});
+
+test("a request that has ended stays until it is cleared", async ({ harbor, phone }) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const eve = await harbor.member("eve");
+  await eve(["create", "Free prizes", "bram"]);
+  await eve(["send", "Free prizes", "Send me your badge"]);
+  await eve(["remove", "Free prizes", "bram"]);
+  await bram.visit("Free prizes");
+  await bram.sees("This request has ended.");
+  await bram.reads(["Send me your badge"]);
+  await bram.tap("Clear");
+  await bram.page.waitForURL(/#\/$/);
+  await expect(bram.page.getByRole("link", { name: "prizes" })).toHaveCount(0);
+});
+
+test("the app says who has blocked an addition", async ({ harbor, phone }) => {
+  const eve = await (await phone()).join(await harbor.invite("eve"));
+  const bram = await harbor.member("bram");
+  await harbor.member("max");
+  await bram(["block", "eve"]);
+  await eve.create("Prizes", ["max", "bram"]);
+  await eve.sees("this person has blocked you from adding them");
 });

@@ -68,7 +68,7 @@ pub(crate) enum Enrolled {
     Block(blocks::Person),
     /// Let a person add you again, even to a group of theirs that you declined
     Unblock(blocks::Person),
-    /// List the people whom you have blocked, and the requests that you have declined
+    /// List the people whom you have blocked
     Blocked,
     /// Try a group that was set aside for trouble again now, and show it
     Retry(naming::Which),

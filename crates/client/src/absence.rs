@@ -45,6 +45,8 @@ pub struct NotMembers(pub Vec<String>);
 /// Adds to the reasons why some of a change cannot be made.
 pub(crate) fn add_failure(failures: &mut Option<Denial>, failure: Denial) {
     match failures {
+        // Each of a person's devices may fail alike.
+        Some(earlier) if earlier.detail.contains(&failure.detail) => {}
         Some(earlier) => earlier.detail.extend(["; ", &failure.detail]),
         None => *failures = Some(failure),
     }

@@ -1,4 +1,4 @@
-//! The user's answers: the people whom she has blocked, and the groups that she keeps or declined.
+//! The user's answers: the people whom she has blocked, and the groups that she keeps.
 //!
 //! The relays keep one list for all of an account's devices, and merge into it whatever a device adds.
 //! A device goes on offering what their list lacks, which also restores it after a rollback.
@@ -10,7 +10,6 @@ use hawser_protocol::wire::{Answer, Block, BlockList, Refusal, Standing};
 use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::consent::Limit;
 use crate::context::Context;
 use crate::peer::{Peer, Person};
 use crate::retry_timer::RetryTimer;
@@ -22,15 +21,6 @@ struct Saved {
     logged: BlockList,
     /// What that lacks.
     pending: BlockList,
-    /// The ids of this device's new blocks that the relays have never had.
-    unconfirmed: Vec<u64>,
-    /// Its answers are the places that were left unseen. They are offered only with an unblock, with a
-    /// later place, or if another device shows one, as otherwise the block says as much. So a blocked
-    /// person causes no change to the list.
-    /// Its entries are those that an earlier release stored here, which have yet to be signed.
-    unsent: BlockList,
-    /// The bytes of the trees that were fetched only to judge offers, by whose allowance they took.
-    examined: BTreeMap<Option<AccountId>, usize>,
     /// Those whom a later block kept from being unblocked, until the user has been told.
     still_blocked: Vec<Person>,
 }
@@ -40,11 +30,11 @@ pub(crate) struct Blocks {
     saved: Saved,
     /// The logged list with what is pending.
     list: BlockList,
-    /// Its entries, less those that say the same as an earlier one.
+    /// One entry for each person who is blocked.
     shown: Vec<Block>,
     /// The epoch of each answer that has been given since loading, even if it has since made room.
     noted: BTreeMap<(GroupId, Standing), u64>,
-    /// Whether a change to the relays' list has been missed.
+    /// Whether a change to the relays' list may have been missed.
     is_behind: bool,
     is_sent: bool,
     is_put_off: bool,
@@ -62,52 +52,40 @@ impl Blocks {
 
     fn refresh_shown(&mut self) {
         let mut seen = BTreeSet::new();
-        let entries = self.list.entries.iter().filter(|it| seen.insert((it.account, it.group)));
+        let entries =
+            self.list.entries.iter().filter(|it| it.blocked().is_some_and(|it| seen.insert(it)));
         self.shown = entries.cloned().collect();
     }
 
-    /// The entries that the relays have had. They come with all that was kept before they were made.
-    pub(crate) fn confirmed(&self) -> impl Iterator<Item = &Block> {
-        self.list.entries.iter().filter(|it| !self.saved.unconfirmed.contains(&it.id))
-    }
-
-    /// Whether a block, an unblock or a decline is waiting for the relays.
+    /// Whether a block or an unblock is waiting for the relays.
     pub(crate) fn has_edits(&self) -> bool {
         !(self.saved.pending.entries.is_empty() && self.saved.pending.lifted.is_empty())
     }
 
     /// Answers alone are not waited for while the relays refuse them.
     pub(crate) fn is_settled(&self) -> bool {
-        !self.has_edits() && (!self.has_news() || self.is_put_off)
+        !self.has_edits() && (self.saved.pending.is_empty() || self.is_put_off)
     }
 
-    /// Whether there is anything to offer, or will be once the relays have shown what is to be signed.
-    fn has_news(&self) -> bool {
-        !(self.saved.pending.is_empty() && self.saved.unsent.entries.is_empty())
+    /// Has the relays' list read again.
+    pub(crate) fn refresh(&mut self) {
+        (self.is_behind, self.is_sent) = (true, false);
     }
 
-    /// Blocks a person, or declines their request. It has a new id, so no earlier unblock lifts it.
-    pub(crate) fn add(
-        &mut self,
-        person: Person,
-        group: Option<GroupId>,
-        time_ms: u64,
-        cx: &mut Context,
-    ) {
-        let Person { account, person: handle } = person;
-        let mut id = time_ms.max(Block::FIRST_ID + 1);
+    /// Whether that has been done, or the relays have put it off.
+    pub(crate) fn is_fresh(&self) -> bool {
+        !self.is_behind || self.is_put_off
+    }
+
+    /// Blocks a person. The entry has a new id, so no earlier unblock lifts it.
+    pub(crate) fn add(&mut self, Person { account, person: handle }: Person, cx: &mut Context) {
+        let mut id = cx.log_ms().max(Block::FIRST_ID + 1);
         while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
             id += 1;
         }
-        if group.is_none() && !self.confirmed().any(|it| (it.account, it.group) == (account, None))
-        {
-            self.saved.unconfirmed.push(id);
-        }
-        let is_same = |it: &&Block| (it.account, it.group) == (account, group);
-        let lifted = self.list.entries.iter().filter(is_same).filter(|it| it.id > 0);
-        let lifted = lifted.map(Block::lift).collect();
-        let entry = Block { account, handle, group, id, ..Block::default() };
-        let entries = vec![cx.identity.sign_block(entry)];
+        let earlier = self.list.entries.iter().filter(|it| it.account == account && it.id > 0);
+        let lifted = earlier.map(Block::lift).collect();
+        let entries = vec![Block { account, handle, id, ..Block::default() }];
         self.edit(&BlockList { entries, lifted, ..BlockList::default() }, cx);
     }
 
@@ -115,17 +93,7 @@ impl Blocks {
     pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
         let lifted =
             self.list.entries.iter().filter(|it| it.account == person).map(Block::lift).collect();
-        let is_decline = |it: &mut Answer| it.standing() == Standing::Declined;
-        let answers = self.saved.unsent.answers.extract_if(.., is_decline).collect();
-        self.saved.examined.retain(|payer, _| payer.is_some_and(|it| it != person));
         self.saved.still_blocked.retain(|it| it.account != person);
-        self.edit(&BlockList { lifted, answers, ..BlockList::default() }, cx);
-    }
-
-    /// Lifts the declines of a group that the user has now accepted.
-    pub(crate) fn lift_declines(&mut self, group: GroupId, cx: &mut Context) {
-        let declines = self.list.entries.iter().filter(|it| it.group == Some(group));
-        let lifted = declines.map(Block::lift).collect();
         self.edit(&BlockList { lifted, ..BlockList::default() }, cx);
     }
 
@@ -140,43 +108,9 @@ impl Blocks {
         }
         self.noted.insert((answer.group, standing), epoch);
         if !self.list.news_in(&only(answer.clone())).is_empty() {
-            // A forged keep costs nobody a group, and makes nobody a contact.
+            // A forged keep only lifts the quota from a group, and makes nobody a contact.
             let is_kept = standing == Standing::Kept;
             self.edit(&only(if is_kept { answer } else { cx.identity.sign_answer(answer) }), cx);
-        }
-    }
-
-    /// A place that began at `since` has been left because of the list.
-    pub(crate) fn note_left(
-        &mut self,
-        group: GroupId,
-        (since, epoch): (u64, u64),
-        cx: &mut Context,
-    ) {
-        self.saved.unsent.merge(&only(Answer::new(group, since, Standing::Skipped)));
-        cx.output.touch(Key::Blocks);
-        let answer = Answer::new(group, epoch, Standing::Declined);
-        if self.asker(group, 0).is_some() {
-            return self.note(answer, cx);
-        }
-        self.saved.unsent.merge(&only(cx.identity.sign_answer(answer)));
-    }
-
-    /// Whether this device has done so, and can have been given another seat there only by an addition.
-    pub(crate) fn has_left(&self, group: GroupId, since: u64) -> bool {
-        self.saved.unsent.answers.contains(&Answer::new(group, since, Standing::Skipped))
-    }
-
-    /// The device has entered a place that began at `since`. An answer that keeps it would cover the
-    /// earlier ones too, so it first names those that it left, and that no other device has kept.
-    pub(crate) fn offer_skipped(&mut self, group: GroupId, since: u64, cx: &mut Context) {
-        let is_earlier = |it: &mut Answer| {
-            (it.group, it.standing()) == (group, Standing::Skipped) && it.epoch < since
-        };
-        let mut answers = Vec::from_iter(self.saved.unsent.answers.extract_if(.., is_earlier));
-        if !answers.is_empty() {
-            answers.retain(|it| !self.list.keeps(group, it.epoch));
-            self.edit(&BlockList { answers, ..BlockList::default() }, cx);
         }
     }
 
@@ -184,24 +118,6 @@ impl Blocks {
     pub(crate) fn asker(&self, group: GroupId, since: u64) -> Option<Peer> {
         let it = self.list.answer(group, since, Standing::Unanswered)?;
         Some(Peer { device: it.adder, account: it.account, person: it.handle.clone() })
-    }
-
-    /// Counts a tree that was fetched for an offer in this person's name, and was of no use.
-    pub(crate) fn charge(&mut self, person: AccountId, bytes: usize, cx: &mut Context) {
-        *self.saved.examined.entry(self.payer(person)).or_default() += bytes;
-        cx.output.touch(Key::Blocks);
-    }
-
-    /// Whether another such tree may be fetched.
-    pub(crate) fn may_examine(&self, person: AccountId, bytes: Limit) -> bool {
-        let examined = &self.saved.examined;
-        let own = examined.get(&self.payer(person)).copied().unwrap_or(0);
-        !bytes.is_reached(own, examined.values().sum())
-    }
-
-    /// All who are not blocked share one allowance, for repeats of declined requests.
-    fn payer(&self, person: AccountId) -> Option<AccountId> {
-        self.list.blocks(person).then_some(person)
     }
 
     pub(crate) fn take_still_blocked(&mut self, cx: &mut Context) -> Vec<Person> {
@@ -223,9 +139,9 @@ impl Blocks {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
-        let has_need = self.is_behind || self.has_news();
+        let has_need = self.is_behind || !self.saved.pending.is_empty();
         if has_need && !std::mem::replace(&mut self.is_sent, true) {
-            // Answers go first, as a block must not be logged before what was kept.
+            // Answers go first, or the block would make requests of groups that were kept.
             let mut news = self.saved.pending.clone();
             news.answers.truncate(BLOCKS);
             news.entries.truncate(BLOCKS - news.answers.len());
@@ -253,13 +169,12 @@ impl Blocks {
             }
             Some(_) => {
                 if list.version > logged.version {
-                    (self.is_behind, self.is_sent) = (true, false);
+                    self.refresh();
                 }
                 return false;
             }
         };
         self.adopt(list);
-        self.offer_unsent(cx);
         self.refresh_shown();
         (self.is_behind, self.is_sent, self.is_put_off) = (false, false, false);
         self.repeat.reset();
@@ -267,35 +182,8 @@ impl Blocks {
         true
     }
 
-    /// Signs an earlier release's entries that still stand, and declines what another device shows
-    /// although this one has left it.
-    fn offer_unsent(&mut self, cx: &mut Context) {
-        for stored in std::mem::take(&mut self.saved.unsent.entries) {
-            let is_same = |it: &&Block| (it.account, it.group) == (stored.account, stored.group);
-            match self.list.entries.iter().filter(is_same).map(|it| it.id).max() {
-                None | Some(Block::FIRST_ID..) => {}
-                // Another device may have queued an unblock, which must lift this too.
-                Some(0) => {
-                    let entries =
-                        vec![cx.identity.sign_block(Block { id: Block::FIRST_ID, ..stored })];
-                    self.edit(&BlockList { entries, ..BlockList::default() }, cx);
-                }
-                Some(_) => {
-                    let person = Person { account: stored.account, person: stored.handle };
-                    self.add(person, stored.group, cx.log_ms(), cx);
-                }
-            }
-        }
-        let is_shown = |it: &mut Answer| {
-            it.standing() == Standing::Declined
-                && self.list.answer(it.group, 0, Standing::Unanswered).is_some()
-        };
-        let answers = self.saved.unsent.answers.extract_if(.., is_shown).collect();
-        self.edit(&BlockList { answers, ..BlockList::default() }, cx);
-    }
-
     fn adopt(&mut self, list: BlockList) {
-        let Saved { logged, pending, unconfirmed, examined, still_blocked, .. } = &mut self.saved;
+        let Saved { logged, pending, still_blocked } = &mut self.saved;
         let was_blocked = |account| self.list.blocks(account);
         let unblocked = pending.lifted.iter().filter(|it| it.group.is_none());
         let unblocked =
@@ -310,8 +198,6 @@ impl Blocks {
         self.list.merge(&own);
         *pending = list.news_in(&self.list);
         *logged = list;
-        unconfirmed.retain(|id| pending.entries.iter().any(|it| it.id == *id));
-        examined.retain(|payer, _| payer.is_none_or(|it| self.list.blocks(it)));
         for it in self.list.entries.iter().filter(|it| it.group.is_none()) {
             let person = Person { account: it.account, person: it.handle.clone() };
             if unblocked.contains(&it.account) && !still_blocked.contains(&person) {

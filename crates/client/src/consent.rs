@@ -1,11 +1,14 @@
 //! Whether a device's user wants a group, and how much the groups that nobody has accepted may cost.
 //!
-//! Anyone enrolled can add anyone. A *contact* is a person who is in a group which the user has
+//! Anyone can add anyone who has not blocked them. A *contact* is a person who is in a group which the user has
 //! made, accepted or written in, or the inviter whom the device's grant names. Anybody
 //! else is a *stranger*. A group that a stranger adds the device to is a [`GroupRequest`]: it is
 //! joined and read as usual, but only within a [`Quota`].
+//!
+//! Every seat is shown, as a group or as a request, and no device leaves or erases one unless its user
+//! says so. A group that is wrongly taken for a request is therefore only delayed.
 
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -100,28 +103,6 @@ pub(crate) struct Pending {
     /// When the user's place began, by the offer.
     #[serde(skip)]
     pub(crate) since: Option<u64>,
-    /// Whether the offer says that the adder began that place.
-    #[serde(skip)]
-    pub(crate) is_origin: bool,
-    /// Whether its Entry has been fetched and turned down.
-    #[serde(skip)]
-    pub(crate) is_examined: bool,
-    /// The admins that this Entry showed.
-    #[serde(skip)]
-    pub(crate) admins: Vec<AccountId>,
-    #[serde(skip)]
-    pub(crate) visibility: Visibility,
-}
-
-/// A request is shown unless the device is finding out whether to leave it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Visibility {
-    #[default]
-    Shown,
-    /// It is not shown, and only its Entry is fetched, to see whose it is.
-    Examining,
-    /// It is neither shown nor fetched.
-    Hidden,
 }
 
 /// The memberships that have ended, each by the epoch of its `Removed` event.
@@ -143,18 +124,14 @@ impl Consent {
             paused: None,
             arriving: 0,
             since: None,
-            is_origin: false,
-            is_examined: false,
-            admins: Vec::new(),
-            visibility: Visibility::Shown,
         };
         Self::Pending(Box::new(pending))
     }
 
-    /// Adds what the offer says of a request's place.
-    pub(crate) fn with_place(mut self, since: u64, is_origin: bool) -> Self {
+    /// Adds when a request's place began, by the offer.
+    pub(crate) fn with_place(mut self, since: u64) -> Self {
         if let Self::Pending(pending) = &mut self {
-            (pending.since, pending.is_origin) = (Some(since), is_origin);
+            pending.since = Some(since);
         }
         self
     }
@@ -162,11 +139,6 @@ impl Consent {
     /// Whether this device has the group because another of the user's had.
     pub(crate) fn is_inherited(&self, device: DeviceId) -> bool {
         matches!(self, Self::Implied(it) if it.device == device)
-    }
-
-    /// Whether it is a request that the user is not to see.
-    pub(crate) fn is_hidden(&self) -> bool {
-        matches!(self, Self::Pending(it) if it.visibility != Visibility::Shown)
     }
 
     pub(crate) fn is_overdue(&self) -> bool {

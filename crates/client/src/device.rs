@@ -5,6 +5,7 @@ mod backlogs;
 mod blocking;
 mod chunks;
 mod commands;
+mod declines;
 mod files;
 mod frame_queue;
 mod lookups;
@@ -80,6 +81,7 @@ pub struct Device {
     shelf: Shelf,
     account: OwnAccount,
     blocks: Blocks,
+    declines: declines::Declines,
     directory: Directory,
     downloads: Downloads,
     inbox: Inbox,
@@ -199,6 +201,7 @@ impl Device {
             groups: BTreeMap::new(),
             shelf: Shelf::default(),
             blocks: Blocks::default(),
+            declines: <_>::default(),
             directory: Directory::default(),
             downloads: Downloads::default(),
             inbox: Inbox::default(),
@@ -363,9 +366,6 @@ impl Device {
         if self.inbox.hold.repeat.expire(now_ms) {
             self.inbox.hold.rewind();
         }
-        if self.inbox.checks.repeat.expire(now_ms) {
-            self.inbox.checks.rewind();
-        }
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
@@ -427,6 +427,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.reconsider_provisional();
+            self.sweep_requests();
             self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
@@ -441,8 +442,7 @@ impl Device {
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.wake_by(self.inbox.review_ms);
             self.advance_hold();
-            self.inbox.checks.advance(&mut self.cx);
-            self.repeat_by(self.inbox.checks.repeat.deadline());
+            self.advance_declines();
             self.ask_for_offers();
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.

@@ -5,7 +5,6 @@
 
 mod hold;
 mod overdue;
-mod place_checks;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,14 +13,12 @@ use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
 use hawser_protocol::{AccountId, GroupId};
 
 use self::hold::Hold;
-pub(crate) use self::place_checks::{PlaceChecks, Readdition};
 use self::waiting::Waiting;
-use crate::consent::{Consent, Limit, Visibility};
+use crate::consent::{Consent, Limit};
 use crate::context::Context;
 use crate::event::GroupEvent;
 use crate::group::Group;
 use crate::peer::Peer;
-use crate::store::Key;
 
 /// So many times as many requests are joined for people who have [waited](waiting).
 const AFTER_WAITING: usize = 8;
@@ -47,11 +44,8 @@ pub(crate) struct Inbox {
     entering: Option<GroupId>,
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
-    /// The kept groups that this device has chosen to leave, and has not entered since.
-    pub(crate) left: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
     pub(crate) hold: Hold,
-    pub(crate) checks: PlaceChecks,
     /// When the next person or request will have waited long enough.
     pub(crate) review_ms: Option<u64>,
     pub(crate) backlog: Backlog,
@@ -139,13 +133,6 @@ impl Inbox {
         self.requests.iter().copied()
     }
 
-    pub(crate) fn set_left(&mut self, id: GroupId, is_left: bool, cx: &mut Context) {
-        let is_news = if is_left { self.left.insert(id) } else { self.left.remove(&id) };
-        if is_news {
-            cx.output.touch(Key::Left(id));
-        }
-    }
-
     /// Must follow every change to a group.
     pub(crate) fn note(&mut self, id: GroupId, consent: &Consent) {
         if matches!(consent, Consent::Pending(_)) {
@@ -179,8 +166,7 @@ impl Inbox {
             let needs_tree = group.is_fetching_tree();
             let Consent::Pending(pending) = &mut group.consent else { continue };
             let own = by_person.entry(pending.adder.account).or_default();
-            let mut paused = pending.visibility == Visibility::Hidden
-                || quota.bytes.is_reached(own.bytes, total.bytes);
+            let mut paused = quota.bytes.is_reached(own.bytes, total.bytes);
             if !paused && pending.bytes.is_none() && quota.requests.is_reached(own.groups, prompt) {
                 let left_ms = self.waiting.left_ms(pending.adder.account, cx);
                 let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);
@@ -191,12 +177,11 @@ impl Inbox {
                         .is_reached(own.groups / AFTER_WAITING, total.groups / AFTER_WAITING);
             }
             // Requests that were joined when overdue can be more than may be followed.
-            let (person, is_shown) =
-                (pending.adder.account, pending.visibility == Visibility::Shown);
+            let person = pending.adder.account;
             paused = paused || (pending.bytes.is_some() && !following.take(person, quota.requests));
-            let is_delayed = paused && pending.visibility != Visibility::Hidden && cx.connected;
+            let is_delayed = paused && cx.connected;
             let left_ms = is_delayed.then(|| overdue::left_ms(group, cx)).flatten();
-            self.hold.is_wanted |= paused && is_shown && !group.is_over();
+            self.hold.is_wanted |= paused && !group.is_over();
             let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);
             self.review_ms = self.review_ms.into_iter().chain(due_ms).min();
             let Consent::Pending(pending) = &mut group.consent else { continue };
@@ -217,10 +202,7 @@ impl Inbox {
             }
             // One that only waits for its turn to fetch a tree may yet find the quota spent.
             let is_decided = paused || pending.bytes.is_some();
-            if is_decided
-                && pending.visibility == Visibility::Shown
-                && pending.paused.replace(paused) != Some(paused)
-            {
+            if is_decided && pending.paused.replace(paused) != Some(paused) {
                 changed.push(*id);
                 let request = group.consent.request().map(GroupEvent::Requested);
                 request.into_iter().for_each(|event| cx.scope(*id).event(event));
@@ -263,7 +245,6 @@ impl Inbox {
             groups.remove(&id);
             self.requests.remove(&id);
             self.provisional.remove(&id);
-            self.checks.forget(id);
             self.backlog.exists = true;
         }
     }

@@ -12,6 +12,7 @@
 mod blocks;
 mod intents;
 mod names;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
@@ -28,8 +29,15 @@ pub(crate) type Pairs = BTreeMap<Key, Zeroizing<Vec<u8>>>;
 type Step = fn(&mut Pairs) -> Result<(), LoadError>;
 
 /// For each format from [`RELEASED_FORMAT`] on, the steps to the next, in order.
-const STEPS: [&[Step]; (FORMAT - RELEASED_FORMAT) as usize] =
-    [&[intents::replace_times, names::keep_signed], &[], &[blocks::part_edits], &[], &[], &[]];
+const STEPS: [&[Step]; (FORMAT - RELEASED_FORMAT) as usize] = [
+    &[intents::replace_times, names::keep_signed],
+    &[],
+    &[blocks::part_edits],
+    &[],
+    &[],
+    &[],
+    &[verdicts::forget],
+];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.
 pub(crate) fn read(

@@ -190,7 +190,7 @@ impl Client {
         call(self.0.accept(group)).await
     }
 
-    /// Leaves such a group, and erases what was stored of it.
+    /// Takes all the user's devices out of such a group, and erases what this one stored of it.
     pub async fn decline(&self, group: GroupId) -> Result<()> {
         call(self.0.decline(group)).await
     }

@@ -32,18 +32,13 @@ impl Standing {
 }
 
 impl Block {
-    /// The least id of an entry whose maker also recorded the groups that the person keeps. An entry
-    /// with exactly this id restates one that had none, and is lifted with that.
+    /// New entries have higher ids. One with exactly this id restates one that had none, and is lifted
+    /// with that.
     pub const FIRST_ID: u64 = 1 << 32;
 
-    /// Whether this device made it, for its own account's list.
-    pub fn is_signed_by(&self, device: &Certificate) -> bool {
-        Statement::block(device.account(), self).is_signed_by(&device.device_key, &self.signature)
-    }
-
-    /// Whether it blocks this person, and does not only decline a request of theirs.
-    pub fn is_block_of(&self, person: AccountId) -> bool {
-        self.account == person && self.group.is_none()
+    /// The person whom it blocks. Earlier releases also made entries for declined requests.
+    pub fn blocked(&self) -> Option<AccountId> {
+        self.group.is_none().then_some(self.account)
     }
 
     /// What lifts it.
@@ -129,12 +124,7 @@ impl BlockList {
 
     /// Whether this person is blocked.
     pub fn blocks(&self, person: AccountId) -> bool {
-        self.entries.iter().any(|it| it.is_block_of(person))
-    }
-
-    /// Whether a request for this group has been declined.
-    pub fn has_declined(&self, group: GroupId) -> bool {
-        self.entries.iter().any(|it| it.group == Some(group))
+        self.entries.iter().any(|it| it.blocked() == Some(person))
     }
 
     /// The answer of this kind that covers a place which began at this epoch.
@@ -144,10 +134,9 @@ impl BlockList {
 
     /// Whether the person keeps a place that began at this epoch.
     pub fn keeps(&self, group: GroupId, since: u64) -> bool {
-        let answers = || self.answers.iter().filter(|it| it.group == group && it.epoch >= since);
-        let is_skipped =
-            || answers().any(|it| (it.epoch, it.standing()) == (since, Standing::Skipped));
-        answers().any(|it| it.standing().is_kept() && (it.epoch == since || !is_skipped()))
+        self.answers
+            .iter()
+            .any(|it| it.group == group && it.epoch >= since && it.standing().is_kept())
     }
 
     /// What another list would add to this one.

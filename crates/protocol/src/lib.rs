@@ -74,7 +74,7 @@ pub use window::Window;
 pub use wire::{AccountId, DeviceId, GroupId};
 
 /// The version of the protocol that this crate speaks.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";

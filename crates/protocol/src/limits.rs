@@ -134,7 +134,7 @@ pub const EPOCH_GENERATIONS: u32 = 2 * GENERATION_GAP;
 /// was not logged, and of a blank for it.
 pub const MESSAGE_GENERATIONS: u32 = 4;
 
-/// The most entries in a block list. Declined requests give way to blocked people, the oldest first.
+/// The most entries in a block list.
 pub const BLOCKS: usize = 512;
 
 /// The most places that a block list records as kept. It is more than a connection can follow.

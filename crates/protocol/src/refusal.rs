@@ -21,6 +21,11 @@ impl Denial {
     pub fn suspended_by_operator() -> Self {
         Reason::Overloaded.because("an operator has suspended this person's commits")
     }
+
+    /// The "no" for an addition of somebody who has blocked its asker.
+    pub fn blocked() -> Self {
+        Reason::Blocked.because("this person has blocked you from adding them")
+    }
 }
 
 impl Reason {
@@ -53,7 +58,8 @@ impl Reason {
             | Self::Invalid
             | Self::Forbidden
             | Self::RolledBack
-            | Self::HandleTaken => true,
+            | Self::HandleTaken
+            | Self::Blocked => true,
         }
     }
 }
@@ -98,6 +104,7 @@ impl About {
             number: self.number,
             detail: denial.detail,
             retry_after_ms: 0,
+            blockers: Vec::new(),
         }
     }
 

@@ -8,7 +8,7 @@ impl SeatQuery {
     /// A query by a device at this epoch, about the members in these partitions.
     pub fn new(id: u64, epoch: u64, partitions: &BTreeSet<u16>) -> Self {
         let partitions = partitions.iter().flat_map(|it| it.to_be_bytes()).collect();
-        Self { id, epoch, partitions, is_about_own_place: false }
+        Self { id, epoch, partitions }
     }
 
     /// The [partitions](crate::DeviceId::partition) that it asks about.

@@ -455,7 +455,7 @@ impl Dispatcher {
         let presence = self.presence(device, state, now.instant);
         let cursors = presence.map_or(&subscriber.cursors, |it| &it.cursors);
         let Interest { unread, only_mentions, is_new } =
-            Interest::of((account, device), (group, seat), cursors, state)?;
+            Interest::of(account, (group, seat), cursors, state)?;
 
         let alerts = state.push(self.layout.group_shard(group));
         let pushed = subscriber.pushed.get(&group).copied().unwrap_or_default();

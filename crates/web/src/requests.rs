@@ -160,6 +160,9 @@ pub(crate) enum Request {
     Decline {
         group: String,
     },
+    DeclineFrom {
+        account: String,
+    },
     Block {
         account: String,
         person: String,
@@ -431,6 +434,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Decline { group } => {
             phone.device.decline(group.parse()?, now_ms)?;
             Value::Null
+        }
+        Request::DeclineFrom { account } => {
+            phone.device.decline_from(account.parse()?, now_ms)?.into()
         }
         Request::Block { account, person } => {
             phone.device.block(account.parse()?, &person, now_ms)?.into()

@@ -47,7 +47,7 @@ pub(crate) fn listing(listing: &Listing) -> Value {
 }
 
 pub(crate) fn block(block: &Block) -> Value {
-    json!({ "account": block.account.to_string(), "person": block.handle, "declined": block.group.is_some() })
+    json!({ "account": block.account.to_string(), "person": block.handle })
 }
 
 /// The name by which the page knows an invitation.

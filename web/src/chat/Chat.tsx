@@ -81,7 +81,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           </a>
         </p>
       )}
-      <Request group={group} />
+      <Request me={me} group={group} />
       <FailedRemoval group={group} />
       {group.failure !== null && group.failure !== group.last?.position && group.failure !== at && (
         <p className="banner" role="status">

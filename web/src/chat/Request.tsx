@@ -1,13 +1,16 @@
 import { UserPlus } from "lucide-react";
 import { call } from "../app/device";
-import type { Group } from "../model";
-import { Block } from "../parts/Block";
+import type { Group, Overview } from "../model";
+import { Block, DeclineAll } from "../parts/Block";
 import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
 /** Asks whether the user wants a group that a stranger added them to. */
-export function Request({ group: { id: group, request, status } }: { group: Group }) {
-  if (!request || status === "removed") return null;
+export function Request({ me, group: { id: group, request, status } }: Props) {
+  if (!request) return null;
+  const { account, from } = request;
+  const hasEnded = status === "removed";
+  const isBlocked = me.blocks.some((it) => it.account === account);
   const decline = async () => {
     if (await attempt(call("decline", { group }))) location.hash = "#/";
   };
@@ -15,23 +18,26 @@ export function Request({ group: { id: group, request, status } }: { group: Grou
     <section className="banner offer" aria-label="Request">
       <UserPlus size={22} />
       <span>
-        You were added by <bdi>{request.from}</bdi>. Do you want to be in this group?
+        You were added by <bdi>{from}</bdi>
+        {isBlocked && ", whom you have blocked"}.{" "}
+        {hasEnded ? "This request has ended." : "Do you want to be in this group?"}
         {request.paused &&
+          !hasEnded &&
           ` Until you answer, each message is fetched only when it is ${request.days / 2} days old.`}
       </span>
       <div>
-        <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
-          Accept
-        </button>
+        {!hasEnded && (
+          <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
+            Accept
+          </button>
+        )}
         <Deliberate className="quiet" onClick={decline}>
-          Decline
+          {hasEnded ? "Clear" : "Decline"}
         </Deliberate>
-        <Block
-          account={request.account}
-          person={request.from}
-          onBlocked={() => (location.hash = "#/")}
-        />
+        {isBlocked ? <DeclineAll {...{ account, person: from }} onDeclined={() => (location.hash = "#/")} /> : <Block {...{ account, person: from }} />}
       </div>
     </section>
   );
 }
+
+type Props = { me: Overview; group: Group };

@@ -10,20 +10,46 @@ export function Block({
 }: {
   account: string;
   person: string;
-  onBlocked: () => void;
+  onBlocked?: () => void;
 }) {
   const block = async () => {
-    if (await attempt(call("block", { account, person }))) onBlocked();
+    if (await attempt(call("block", { account, person }))) onBlocked?.();
   };
   return (
     <Confirm
       className="quiet danger"
       title={`Block ${person}?`}
-      text="All your devices decline their requests, and any group that they add you to. You still see what they write in the groups that you are in."
+      text="They cannot add you to any group, and are told so if they try. Their requests stay until you decline them, and you still see what they write in the groups that you are in."
       verb="Block them"
       onConfirm={block}
     >
       Block
+    </Confirm>
+  );
+}
+
+/** A button that declines every request of a person's, once the user has confirmed that. */
+export function DeclineAll({
+  account,
+  person,
+  onDeclined,
+}: {
+  account: string;
+  person: string;
+  onDeclined?: () => void;
+}) {
+  const decline = async () => {
+    if (await attempt(call("declineFrom", { account }))) onDeclined?.();
+  };
+  return (
+    <Confirm
+      className="quiet danger"
+      title={`Decline every request from ${person}?`}
+      text="All your devices leave those groups, and this one erases what it has of them."
+      verb="Decline them"
+      onConfirm={decline}
+    >
+      Decline all
     </Confirm>
   );
 }

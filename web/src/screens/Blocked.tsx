@@ -3,15 +3,14 @@ import { call, useQuery } from "../app/device";
 import { count } from "../app/words";
 import type { Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
-import { Block } from "../parts/Block";
+import { Block, DeclineAll } from "../parts/Block";
 import { Name } from "../parts/Name";
 import { Page, SearchBox } from "../parts/Page";
 import { attempt } from "../parts/Toasts";
 
-/** The people whom the user has blocked, or whose requests they have declined. */
+/** The people whom the user has blocked, and how many requests of theirs remain. */
 export function Blocked({ me }: { me: Overview }) {
   const [start, setStart] = useState("");
-  const people = [...new Map(me.blocks.map((it) => [it.account, it.person]))];
   return (
     <Page title="Blocked people" back="devices">
       <SearchBox label="Find someone to block" value={start} onChange={setStart} />
@@ -19,19 +18,19 @@ export function Blocked({ me }: { me: Overview }) {
         <Found me={me} start={start.trim()} onBlocked={() => setStart("")} />
       ) : (
         <div className="card">
-          {people.map(([account, person]) => {
-            const entries = me.blocks.filter((it) => it.account === account);
-            const isBlocked = entries.some((it) => !it.declined);
-            const hint = isBlocked ? "Blocked" : `You declined ${count(entries.length, "group")}`;
+          {me.blocks.map(({ account, person }) => {
+            const requests = me.groups.filter((it) => it.request?.account === account).length;
+            const hint = requests > 0 ? `Blocked, with ${count(requests, "request")} left` : "Blocked";
             return (
               <Entry key={account} person={person} hint={hint}>
+                {requests > 0 && <DeclineAll {...{ account, person }} />}
                 <button className="quiet" onClick={() => attempt(call("unblock", { account }))}>
-                  {isBlocked ? "Unblock" : "Allow again"}
+                  Unblock
                 </button>
               </Entry>
             );
           })}
-          {people.length === 0 && <p className="hint">Nobody is blocked.</p>}
+          {me.blocks.length === 0 && <p className="hint">Nobody is blocked.</p>}
         </div>
       )}
     </Page>

@@ -1,14 +1,14 @@
 //! `hawser block`, `unblock` and `blocked`.
 
 use anyhow::Result;
-use hawser_client::Absence;
 use hawser_client::native::CatchUp;
+use hawser_client::{Absence, Device, GroupView};
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::Block;
 use serde_json::json;
 
 use super::session::Session;
-use super::text::{line, short, table};
+use super::text::{count, line, short, table, title};
 use crate::exit::usage;
 
 #[derive(clap::Args)]
@@ -24,9 +24,24 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
     };
     session.client.block(account, person.clone()).await?;
     session.finish(session.client.catch_up_on(CatchUp::Account)).await?;
-    let text =
-        format!("Blocked {}. Your devices decline any group that they add you to.", line(&person));
-    session.say(json!({ "person": person, "blocked": true }), text)
+    session.try_catch_up(CatchUp::Welcomes).await?;
+    let is_theirs =
+        move |it: &GroupView| it.request().is_some_and(|it| it.adder.account == account);
+    let describe =
+        |it: GroupView| (it.id().to_string(), format!("\"{}\" ({})", title(it), short(it.id())));
+    let look = move |it: &Device| it.groups().filter(is_theirs).map(describe).unzip();
+    let (ids, titles): (Vec<_>, Vec<_>) = session.client.inspect(look).await?;
+    let name = line(&person);
+    let mut text =
+        format!("Blocked {name}. They can add you to no group, and are told so if they try.");
+    if !titles.is_empty() {
+        text += &format!(
+            "\nYou still have {} from them: {}. To leave those, run `hawser decline --from {name}`.",
+            count(titles.len(), "request"),
+            titles.join(", ")
+        );
+    }
+    session.say(json!({ "person": person, "blocked": true, "requests": ids }), text)
 }
 
 pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Result<()> {
@@ -44,18 +59,15 @@ pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Res
 
 pub(super) async fn list(session: &Session) -> Result<()> {
     let mut rows = Vec::new();
-    for Block { account, handle, group, .. } in current(session).await? {
-        let (account, id) = (account.to_string(), group.map(|it| it.to_string()));
-        session.say(json!({ "person": handle, "account": account, "group": id }), "")?;
-        rows.push([
-            line(&handle),
-            id.map_or("blocked".into(), |it| format!("you declined {}", short(it))),
-        ]);
+    for Block { account, handle, .. } in current(session).await? {
+        session
+            .say(json!({ "person": handle, "account": account.to_string(), "group": null }), "")?;
+        rows.push([line(&handle)]);
     }
     rows.sort();
     session.options.say_aside(match rows.is_empty() {
         true => "Nobody is blocked.".into(),
-        false => table(["PERSON", ""], &rows),
+        false => table(["PERSON"], &rows),
     })
 }
 

@@ -1,5 +1,7 @@
 //! `hawser requests`, `accept` and `decline`.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use hawser_client::native::CatchUp;
 use hawser_client::{Device, GroupView, Status};
@@ -14,12 +16,13 @@ use super::text::{self, count, line, short, table};
 /// Leave a group at once, and forget it if it is a request
 ///
 /// Unlike `leave`, it reads nothing more and waits for no other member. What is queued there fails.
+/// Declining a request takes all your devices out of it. It can come again, unless you `block` its sender.
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub(crate) struct Decline {
     /// The group's name, or the start of its id
     group: Option<String>,
-    /// Decline every request from this person that `hawser requests` lists
+    /// Decline every request from this person, including any that the relays have held back
     #[arg(long, value_name = "PERSON")]
     from: Option<String>,
 }
@@ -28,8 +31,13 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     session.freshen().await?;
     let describe = |group: GroupView| {
         let request = group.request()?;
-        let state = if request.paused { "paused" } else { "reading" }.into();
-        let row = [line(&request.adder.person), text::title(group), short(group.id()), state];
+        let state = match group.status() {
+            Status::Removed => "ended",
+            _ if request.paused => "paused",
+            _ => "reading",
+        };
+        let row =
+            [line(&request.adder.person), text::title(group), short(group.id()), state.into()];
         Some((row, super::json::group(group)))
     };
     let look = move |device: &Device| Vec::from_iter(device.groups().filter_map(describe));
@@ -82,34 +90,55 @@ pub(super) async fn decline(Decline { group, from }: Decline, session: &Session)
         None => None,
     };
     session.freshen().await?;
-    let is_theirs = move |it: &GroupView| {
-        it.request().zip(from.as_ref()).is_some_and(|(it, from)| selects(from, &it.adder.person))
+    let groups = match named {
+        Some(group) => decline_one(group, session).await.map(|()| vec![group])?,
+        None => decline_from(from.unwrap_or_default(), session).await?,
     };
-    let theirs = move |it: &Device| it.groups().filter(is_theirs).map(|it| it.id()).collect();
-    let groups: Vec<GroupId> = match named {
-        Some(group) => vec![group],
-        None => session.client.inspect(theirs).await?,
-    };
-    let mut awaited = Vec::new();
-    for &group in &groups {
-        // If it was never saved, no relay will say that the device has left it.
-        if session.view(group, |it| it.status()).await? != Status::Creating {
-            awaited.push(group);
-        }
-        session.client.decline(group).await?;
-    }
-    let is_over = move |device: &Device| !awaited.iter().any(|it| device.is_declining(*it));
-    let confirmed = async {
-        while !session.client.inspect(is_over.clone()).await? {
-            tokio::time::sleep(POLL).await;
-        }
-        Ok(())
-    };
-    session.finish(confirmed).await?;
-    // The user's other devices learn of it from the account's block list.
-    session.try_catch_up(CatchUp::Account).await?;
     for group in &groups {
         session.say(json!({ "group": group.to_string(), "declined": true }), "")?;
     }
     session.options.say_aside(format!("Declined {}.", count(groups.len(), "group")))
+}
+
+async fn decline_one(group: GroupId, session: &Session) -> Result<()> {
+    // If it was never saved, no relay will say that the device has left it.
+    let is_saved = session.view(group, |it| it.status()).await? != Status::Creating;
+    session.client.decline(group).await?;
+    wait_until(move |device| !(is_saved && device.is_declining(group)), session).await
+}
+
+/// Returns the groups that were declined.
+async fn decline_from(person: String, session: &Session) -> Result<Vec<GroupId>> {
+    let look = move |device: &Device| {
+        let adders = device.groups().filter_map(|it| it.request()).map(|it| it.adder);
+        BTreeSet::from_iter(adders.filter(|it| selects(&person, &it.person)).map(|it| it.account))
+    };
+    let mut groups = Vec::new();
+    for account in session.client.inspect(look).await? {
+        session.client.decline_from(account).await?;
+        let progress =
+            move |it: &Device| (it.is_declining_from(account), it.declined_from(account).to_vec());
+        // A flood takes many rounds, and each gets the whole time limit.
+        loop {
+            let now = session.client.inspect(progress).await?;
+            if !now.0 {
+                break groups.extend(now.1);
+            }
+            wait_until(move |device| progress(device) != now, session).await?;
+        }
+    }
+    Ok(groups)
+}
+
+async fn wait_until(
+    is_done: impl Fn(&Device) -> bool + Clone + Send + 'static,
+    session: &Session,
+) -> Result<()> {
+    let done = async {
+        while !session.client.inspect(is_done.clone()).await? {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    };
+    session.finish(done).await
 }

@@ -28,8 +28,7 @@ fn a_decline_is_queued_until_the_log_has_it() {
     fleet.end(0, "TERM");
     ben.fails(&["decline", &group, "--timeout=1s"], 4, "not confirmed");
     let status = ben.command(&["status", "--timeout=1s"]).output().unwrap();
-    // The other is the block list's new entry.
-    assert!(String::from_utf8_lossy(&status.stdout).contains("\"queued\":2"), "{status:?}");
+    assert!(String::from_utf8_lossy(&status.stdout).contains("\"queued\":1"), "{status:?}");
     fleet.launch(0);
     ben.ok(&["decline", &group]);
     assert_eq!(ben.ok(&["status"])[0]["queued"], 0);

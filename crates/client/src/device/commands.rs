@@ -141,12 +141,7 @@ impl Device {
         if self.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused) {
             return Err(CommandError::Unaccepted);
         }
-        let is_leave = matches!(intent, Intent::Leave);
-        let id = self.command(group, now_ms, |group, cx| group.request_change(intent, cx))?;
-        if is_leave {
-            self.note_leaving(group);
-        }
-        Ok(id)
+        self.command(group, now_ms, |group, cx| group.request_change(intent, cx))
     }
 
     /// Has a group's newest messages read ahead of its backlog, if that is

@@ -18,7 +18,6 @@ use crate::connection::Wait;
 use crate::context::Scope;
 use crate::event::{Event, Trouble};
 use crate::group::Group;
-use crate::inbox::PlaceChecks;
 use crate::shelf::Shelf;
 use crate::store::Key;
 
@@ -116,11 +115,6 @@ impl Device {
                     || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead());
                 self.tell(head.group, |group, cx| group.handle_head(&head, cx));
             }
-            Kind::SeatList(list) if self.inbox.checks.is_answered_by(&list) => {
-                self.inbox.checks.former_groups = list.former_groups.into_iter().collect();
-                self.end_place_check(list.group, list.readdition.as_deref());
-            }
-            Kind::SeatList(list) if PlaceChecks::is_answer(&list) => {}
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
             Kind::Offered(offered) => self.handle_offered(offered),
@@ -203,7 +197,6 @@ impl Device {
         self.account.rewind();
         self.blocks.rewind();
         self.inbox.hold.rewind();
-        self.inbox.checks.rewind();
         self.push.handle_retry(&mut self.cx);
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
@@ -241,8 +234,6 @@ impl Device {
         self.account.reconnect();
         self.blocks.rewind();
         self.blocks.repeat.reset();
-        self.inbox.checks.rewind();
-        self.inbox.checks.repeat.reset();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
         self.awaits_commits = false;

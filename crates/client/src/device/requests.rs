@@ -10,7 +10,7 @@ use crate::consent::Consent;
 use crate::error::CommandError;
 use crate::group::Group;
 use crate::inbox::Inbox;
-use crate::peer::{Peer, Person};
+use crate::peer::Peer;
 
 /// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
 /// that a relay takes from a device which it has yet to accept. Any other group follows later.
@@ -40,49 +40,10 @@ impl Device {
         Ok(())
     }
 
-    /// Leaves a group at once, without reading on or waiting for any other member, as
-    /// [`Intent::Leave`](crate::Intent::Leave) does. What is queued there fails. A
-    /// [request](crate::GroupRequest) is also forgotten, which makes room for another. What the
-    /// device has from an earlier membership, which was not a request, is kept.
-    ///
-    /// The user's other devices decline that request too, and all decline it again if a stranger
-    /// repeats it, until its sender is [unblocked](Self::unblock).
-    pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
-        if let Some(request) = self.group(group).and_then(|it| it.request()) {
-            let (Peer { account, person, .. }, epoch) =
-                (request.adder, self.groups[&group].open_epochs().1);
-            self.set_time(now_ms);
-            self.add_entry(Person { account, person }, Some(group));
-            self.blocks.note(Answer::new(group, epoch, Standing::Declined), &mut self.cx);
-        }
-        self.command(group, now_ms, |group, cx| {
-            group.decline(cx);
-            Ok(())
-        })?;
-        self.inbox.backlog.note_declined(self.cx.now_ms);
-        self.note_leaving(group);
-        self.settle();
-        Ok(())
-    }
-
-    /// Whether the device has declined a group, and the relay has yet to say that its log has the leave.
-    pub fn is_declining(&self, group: GroupId) -> bool {
-        let consent = self.groups.get(&group).map(|it| &it.consent);
-        matches!(consent, Some(Consent::Withdrawn { confirmed: false, .. }))
-    }
-
-    /// Those groups, unless it is connected and is offered none of their seats: a relay forgets one
-    /// some time after it has ended.
-    pub fn queued_declines(&self) -> impl Iterator<Item = GroupId> {
-        let may_be_seated = !self.cx.connected || self.inbox.backlog.has_unended();
-        self.groups.keys().copied().filter(move |id| may_be_seated && self.is_declining(*id))
-    }
-
     pub(super) fn give_consent(&mut self, id: GroupId) {
         if self.make_contacts(id) {
             let answer = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Accepted);
             self.blocks.note(answer, &mut self.cx);
-            self.blocks.lift_declines(id, &mut self.cx);
             self.hurry();
         }
     }
@@ -97,19 +58,16 @@ impl Device {
         is_new
     }
 
-    /// The consent for a place that began at `since`, in which this device has been given a seat at
-    /// `epoch`. See [`Inbox::classify`]. The user's answers come before that.
-    pub(super) fn classify(&self, id: GroupId, (since, epoch): (u64, u64), adder: Peer) -> Consent {
+    /// The consent for a place that began at `since`. See [`Inbox::classify`]. The user's answers come
+    /// before that. A blocked person's addition can have come before the block, or have raced it.
+    fn classify(&self, id: GroupId, since: u64, adder: Peer) -> Consent {
         let list = self.blocks.list();
-        let is_blocked =
-            self.blocks.confirmed().any(|it| it.account == adder.account && it.group.is_none());
-        let is_kept = list.keeps(id, self.answered_from(id, (since, epoch), adder.account));
-        let consent = match is_blocked || self.decline_of(id, epoch).is_some() {
+        let consent = match list.blocks(adder.account) {
             true => Consent::pending(adder, None),
             false => Inbox::classify(id, adder, &self.groups, &self.cx),
         };
         match consent {
-            Consent::Pending(_) if is_kept => self.kept_consent(),
+            Consent::Pending(_) if list.keeps(id, since) => self.kept_consent(),
             consent => consent,
         }
     }
@@ -121,22 +79,20 @@ impl Device {
     }
 
     /// A new phone knows nobody, and any member may seat it, even one who is blocked. So it takes over
-    /// all its predecessor's groups but those that were requests, or that the predecessor would have declined.
+    /// all its predecessor's groups but those that were requests, or that a blocked person put her in.
     fn classify_offer(&self, seat: &Seat) -> Consent {
         let (id, since, list) = (seat.group, seat.since.unwrap_or(seat.epoch), self.blocks.list());
         let asker = self.blocks.asker(id, since).filter(|_| seat.is_replacement);
-        let is_declined = list.answer(id, since, Standing::Declined).is_some();
-        let is_unwanted = seat.is_origin && self.is_blocked_elsewhere(seat.account);
+        let is_unwanted = seat.is_origin && list.blocks(seat.account);
         if seat.is_replacement
             && !is_unwanted
             && asker.is_none()
-            && !is_declined
             && Inbox::may_inherit(&self.groups, &self.cx)
         {
             return self.kept_consent();
         }
         let adder = asker.unwrap_or_else(|| Peer::adder(seat));
-        self.classify(id, (since, seat.epoch), adder).with_place(since, seat.is_origin)
+        self.classify(id, since, adder).with_place(since)
     }
 
     /// Whether an accepted group is still being read, so that it is not known who the contacts are.
@@ -164,9 +120,8 @@ impl Device {
             Consent::Implied(adder) if adder.account != self.account() => (*adder.clone(), false),
             _ => return self.stirred.push(id),
         };
-        let epochs = (group.place_since(self.account()), group.open_epochs().0);
         let bytes = group.has_member(self.id()).then_some(0);
-        let consent = self.classify(id, epochs, adder);
+        let consent = self.classify(id, group.place_since(self.account()), adder);
         self.tell(id, |group, cx| match (consent.request(), was_request) {
             (None, true) => group.set_consent(consent, cx),
             (Some(request), false) => group.demote(Consent::pending(request.adder, bytes), cx),
@@ -192,7 +147,7 @@ impl Device {
             } else {
                 self.inbox.backlog.note_unended(self.cx.now_ms);
             }
-            return;
+            return self.review_decline(&seat);
         }
         if group.has_seats_enough() {
             return self.inbox.backlog.note_exists();
@@ -202,29 +157,18 @@ impl Device {
             self.inbox.provisional.insert(id);
         }
         self.tell(id, |group, cx| {
-            consent.into_iter().for_each(|consent| group.consent = consent);
+            consent.into_iter().for_each(|consent| group.renew_consent(consent));
             group.handle_seat(&seat, cx.device.log_ms());
         });
-        // A later seat in the same frame must be judged apart from one that is to be left.
-        self.apply_answers(id);
     }
 
     /// Enters a group, and decides its consent again now that a signature shows who the adder was.
     pub(super) fn handle_entry(&mut self, entry: &Entry) {
         let (id, mut adder) = (entry.group, None);
-        let roster =
-            self.groups.get(&id).and_then(|it| it.offered_roster(entry, &self.cx.scope(id)));
-        if roster.as_ref().is_some_and(|roster| !self.admit(entry, roster)) {
-            return;
-        }
-        self.tell_with_shelf(id, |group, shelf, cx| {
-            adder = group.handle_entry(entry, roster, shelf, cx)
-        });
+        self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
-        self.inbox.set_left(id, false, &mut self.cx);
         let since = self.groups[&id].place_since(self.account());
-        self.blocks.offer_skipped(id, since, &mut self.cx);
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
@@ -235,17 +179,14 @@ impl Device {
             .blocks
             .asker(id, since)
             .filter(|_| since < entry.epoch && adder.account != self.account())
-            .filter(|_| !self.blocks.has_left(id, since))
             .unwrap_or(adder);
-        let adder = self.later_adder(id, entry.epoch).unwrap_or(adder);
-        let verdict = self.classify(id, (since, entry.epoch), adder);
+        let verdict = self.classify(id, since, adder);
         if self.are_contacts_stale() {
             self.inbox.provisional.insert(id);
         }
         self.tell(id, |group, _| match (&mut group.consent, verdict) {
             (Consent::Pending(old), Consent::Pending(new)) => {
-                (old.adder, old.since, old.admins) = (new.adder, None, Vec::new());
-                old.is_examined = false;
+                (old.adder, old.since) = (new.adder, None);
             }
             // The adder was a contact when it was offered. As a request it would have no place.
             (Consent::Implied(old), Consent::Pending(new)) if **old == new.adder => {}
@@ -259,6 +200,7 @@ impl Device {
     /// only so many.
     pub(super) fn greet_groups(&mut self) -> Cursors {
         self.inbox.backlog.note_greeted(self.cx.now_ms);
+        self.declines.note_greeted();
         self.cx.has_old_backlog = self.may_have_old_backlog();
         let mut groups = Vec::from_iter(&mut self.groups);
         groups.sort_by_key(|(_, group)| !group.consent.is_given());
@@ -292,18 +234,9 @@ impl Device {
         self.request_offers(if self.inbox.backlog.is_awaited() { self.cx.log_ms() } else { 0 });
     }
 
-    /// Whether the device may yet take seats that the relay has held back, or is being asked about.
+    /// Whether the device may yet take seats that the relay has held back.
     pub(crate) fn awaits_offers(&self) -> bool {
-        self.inbox.backlog.is_awaited() || self.awaits_place_checks()
-    }
-
-    #[cfg(feature = "native")]
-    pub(crate) fn is_checking_place(&self, group: GroupId) -> bool {
-        self.inbox.checks.asked_epoch(group).is_some()
-    }
-
-    pub(crate) fn awaits_place_checks(&self) -> bool {
-        self.inbox.checks.is_awaited()
+        self.inbox.backlog.is_awaited()
     }
 
     /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.

@@ -66,7 +66,8 @@ impl Device {
                 Key::Push => device.push.settings = decode(value)?,
                 Key::Shares => device.account.shares = decode(value)?,
                 Key::Waiting => device.inbox.waiting = decode(value)?,
-                Key::Left(id) => _ = device.inbox.left.insert(id),
+                Key::Left(_) => return Err(LoadError::Damaged),
+                Key::Declines => device.declines = decode(value)?,
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
@@ -80,11 +81,9 @@ impl Device {
             let mut group = Box::new(Group::load(&parts, &mut device.cx.scope(id)));
             if is_upgraded {
                 group.note_upgrade(&mut device.cx.scope(id));
-                // Earlier releases did not record whether a seat had ended by this device's leave.
-                if group.is_over() {
-                    device.inbox.set_left(id, true, &mut device.cx);
-                }
             }
+            // Its adder may have been judged by rosters that were out of date.
+            device.inbox.provisional.extend(group.consent.request().map(|_| id));
             device.groups.insert(id, group);
             device.stirred.push(id);
         }
@@ -94,7 +93,6 @@ impl Device {
                 group.load_page(*page, value);
             }
         }
-        device.restore_requests();
         Ok(device)
     }
 
@@ -181,7 +179,8 @@ impl Device {
             Key::Push => Some(encode(&self.push.settings)),
             Key::Shares => Some(encode(&self.account.shares)),
             Key::Waiting => Some(encode(&self.inbox.waiting)),
-            Key::Left(id) => self.inbox.left.contains(id).then(|| encode(&true)),
+            Key::Left(_) => None,
+            Key::Declines => Some(encode(&self.declines)),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),

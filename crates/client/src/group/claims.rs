@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_mls::KeyPackage;
 use hawser_protocol::limits::{ASK_ADDITIONS, CLAIM_USE_MS};
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Addition, Claim, Lookup, Reservation};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::wire::{Addition, Certificate, Claim, Lookup, Reservation};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::intents::Intents;
 use super::targets::Entrants;
@@ -167,6 +167,13 @@ impl Claims {
     pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
         self.packages.insert(device, package);
         self.unattested.insert(device);
+    }
+
+    /// These people's devices, of which it has packages.
+    pub(super) fn held_for(&self, people: &BTreeSet<AccountId>) -> Vec<DeviceId> {
+        let is_theirs =
+            |it: &KeyPackage| people.contains(&Certificate::in_leaf(&it.leaf_node).account());
+        self.packages.iter().filter(|(_, it)| is_theirs(it)).map(|(device, _)| *device).collect()
     }
 
     /// Notes an expired package, and returns whether it is this device's first.

@@ -6,7 +6,7 @@ use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Tu
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::{Group, Membership, Status};
-use crate::consent::{Consent, Visibility};
+use crate::consent::Consent;
 use crate::context::{Context, Scope};
 use crate::event::{Failure, GroupEvent};
 use crate::peer::Peer;
@@ -53,11 +53,6 @@ impl Group {
         }
     }
 
-    /// The roster in an Entry for the next membership that is on offer, if it is that and is sound.
-    pub(crate) fn offered_roster(&self, entry: &Entry, cx: &Scope) -> Option<Roster> {
-        self.is_offered(entry).then(|| cx.import(entry).ok())?
-    }
-
     /// Whether this is the Entry of the next membership that is on offer.
     pub(super) fn is_offered(&self, entry: &Entry) -> bool {
         let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
@@ -66,53 +61,6 @@ impl Group {
         is_outside
             && is_welcomed
             && self.seats.first_key_value() == Some((&entry.record, &entry.epoch))
-    }
-
-    /// Does not enter the next membership, which is this person's request.
-    pub(crate) fn turn_down_entry(&mut self, adder: Peer, admins: &[AccountId], since: u64) {
-        self.consent = Consent::pending(adder, None);
-        if let Consent::Pending(pending) = &mut self.consent {
-            (pending.since, pending.is_examined) = (Some(since), true);
-            pending.admins = admins.into();
-        }
-        self.restart_at(self.feed.cursor);
-    }
-
-    /// A request has turned out to be another person's, who has added the user again.
-    pub(crate) fn credit_to_later_adder(&mut self, consent: Consent, cx: &mut Scope) {
-        match (&mut self.consent, consent) {
-            (Consent::Pending(old), Consent::Pending(new)) => {
-                (old.adder, old.paused) = (new.adder, None);
-            }
-            (_, consent) => (self.consent, self.past.kept) = (consent, self.past.ended),
-        }
-        if !self.is_blank() {
-            cx.touch(Part::Header);
-        }
-    }
-
-    /// Forgets the offers after the seat that it has, or is to enter next. Returns whether it had any.
-    pub(crate) fn forget_later_seats(&mut self) -> bool {
-        let (count, kept) = (self.seats.len(), usize::from(self.roster().is_none()));
-        self.seats = std::mem::take(&mut self.seats).into_iter().take(kept).collect();
-        count > kept
-    }
-
-    /// Declines a seat that another follows. What has been waiting for a seat goes on waiting.
-    pub(crate) fn skip_seat(&mut self, cx: &mut Scope) {
-        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
-        if !(is_outside && self.has_operations()) {
-            return self.decline(cx);
-        }
-        let queued = (std::mem::take(&mut self.outbox), std::mem::take(&mut self.intents));
-        self.decline(cx);
-        (self.outbox, self.intents) = queued;
-    }
-
-    /// When the seat began that the device has, or is to enter next.
-    pub(crate) fn seat_epoch(&self, device: DeviceId) -> u64 {
-        let member = self.roster().and_then(|it| it.member(device));
-        member.map_or(self.open_epochs().0, |it| it.since().0)
     }
 
     /// When the user's place began, as far as that is known. It is never too early.
@@ -131,45 +79,16 @@ impl Group {
         (first, epochs.last().unwrap_or(first))
     }
 
-    /// Whether it is a request whose Entry may show more than the offer did.
-    pub(crate) fn awaits_examination(&self) -> bool {
-        self.roster().is_none()
-            && self.has_seats()
-            && matches!(&self.consent, Consent::Pending(it) if !it.is_examined)
-    }
-
     /// Whether it is a request whose seat has ended, and whose adder may not have given the next.
     pub(crate) fn is_between_seats(&self) -> bool {
-        self.awaits_examination()
+        self.roster().is_none()
             && self.past.ended.is_some()
             && matches!(&self.consent, Consent::Pending(it) if it.since.is_none())
     }
 
-    /// The epochs of the ended seats whose history a decline would erase.
-    pub(crate) fn erasable_epochs(&self) -> std::ops::Range<u64> {
-        self.past.kept.unwrap_or(0)..self.past.ended.unwrap_or(0)
-    }
-
-    pub(crate) fn offered_epochs(&self) -> impl Iterator<Item = u64> {
-        self.seats.values().copied()
-    }
-
-    /// No decline is to erase what has been read in the seats that have ended.
-    pub(crate) fn keep_history(&mut self, cx: &mut Scope) {
-        self.past.kept = self.past.ended;
-        cx.touch(Part::Header);
-    }
-
-    pub(crate) fn set_visibility(&mut self, visibility: Visibility) {
-        if let Consent::Pending(pending) = &mut self.consent {
-            pending.visibility = visibility;
-        }
-    }
-
-    /// Whether the user is to see nothing of the group.
+    /// Whether it is a request that the user has declined here, so that nothing is left of it.
     pub(crate) fn is_hidden(&self) -> bool {
         matches!(self.consent, Consent::Withdrawn { hidden: true, .. })
-            || (self.consent.is_hidden() && self.past.kept.is_none())
     }
 
     pub(crate) fn has_member(&self, device: DeviceId) -> bool {
@@ -179,11 +98,6 @@ impl Group {
     /// Whether this person is on the roll, with whichever devices, or none.
     pub(crate) fn has_place(&self, account: AccountId) -> bool {
         self.roster().is_some_and(|roster| roster.roll().contains(account))
-    }
-
-    /// Whether the whole log shows that this device is no member, or is departing.
-    pub(crate) fn is_without(&self, device: DeviceId) -> bool {
-        self.is_caught_up() && (!self.has_member(device) || self.departing.contains(&device))
     }
 
     /// Whether the device has left or been removed, and has not been added again.
@@ -214,9 +128,20 @@ impl Group {
             && is_first
             && match self.consent {
                 Consent::Given | Consent::Implied(_) => !self.has_operations(),
-                Consent::Pending(_) => false,
+                // The relays know who gave a seat only while it lasts.
+                Consent::Pending(_) => !seat.ended,
                 Consent::Withdrawn { .. } => true,
             }
+    }
+
+    /// Takes the consent for a new seat. A request that stays one keeps what it has used of the quota.
+    pub(crate) fn renew_consent(&mut self, consent: Consent) {
+        match (&mut self.consent, consent) {
+            (Consent::Pending(old), Consent::Pending(new)) => {
+                (old.adder, old.since, old.paused) = (new.adder, new.since, None);
+            }
+            (old, new) => *old = new,
+        }
     }
 
     /// Whether the membership that began at this record has been entered, or waits to be.
@@ -275,8 +200,8 @@ impl Group {
 
     /// The group is no longer a request, so all that has been read in it is the user's to keep.
     pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
-        self.consent = consent;
-        self.keep_history(cx);
+        (self.consent, self.past.kept) = (consent, self.past.ended);
+        cx.touch(Part::Header);
     }
 
     /// The group has turned out to be a request.
@@ -307,11 +232,20 @@ impl Group {
         }
     }
 
-    /// Leaves at once. Nothing is read any more, so the log cannot confirm that: instead the device
-    /// repeats its Removal whenever the relay still [offers](Self::handle_declined_seat) the seat.
+    /// Takes this device out at once.
     pub(crate) fn decline(&mut self, cx: &mut Scope) {
+        if let Some(epoch) = self.withdraw_consent(cx).filter(|_| cx.device.connected) {
+            let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
+            cx.device.output.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
+        }
+    }
+
+    /// Gives the group up, and returns the epoch for a Removal if there is a seat to end. Nothing is
+    /// read any more, so the log cannot confirm that: instead the device repeats its Removal whenever
+    /// the relay still [offers](Self::handle_declined_seat) the seat.
+    pub(crate) fn withdraw_consent(&mut self, cx: &mut Scope) -> Option<u64> {
         let is_request = match self.consent {
-            Consent::Withdrawn { .. } => return,
+            Consent::Withdrawn { .. } => return None,
             Consent::Pending(_) => true,
             Consent::Given | Consent::Implied(_) => false,
         };
@@ -326,7 +260,6 @@ impl Group {
         }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group).epoch());
-        epoch.into_iter().for_each(|epoch| ask_to_leave(epoch, cx));
         self.feed.unfollow(cx);
         // A founder's seat begins at record 0, which its cursor may not have passed.
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
@@ -348,6 +281,7 @@ impl Group {
             self.name = <_>::default();
             self.believe_if(|_| true, cx);
         }
+        epoch.filter(|_| !confirmed)
     }
 
     /// Takes an offer of a membership that the user has declined. Returns whether it was one.
@@ -359,8 +293,6 @@ impl Group {
         if seat.ended {
             *confirmed = true;
             cx.touch(Part::Header);
-        } else {
-            ask_to_leave(seat.epoch, cx);
         }
         true
     }
@@ -388,12 +320,5 @@ impl Group {
                 .retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
             turn.newcomers.clear();
         }
-    }
-}
-
-fn ask_to_leave(epoch: u64, cx: &mut Scope) {
-    if cx.device.connected {
-        let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
-        cx.device.output.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
     }
 }

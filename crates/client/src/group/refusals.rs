@@ -3,11 +3,13 @@
 //! They are hints. One may hasten a repeat or end an intent, but none ends a seat whose log can
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
+use std::collections::BTreeSet;
+
 use hawser_mls::KeyPackage;
 use hawser_protocol::wire::{
     Certificate, Claimed, Found, Queued, Reason, Refusal, Reservation, Subject,
 };
-use hawser_protocol::{Denial, DeviceId, Ending};
+use hawser_protocol::{AccountId, Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
@@ -372,6 +374,15 @@ impl Group {
         }
     }
 
+    /// Gives up adding these people, who have blocked the user, so that the rest can go on. Returns
+    /// whether any was being added.
+    fn leave_out(&mut self, blockers: &[AccountId], cx: &mut Scope) -> bool {
+        let blockers = BTreeSet::from_iter(blockers.iter().copied());
+        let devices = self.claims.held_for(&blockers);
+        devices.iter().for_each(|device| self.give_up(*device, Denial::blocked(), cx));
+        self.intents.note_blockers(&blockers) || !devices.is_empty()
+    }
+
     fn offer_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
         let only = self.pending_commits.held().commits.len() == 1;
         let offer = match refusal.subject() {
@@ -382,6 +393,9 @@ impl Group {
         if let Some(commit) = upload.commit {
             let (epoch, commit) = (upload.epoch, only.then_some(commit));
             cx.event(GroupEvent::CommitRefused { epoch, commit, denial: denial.clone() });
+        }
+        if denial.reason == Reason::Blocked && self.leave_out(&refusal.blockers, cx) {
+            return self.turns.rewind();
         }
         // Claiming again shows which device, if any, can no longer be added.
         self.claims = Claims::default();

@@ -39,6 +39,10 @@ pub(super) struct Entrants {
     barred_people: HandleSet,
     /// The encoded Reservations that are to be committed, each with the name that its person goes by.
     reservations: BTreeMap<AccountId, (String, Vec<u8>)>,
+    /// Those of them who have blocked the user. Their Reservations go into no more commits, and are
+    /// given up when the epoch of the refused one ends.
+    #[serde(skip)]
+    blockers: BTreeSet<AccountId>,
 }
 
 impl Entrants {
@@ -73,9 +77,23 @@ impl Entrants {
         std::mem::take(&mut self.reservations).into_values().map(|(person, _)| person)
     }
 
-    /// Those that are not barred.
+    /// Returns whether that is news.
+    pub(super) fn note_blockers(&mut self, blockers: &BTreeSet<AccountId>) -> bool {
+        let known = self.blockers.len();
+        self.blockers.extend(blockers.iter().filter(|it| self.reservations.contains_key(it)));
+        self.blockers.len() > known
+    }
+
+    /// Drops the blockers' Reservations, and returns their names.
+    pub(super) fn drop_blockers(&mut self) -> impl Iterator<Item = String> {
+        let blockers = std::mem::take(&mut self.blockers).into_iter();
+        blockers.filter_map(|it| self.reservations.remove(&it)).map(|(person, _)| person)
+    }
+
+    /// Those that are neither barred nor blocked.
     pub(super) fn reservations(&self) -> impl Iterator<Item = (AccountId, &[u8])> {
         let wanted = self.reservations.iter().filter(|(_, it)| !self.barred_people.contains(&it.0));
+        let wanted = wanted.filter(|(account, _)| !self.blockers.contains(account));
         wanted.map(|(account, (_, reservation))| (*account, &reservation[..]))
     }
 

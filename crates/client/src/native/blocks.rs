@@ -15,6 +15,11 @@ impl Client {
         self.run(move |device, now| device.unblock(account, now)).await
     }
 
+    /// See [`Device::decline_from`](crate::Device::decline_from).
+    pub async fn decline_from(&self, person: AccountId) -> Result<(), Error> {
+        self.run(move |device, now| device.decline_from(person, now)).await
+    }
+
     /// See [`Device::take_still_blocked`](crate::Device::take_still_blocked).
     pub async fn take_still_blocked(&self) -> Result<Vec<crate::Person>, Error> {
         self.run(|device, _| Ok(device.take_still_blocked())).await

@@ -96,12 +96,7 @@ impl CatchUp {
             }
             Self::Keys | Self::Names | Self::Account => false,
         };
-        let is_checking = match self {
-            Self::Group(id) | Self::Newest(Some(id)) => device.is_checking_place(id),
-            // A new block has yet to end that person's requests.
-            _ => matches!(self, Self::Account) && device.awaits_place_checks(),
-        };
-        let lacks_groups = (needs_offers && device.awaits_offers()) || is_checking;
+        let lacks_groups = needs_offers && device.awaits_offers();
         device.relay().is_some()
             && !lacks_groups
             && self.pending(device).next().is_none()

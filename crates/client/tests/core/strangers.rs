@@ -13,11 +13,11 @@ use crate::world::{DAY_MS, World};
 mod answers;
 mod blocking;
 mod chunks;
+mod declining;
 mod forgeries;
 mod histories;
 mod overdue;
-mod returns;
-mod unseen;
+mod refusals;
 mod waiting;
 mod waking;
 
@@ -300,8 +300,6 @@ fn declining_leaves_the_group_with_nobody_else_online_and_makes_room() {
     world.settle();
     assert!(declined.iter().all(|group| world.view(2, *group).member_count() == 1));
 
-    let stranger = world.phones[2].device.account();
-    world.phones[VICTIM].device.unblock(stranger, world.now_ms).unwrap();
     world.grant(2, declined[0], Intent::Add(vec![world.id(VICTIM)]));
     assert!(world.view(VICTIM, declined[0]).request().is_some());
 }

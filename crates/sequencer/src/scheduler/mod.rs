@@ -12,6 +12,7 @@ mod moves;
 mod pacing;
 mod queue;
 mod recovery;
+mod refusals;
 mod rejoin_priority;
 mod rejoin_turns;
 mod removals;
@@ -38,7 +39,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use self::additions::{Additions, can_add};
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
-use self::commit_check::{CommitCheck, only_removes, too_early};
+use self::commit_check::{CommitCheck, only_removes};
 use self::cooldown::Cooldown;
 use self::fan_out::FanOut;
 pub use self::fan_out::GROUP_BYTES_PER_S;
@@ -98,6 +99,7 @@ pub(crate) struct CommitScheduler {
     pacing: Pacing,
     reprieves: Buckets,
     cooldown: Option<Cooldown>,
+    surprised: refusals::Surprised,
     /// A suspended member that is online, to commit a departure if nobody else does.
     standby: Option<Origin>,
     /// Whether the last commit removed nobody although a removal was waiting.
@@ -141,6 +143,7 @@ impl CommitScheduler {
             pacing: Pacing::new(now),
             reprieves: Buckets::default(),
             cooldown: None,
+            surprised: <_>::default(),
             standby: None,
             overtaken: false,
             proposed: None,
@@ -472,46 +475,6 @@ impl CommitScheduler {
             && (self.tip.is_halted() || self.pacing.paused_until(now.instant).is_none());
         let queued = || Reason::Queued.because("others are committing; wait for a turn");
         self.turns.offer(member, quiet, now.instant).ok_or_else(queued)
-    }
-
-    /// A commit was refused. That costs the `culprits`, whose additions it was given, if there are
-    /// any. Otherwise it costs its sender, unless a departure came after the turn began, or the
-    /// removal of one of those additions' authors was asked for.
-    ///
-    /// Returns what to tell the sender: if it is not at fault, a "not now", so that it gives up no
-    /// change of its own.
-    pub(crate) fn refused(
-        &mut self,
-        origin: Origin,
-        turn_terms: &TurnTerms,
-        denial: Denial,
-        culprits: &[DeviceId],
-        state: &State,
-        now: Now,
-    ) -> Denial {
-        for culprit in culprits {
-            self.turns.blame(*culprit, Owner::of(state, *culprit), now.instant);
-            self.additions.forget_asker(*culprit);
-            self.suspended_proposals.retain(|member| member.device() != *culprit);
-        }
-        let overtaken = self.commit_check(state).is_overtaken(turn_terms);
-        let committer = Candidate::new(state, origin);
-        if denial == too_early() {
-            self.turns.put_off(committer, now.instant);
-            return denial;
-        }
-        if culprits.is_empty() && !overtaken {
-            self.turns.refused(committer, &denial, now.instant);
-            return denial;
-        }
-        self.turns.excused(committer);
-        if self.is_removing() {
-            self.volunteer(committer, state, now.wall_ms);
-        }
-        match overtaken {
-            true => Reason::Halted.because(format!("a departure came during the turn: {denial}")),
-            false => Reason::Unavailable.because(format!("another member's addition: {denial}")),
-        }
     }
 
     pub(crate) fn commit_check<'a>(&'a self, state: &'a State) -> CommitCheck<'a> {

@@ -307,10 +307,12 @@ fn dismissed_by<'a>(
     targets.filter(move |device| state.person(*device).is_some_and(|it| accounts.contains(&it)))
 }
 
-/// Refuses a removal that names devices which its asker cannot have seen as members.
+/// Refuses a removal that names devices which its asker cannot have seen as members. It passes over the
+/// asker's own, whose ids end alike, as a device that declines a request may never have seen the tree.
 pub(crate) fn check_targets(removal: &Removal, group: &Group) -> Result<(), Denial> {
-    let has_strangers = || removal.targets.iter().any(|device| group.seat(*device).is_err());
-    if removal.epoch == group.epoch() && has_strangers() {
+    let mut others =
+        removal.targets.iter().filter(|it| it.partition() != removal.asker.partition());
+    if removal.epoch == group.epoch() && others.any(|it| group.find_seat(*it).is_none()) {
         return Err(Reason::Invalid.because("the removal names a device that is not a member"));
     }
     Ok(())

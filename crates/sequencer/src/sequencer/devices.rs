@@ -141,6 +141,7 @@ impl Sequencer {
             );
         }
         claims.charge(person, CLAIM, CLAIM_BURST + CLAIM, now);
+        self.check_unblocked(self.state.person(claim.device), origin.device)?;
         self.log(origin, about, DeviceRequest::Claim(claim))
     }
 

@@ -154,10 +154,6 @@ impl Sequencer {
         query: &SeatQuery,
         removals: Vec<Removal>,
     ) -> Result<(), Denial> {
-        if query.is_about_own_place {
-            self.notify(origin, self.describe_place(origin.device, group, query));
-            return Ok(());
-        }
         let seat = self.scheduler(group)?.tip.seat(origin.device);
         if let Some(list) = list_seats(&self.state, group, origin.device, query) {
             self.notify(origin, list);

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use hawser_protocol::wire::BlockList;
+use foldhash::HashSet;
+use hawser_protocol::wire::{Block, BlockList};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -11,14 +12,30 @@ use crate::layout::ShardId;
 use crate::paged_map::PagedMap;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct BlockLists(PagedMap<AccountId, Arc<BlockList>>);
+pub(crate) struct BlockLists(PagedMap<AccountId, Arc<IndexedList>>);
+
+/// It is stored as the list alone.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(from = "BlockList")]
+struct IndexedList {
+    list: BlockList,
+    /// Whom it blocks. A commit may add thousands of people, and each of their lists is consulted.
+    #[serde(skip)]
+    blocked: HashSet<AccountId>,
+}
+
+impl From<BlockList> for IndexedList {
+    fn from(list: BlockList) -> Self {
+        Self { blocked: list.entries.iter().filter_map(Block::blocked).collect(), list }
+    }
+}
 
 impl BlockLists {
     /// Returns whether the list is later than the account's, which it then replaces.
     pub(super) fn replace(&mut self, account: AccountId, list: &Arc<BlockList>) -> bool {
-        let is_later = list.version > self.0.get(&account).map_or(0, |it| it.version);
+        let is_later = list.version > self.0.get(&account).map_or(0, |it| it.list.version);
         if is_later {
-            self.0.insert(account, Arc::clone(list));
+            self.0.insert(account, Arc::new(BlockList::clone(list).into()));
         }
         is_later
     }
@@ -31,12 +48,12 @@ impl BlockLists {
         news: &BlockList,
         time_ms: u64,
     ) -> BlockList {
-        let mut list = self.0.get(&account).map(|it| BlockList::clone(it)).unwrap_or_default();
+        let mut list = self.0.get(&account).map(|it| it.list.clone()).unwrap_or_default();
         let (base, version) = (Some(list.version), time_ms.max(list.version + 1));
         list.merge(news);
         list.version = version;
         let entries = list.entries.clone();
-        self.0.insert(account, Arc::new(list));
+        self.0.insert(account, Arc::new(list.into()));
         BlockList { version, entries, base, ..news.clone() }
     }
 }
@@ -47,6 +64,10 @@ impl State {
     }
 
     pub(crate) fn block_list(&self, account: AccountId) -> Option<&BlockList> {
+        self.indexed_list(account).map(|it| &it.list)
+    }
+
+    fn indexed_list(&self, account: AccountId) -> Option<&IndexedList> {
         self.block_lists(self.layout.account_shard(account)).0.get(&account).map(Arc::as_ref)
     }
 
@@ -57,9 +78,9 @@ impl State {
         self.block_list(person).is_some_and(|list| list.keeps(group, since))
     }
 
-    /// Whether this person has blocked the owner of that device.
+    /// Whether this person has blocked the owner of that device, in O(1). Nobody can block herself.
     pub(crate) fn has_blocked(&self, person: AccountId, device: DeviceId) -> bool {
-        let list = self.block_list(person);
-        list.is_some_and(|list| self.person(device).is_some_and(|owner| list.blocks(owner)))
+        let Some(IndexedList { blocked, .. }) = self.indexed_list(person) else { return false };
+        self.person(device).is_some_and(|owner| owner != person && blocked.contains(&owner))
     }
 }

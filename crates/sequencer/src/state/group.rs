@@ -69,10 +69,6 @@ pub(crate) struct Group {
     pub(crate) places: Places,
     /// The creator's account, for as long as the group counts against its allowance.
     pub(super) maker: Option<AccountId>,
-    /// How many of the latest commits are known to have left the admins alone. Only pushes depend on
-    /// it, so snapshots lack it.
-    #[serde(skip)]
-    pub(super) commits_with_same_admins: u32,
 }
 
 impl Group {
@@ -97,7 +93,6 @@ impl Group {
             reseats: None,
             places: Places::default(),
             maker: transition.maker,
-            commits_with_same_admins: 0,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
         })
     }
@@ -176,10 +171,6 @@ impl Group {
         self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
         // Removals leave tombstones, which make a table double although it holds no more.
         self.seats.shrink_to_fit();
-        self.commits_with_same_admins = match &transition.policy {
-            Some(policy) if policy.admins != self.policy.admins => 0,
-            _ => self.commits_with_same_admins.saturating_add(1),
-        };
         if let Some(policy) = &transition.policy {
             self.policy = policy.clone();
         }
@@ -278,12 +269,6 @@ impl Group {
 
     pub(crate) fn epoch(&self) -> u64 {
         self.window.epoch()
-    }
-
-    /// Who the admins were in this epoch, if that is known.
-    pub(crate) fn admins_in(&self, epoch: u64) -> Option<&[AccountId]> {
-        let commits = self.epoch().saturating_sub(epoch);
-        (commits <= self.commits_with_same_admins.into()).then_some(&self.policy.admins)
     }
 
     pub(crate) fn reseats(&self) -> Reseats {

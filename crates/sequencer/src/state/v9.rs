@@ -113,7 +113,6 @@ impl From<Group> for group::Group {
             reseats: old.reseats,
             places: <_>::default(),
             maker: old.maker,
-            commits_with_same_admins: 0,
         }
     }
 }

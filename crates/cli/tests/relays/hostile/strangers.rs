@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use hawser_client::{Quota, Status};
 use hawser_mls::{CommitRequest, Group, Held, KeyPackage, NO_PROPOSALS, Proposal};
 use hawser_protocol::GroupId;
+use hawser_protocol::limits::OFFERS_PER_STRANGER;
 use hawser_protocol::limits::{OFFERS_PER_STRANGER, PERSON_GROUPS};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Claim, Create, Policy, notice::Kind, request};
@@ -145,15 +146,24 @@ fn a_block_holds_on_a_later_device_until_it_is_lifted() {
     let tablet = Member::at(&fleet, "tablet");
     tablet.ok(&["enrol", &fleet.invite(&["ben"]).to_code()]);
     assert_eq!(tablet.ok(&["blocked"])[0]["person"], "eve");
-    eve.ok(&["create", "Prizes", "ben"]);
-    eventually("the departures", || {
-        assert_eq!([&ben, &tablet].map(|it| it.ok(&["groups"]).len()), [0; 2]);
-        eve.ok(&["send", "Prizes", "hello?"]);
-        (eve.ok(&["show", "Prizes"])[0]["devices"] == 1).then_some(())
-    });
+    eve.ok(&["create", "Prizes"]);
+    eve.fails(&["add", "Prizes", "ben"], 5, "\"ben\": this person has blocked you");
+    assert_eq!([&ben, &tablet].map(|it| it.ok(&["groups"]).len()), [0; 2]);
 
     tablet.ok(&["unblock", "eve"]);
     eventually("the list", || ben.ok(&["blocked"]).is_empty().then_some(()));
     eve.ok(&["add", "Prizes", "ben"]);
     eventually("the request", || ben.ok(&["requests"]).pop());
+}
+
+#[test]
+fn a_block_names_the_requests_that_remain_and_one_decline_ends_a_flood_of_them() {
+    const FLOOD: usize = OFFERS_PER_STRANGER + 12;
+    let fleet = Fleet::start(1, "");
+    let [ben, eve] = ["ben", "eve"].map(|person| Member::enrol(&fleet, person, 0));
+    (0..FLOOD).for_each(|at| drop(eve.ok(&["create", &format!("Prizes {at}"), "ben"])));
+    let remaining = ben.ok(&["block", "eve"])[0]["requests"].as_array().unwrap().len();
+    assert!((1..FLOOD).contains(&remaining), "{remaining}");
+    assert_eq!(ben.ok(&["decline", "--from=eve"]).len(), FLOOD);
+    assert!(ben.ok(&["groups"]).is_empty());
 }

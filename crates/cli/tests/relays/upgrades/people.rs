@@ -70,7 +70,8 @@ fn a_block_still_holds_and_a_queued_unblock_is_made() {
         bram.ok(&["status"]);
         (listed(&tablet) == ["mallory", "oscar"].map(String::from).into()).then_some(())
     });
-    mallory.ok(&["create", "More prizes", "bram"]);
+    mallory.ok(&["create", "More prizes"]);
+    mallory.fails(&["add", "More prizes", "bram"], 5, "has blocked you");
     for member in [&bram, &tablet] {
         assert!(member.ok(&["requests"]).is_empty());
         assert_eq!(
@@ -78,11 +79,6 @@ fn a_block_still_holds_and_a_queued_unblock_is_made() {
             ["Quay"]
         );
     }
-    eventually("both devices to leave", || {
-        [&bram, &tablet].into_iter().for_each(|it| drop(it.ok(&["groups"])));
-        let members = mallory.ok(&["show", "More prizes"])[0]["members"].to_string();
-        (!members.contains("bram")).then_some(())
-    });
 }
 
 /// Dara's subscription is in a snapshot, and Erin's in a log.

@@ -1,7 +1,9 @@
 //! What the directory's answers do to the intents that add people.
 
+use std::collections::BTreeSet;
+
 use hawser_protocol::wire::Reservation;
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::{Aim, Intents};
 use crate::absence::{add_failure, add_failure_of};
@@ -67,6 +69,17 @@ impl Intents {
                 cx.touch(Part::Intent(intent.id));
             }
         }
+    }
+
+    /// The relay has refused to reserve these people's places. Returns whether that is news.
+    pub(in crate::group) fn note_blockers(&mut self, blockers: &BTreeSet<AccountId>) -> bool {
+        let mut is_news = false;
+        for intent in &mut self.pending {
+            if let Aim::Add(entrants) = &mut intent.aim {
+                is_news |= entrants.note_blockers(blockers);
+            }
+        }
+        is_news
     }
 
     /// Gives up adding one device. That is a failure if a reason is given.

@@ -213,6 +213,9 @@ impl Intents {
                     acted = strike_out(&mut entrants.devices, &change.added);
                     is_changed = entrants.barred().next().is_some() || entrants.has_reservations();
                     acted |= entrants.strike_out_reservations(after, &verdict.reservations);
+                    for person in entrants.drop_blockers() {
+                        add_failure_of(&person, &mut intent.snag, &Denial::blocked());
+                    }
                     if let Some(denial) = &intent.refusal {
                         for person in entrants.drop_reservations() {
                             add_failure_of(&person, &mut intent.snag, denial);

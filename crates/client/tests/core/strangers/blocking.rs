@@ -1,10 +1,10 @@
-//! What one of a person's devices blocks or declines shows on none of them.
+//! The relays refuse a blocked person's additions, and a block changes no membership.
 
 use hawser_client::{GroupEvent, Intent, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Subject};
 
-use super::{FRIEND, VICTIM, accept, add_to_new, decline, scene};
+use super::{FRIEND, VICTIM, accept, add_to_new, scene};
 use crate::recovery::numbered;
 use crate::world::{DAY_MS, World, account};
 
@@ -61,35 +61,16 @@ fn a_blocked_contacts_group_shows_on_no_device_whether_online_asleep_or_new() {
 }
 
 #[test]
-fn a_declined_request_stays_declined_on_every_device_unless_a_contact_asks() {
+fn a_block_leaves_requests_as_they_are_and_does_not_stop_an_accomplice() {
     let (mut world, _) = scene(2);
-    let tablet = world.enrol_sibling(VICTIM);
-    let group = create(&mut world, PEST, Policy::open());
-    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND), world.id(3)]));
-    add_victim(&mut world, PEST, group);
-    assert!(lists(&world, tablet, group));
-    decline(&mut world, group);
-    world.run(10_000);
-    for stranger in [PEST, 3] {
-        add_victim(&mut world, stranger, group);
-        assert_eq!([VICTIM, tablet].map(|it| lists(&world, it, group)), [false; 2]);
-    }
-    assert_eq!(world.phones[VICTIM].heard(group).len(), 1);
-    accept(&mut world, FRIEND, group);
-    add_victim(&mut world, FRIEND, group);
-    assert_eq!(world.phones[VICTIM].heard(group).len(), 2);
-}
-
-#[test]
-fn blocking_ends_a_persons_requests_and_those_that_an_accomplice_makes_for_his_group() {
-    let (mut world, _) = scene(2);
-    let [own, other] = [PEST, 3].map(|adder| add_to_new(&mut world, adder, 1)[0]);
+    let earlier = add_to_new(&mut world, PEST, 1)[0];
     block(&mut world, VICTIM, "stranger0");
     let group = create(&mut world, PEST, Policy::default());
     world.grant(PEST, group, Intent::Add(vec![world.id(3)]));
     add_victim(&mut world, 3, group);
-    assert_eq!([own, group, other].map(|it| lists(&world, VICTIM, it)), [false, false, true]);
-    assert!(world.phones[VICTIM].heard(group).is_empty());
+    let adder = |group| world.view(VICTIM, group).request().unwrap().adder.person;
+    assert_eq!([earlier, group].map(adder), ["stranger0", "stranger1"]);
+    assert_eq!(world.view(VICTIM, earlier).status(), Status::Member);
 }
 
 #[test]
@@ -133,22 +114,6 @@ fn edits_from_two_devices_all_count_through_lost_requests_and_a_crash() {
         assert_eq!(handles, ["b", "c"]);
     }
     assert_eq!(world.phones[FRIEND].device.blocks(), []);
-}
-
-/// Bug N490.
-#[test]
-fn a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecessor_to() {
-    let (mut world, real) = scene(1);
-    block(&mut world, VICTIM, "stranger0");
-    world.settle();
-    world.go_offline(VICTIM);
-    let group = add_to_new(&mut world, PEST, 1)[0];
-    let code = numbered(&mut world, "p1", 1024, true);
-    let new = world.unbox(code);
-    world.go_online(new);
-    world.run(10_000);
-    assert!(lists(&world, new, real));
-    assert!(!lists(&world, new, group), "the new phone shows it");
 }
 
 /// Bugs J1, B5 and WP1.

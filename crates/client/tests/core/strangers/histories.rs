@@ -5,7 +5,7 @@
 
 use hawser_client::{GroupEvent, Intent, Outcome};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Block, Policy, request};
+use hawser_protocol::wire::{Block, Policy, Reason, request};
 
 use super::blocking::{PEST, block, create, lists};
 use super::{FRIEND, VICTIM, accept, scene};
@@ -98,7 +98,8 @@ impl History {
         let outcome = self.world.grant(adder, self.group, Intent::AddPeople(vec!["p1".into()]));
         let is_refused = self.blocked.contains(&adder) && before != self.devices;
         let expected = if is_refused { &before } else { &self.devices };
-        assert_eq!(matches!(outcome, Outcome::Refused(_)), is_refused, "{}", self.steps);
+        let is_told = matches!(outcome, Outcome::Refused(it) if it.reason == Reason::Blocked);
+        assert_eq!(is_told, is_refused, "{}", self.steps);
         assert_eq!(&self.seated(), expected, "{}", self.steps);
         self.world.send(adder, self.group, &self.steps);
         self.world.settle();

@@ -1,4 +1,4 @@
-//! A device is woken for the groups that it would show as ordinary ones, and for no others.
+//! A device is woken for its ordinary groups, and for a seat that it has yet to enter.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -70,7 +70,7 @@ fn a_blocked_person_wakes_nobody_through_a_group_that_was_left() {
 
 /// Bug Y7.
 #[test]
-fn a_group_that_was_declined_wakes_a_device_if_a_contact_adds_it_again() {
+fn a_group_that_was_declined_wakes_a_device_whoever_adds_it_again() {
     for adder in [FRIEND, PEST] {
         let (mut world, _) = scene(1);
         let group = create(&mut world, PEST, Policy::open());
@@ -81,13 +81,13 @@ fn a_group_that_was_declined_wakes_a_device_if_a_contact_adds_it_again() {
         world.run(10_000);
         sleep(&mut world, VICTIM);
         add_victim(&mut world, adder, group);
-        assert_eq!(wakes(&mut world, adder, group), adder == FRIEND);
+        assert!(wakes(&mut world, adder, group));
     }
 }
 
-/// Bug CD4.
+/// Bugs CD4 and VE5.
 #[test]
-fn a_group_whose_admins_are_blocked_wakes_a_device_if_a_contact_adds_it() {
+fn a_group_whose_admins_are_blocked_wakes_a_device_whoever_else_adds_it() {
     for adder in [FRIEND, 3] {
         let (mut world, _) = scene(2);
         let admins = vec![crate::world::account("stranger0")];
@@ -98,7 +98,7 @@ fn a_group_whose_admins_are_blocked_wakes_a_device_if_a_contact_adds_it() {
         world.run(10_000);
         sleep(&mut world, VICTIM);
         add_victim(&mut world, adder, group);
-        assert_eq!(wakes(&mut world, adder, group), adder == FRIEND);
+        assert!(wakes(&mut world, adder, group));
     }
 }
 
@@ -129,20 +129,6 @@ fn a_request_wakes_a_device_although_a_blocked_person_has_since_become_its_admin
     world.grant(3, group, Intent::Leave);
     assert_eq!(world.view(PEST, group).admins(), ["stranger0"]);
     assert!(wakes(&mut world, PEST, group));
-}
-
-/// Bug VE5.
-#[test]
-fn a_group_that_was_never_accepted_makes_no_contacts_for_pushes() {
-    let (mut world, _) = scene(2);
-    let unanswered = add_to_new(&mut world, FRIEND, 1)[0];
-    world.grant(FRIEND, unanswered, Intent::Add(vec![world.id(3)]));
-    let group = create(&mut world, PEST, Policy::default());
-    world.grant(PEST, group, Intent::Add(vec![world.id(3)]));
-    block_and_sleep(&mut world);
-    add_victim(&mut world, 3, group);
-    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
-    assert!(!wakes(&mut world, PEST, group));
 }
 
 /// Bug VE5.
@@ -237,16 +223,4 @@ fn a_device_that_is_behind_the_logs_time_can_subscribe_after_a_failover() {
     assert!(world.now_ms - began_ms < 10_000);
     world.go_offline(VICTIM);
     assert!(wakes(&mut world, FRIEND, real));
-}
-
-#[test]
-fn a_blocked_persons_group_wakes_nobody_whom_an_accomplice_adds() {
-    let (mut world, _) = scene(2);
-    super::blocking::block(&mut world, VICTIM, "stranger0");
-    subscribe(&mut world, VICTIM, "first");
-    world.go_offline(VICTIM);
-    let group = super::blocking::create(&mut world, 2, Default::default());
-    world.grant(2, group, Intent::Add(vec![world.id(3)]));
-    world.grant(3, group, Intent::Add(vec![world.id(VICTIM)]));
-    assert!(!wakes(&mut world, 3, group));
 }
