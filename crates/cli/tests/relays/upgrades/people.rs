@@ -71,7 +71,7 @@ fn a_block_still_holds_and_a_queued_unblock_is_made() {
         (listed(&tablet) == ["mallory", "oscar"].map(String::from).into()).then_some(())
     });
     mallory.ok(&["create", "More prizes"]);
-    mallory.fails(&["add", "More prizes", "bram"], 5, "has blocked you");
+    mallory.fails(&["add", "More prizes", "bram"], 3, "has blocked you");
     for member in [&bram, &tablet] {
         assert!(member.ok(&["requests"]).is_empty());
         assert_eq!(
