@@ -177,6 +177,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
+- [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
 - [A node that the others need leaves its votes with one of them as it stops](decisions/a-clean-stop-leaves-its-votes.md)
@@ -292,13 +293,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
-- [DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
-- [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md) (not reached)
-- [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md) (not reached)
-- [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md) (not reached)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
-- [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md) (not reached)
 - [EE5: A stranger's group stands in for one that no device of hers has seen](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
@@ -343,8 +338,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SE3: After most clocks were ahead, the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
-- [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
-- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 
 ### Fixed
@@ -399,6 +392,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
 - [CD1, DD10: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md)
+- [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md)
 - [CD3: `blocked` listed the decline of a group that had since been accepted](bugs/cd3-blocked-lists-a-group-that-was-accepted.md)
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
@@ -414,15 +408,20 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DD3, DD4: Seats behind a blocked person's are misjudged](bugs/dd3-seats-behind-a-blocked-persons.md)
 - [DD5, ED2, ED3: An earlier release's block made a new phone leave a group that she had accepted](bugs/dd5-an-old-block-cost-a-shared-group.md)
 - [DD6: The web app dropped messages for a leave that was then refused](bugs/dd6-the-web-app-dropped-messages-for-a-refused-leave.md)
+- [DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md)
 - [DD9: A second column headed `nightHandle` was ignored](bugs/dd9-a-heading-in-camel-case-was-ignored.md)
 - [DD11: A blocked person's group becomes an ordinary one](bugs/dd11-a-blocked-persons-group-becomes-ordinary.md)
 - [DE1: A stranger's group still stood in for hers after a recovery](bugs/de1-a-strangers-group-still-stood-in.md)
+- [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md)
 - [DE3: A blocked person's addition erased an earlier request on her second device](bugs/de3-a-blocked-persons-addition-erased-a-request.md)
+- [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
 - [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
+- [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
+- [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)
 - [EE6: A blocked person's second addition erased an earlier request](bugs/ee6-a-second-addition-erased-a-request.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
@@ -1005,8 +1004,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VD6: A browser that resists fingerprinting sent noise in place of a photo](bugs/vd6-firefox-sent-noise-for-a-photo.md)
 - [VD7: A mention beyond the 64th device woke nobody in a muted group](bugs/vd7-a-mention-beyond-64-devices-woke-nobody.md)
 - [VE1: An earlier release's block failed on a second addition](bugs/ve1-an-old-block-failed-on-a-second-addition.md)
+- [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md)
 - [VE3: A stranger's request stood in for a group that the device had yet to join](bugs/ve3-a-request-stood-in-for-an-unjoined-group.md)
 - [VE4: On a disk that was really full, the web app gave no way to delete messages](bugs/ve4-a-full-disk-left-only-erase.md)
+- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md)
 - [VE6: A contact who had changed phones was taken for a stranger](bugs/ve6-a-contact-with-another-phone-was-a-stranger.md)
 - [VE7: The bindings made groups with blank names](bugs/ve7-the-bindings-made-groups-with-blank-names.md)
 - [VE8: Half a surrogate pair raised a foreign error](bugs/ve8-half-a-surrogate-pair-raised-a-foreign-error.md)

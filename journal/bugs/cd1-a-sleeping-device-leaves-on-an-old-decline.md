@@ -23,6 +23,6 @@ We then played the orders of six steps among three people's additions, a removal
 **Cost.** A round trip before each such leave. The device that stays also shows what was written before the second addition.
 An addition that is committed in the moment between the answer and the leave still misses the device, and `devices share` brings it back.
 
-**Tests.** `a_device_that_slept_through_a_decline_stays_if_she_has_been_asked_again`, `a_device_that_slept_through_a_decline_stays_although_it_is_the_first_to_wake`,
-`a_seat_that_a_blocked_person_gave_is_kept_if_another_has_added_her_since`, `a_request_that_was_declined_elsewhere_is_kept_if_a_contact_has_added_her_since`, `a_blocked_persons_addition_erases_no_earlier_request_of_anothers`,
-`what_a_contact_writes_on_adding_her_reaches_both_devices_whoever_else_adds_her` and [`dd10_cd1_remains_for_another_adder.py`](../../audit/bugs/carrying/dd10_cd1_remains_for_another_adder.py).
+**Tests.** `a_laptop_that_slept_gets_a_contacts_addition_whatever_became_of_the_phone` and `a_blocked_persons_addition_disturbs_no_other_seat`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

@@ -13,4 +13,6 @@ An ended group leaves doubt only on a device that left it while another of hers 
 
 **Cost.** A device that lacks one of her groups shows a stranger's repeat until another device has declined it.
 
-**Tests.** `a_group_that_has_ended_leaves_no_doubt_about_who_is_a_stranger` and `a_repeat_that_none_of_her_devices_can_judge_is_shown`.
+**Tests.** `a_decline_is_not_remembered`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

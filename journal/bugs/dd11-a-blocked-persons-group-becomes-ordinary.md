@@ -10,4 +10,6 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Fix.** A device that has had a seat in the same place is no replacement.
 
-**Tests.** `a_blocked_person_gains_nothing_by_adding_her_twice` and [`dd11_a_blocked_persons_group_becomes_ordinary.py`](../../audit/bugs/carrying/dd11_a_blocked_persons_group_becomes_ordinary.py).
+**Tests.** `a_blocked_person_gains_nothing_by_trying_again`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

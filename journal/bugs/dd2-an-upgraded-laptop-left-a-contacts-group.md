@@ -12,4 +12,6 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cost.** Such a device, if she has another, shows a stranger's repeat until that other has declined it.
 
-**Test.** [`dd2_an_upgraded_device_leaves_a_contacts_group.py`](../../audit/bugs/carrying/dd2_an_upgraded_device_leaves_a_contacts_group.py).
+**Test.** `a_decline_is_not_remembered`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

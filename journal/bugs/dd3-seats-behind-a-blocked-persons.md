@@ -13,4 +13,6 @@ Before a device keeps a later place, it records each earlier one that it left an
 
 **Cost.** The list holds the latest 256 such places. A device that sleeps through more shows the oldest.
 
-**Tests.** `a_queued_message_outlasts_a_seat_that_a_blocked_person_gave`, `keeping_a_later_place_shows_no_device_the_ones_that_a_blocked_person_gave` and [`dd3_dd4_seats_behind_a_blocked_persons.py`](../../audit/bugs/carrying/dd3_dd4_seats_behind_a_blocked_persons.py).
+**Tests.** `a_blocked_persons_addition_disturbs_no_other_seat`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

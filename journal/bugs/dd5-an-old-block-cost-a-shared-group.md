@@ -12,4 +12,6 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cost.** A new device shows an unanswered request by that person, until she blocks him again. [VE1](ve1-an-old-block-failed-on-a-second-addition.md) and [VE2](ve2-an-old-block-spares-an-earlier-addition.md) later narrowed what the block spares.
 
-**Tests.** [`dd5_ed2_a_signed_old_block_costs_a_shared_group.py`](../../audit/bugs/carrying/dd5_ed2_a_signed_old_block_costs_a_shared_group.py) and [`ed3_an_old_block_ends_with_its_phone.py`](../../audit/bugs/carrying/ed3_an_old_block_ends_with_its_phone.py).
+**Tests.** `a_block_costs_no_device_a_group_that_she_was_in` and `an_earlier_releases_block_holds_on_every_later_phone`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

@@ -10,4 +10,6 @@ Found by: the independent test of the fixes to requests at `ea4ca490`.
 
 **Fix.** It does so on either path.
 
-**Test.** [`de3_a_blocked_persons_addition_erases_a_request.py`](../../audit/bugs/carrying/de3_a_blocked_persons_addition_erases_a_request.py).
+**Test.** `a_blocked_persons_addition_disturbs_no_other_seat`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

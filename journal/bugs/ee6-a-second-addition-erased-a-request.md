@@ -8,4 +8,6 @@ Found by: the independent test of the last fixes at `95ca3a0f`.
 
 **Fix.** It keeps that seat's history before it does so.
 
-**Test.** [`ee6_de3_remains_if_he_adds_her_twice.py`](../../audit/bugs/carrying/ee6_de3_remains_if_he_adds_her_twice.py).
+**Test.** `a_blocked_persons_addition_disturbs_no_other_seat`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

@@ -21,4 +21,6 @@ Found by: the independent test of the fixes at `bf903d15`.
 
 **Cost.** Each of those choices [can be wrong](cd2-a-block-that-cannot-be-verified.md).
 
-**Tests.** `a_replaced_phones_block_leaves_the_group_so_that_a_contact_can_add_her`, `a_revoked_phones_decline_turns_a_stranger_away_and_lets_a_contact_add_her` and `a_block_that_came_with_no_answers_makes_a_request_and_leaves_no_group`.
+**Tests.** `a_contacts_addition_holds_although_an_unwanted_person_tried_first`, `a_decline_is_not_remembered` and `an_earlier_releases_block_holds_on_every_later_phone`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

@@ -12,4 +12,6 @@ Found by: the independent test of the record against every promise at `414cbc76`
 
 **Tried first.** Dating the list, and leaving only a place that began later. That could not tell the device which blocks that another had accepted, and it left a flooder's earlier groups standing.
 
-**Test.** `a_block_costs_no_device_a_group_that_another_had_accepted`, `the_device_that_blocks_keeps_a_request_that_another_has_accepted`, `a_block_that_came_with_no_answers_makes_a_request_and_leaves_no_group`.
+**Test.** `a_block_costs_no_device_a_group_that_another_had_accepted`, `the_device_that_blocks_keeps_a_request_that_another_has_accepted`, `an_earlier_releases_block_holds_on_every_later_phone`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

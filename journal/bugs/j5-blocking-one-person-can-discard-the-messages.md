@@ -12,4 +12,6 @@ Found by: the independent test of the record against every promise at `414cbc76`
 
 **Cost.** A tree for each ended seat that is offered in a blocked person's name, up to one stranger's 8 MiB. Beyond that such seats stay hidden and unfetched until he is unblocked.
 
-**Test.** `a_decline_does_not_discard_a_contacts_addition_that_has_ended`, `a_seat_that_has_ended_is_judged_by_who_gave_it`, `each_membership_of_a_group_is_judged_by_who_gave_it`, `seats_that_a_blocked_person_gives_and_ends_cost_a_bounded_number_of_trees`.
+**Test.** `a_decline_does_not_discard_a_contacts_addition_that_has_ended`, `a_seat_that_has_ended_is_judged_by_who_gave_it`, `a_blocked_persons_addition_disturbs_no_other_seat`, `a_blocked_person_gains_nothing_by_trying_again`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

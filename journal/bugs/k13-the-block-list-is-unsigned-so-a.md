@@ -18,4 +18,6 @@ the block only hides until it is repeated. Devices store format 25, and the sequ
 **Since.** What this fix hid is now [either left or shown](fc3-an-old-decline-kept-her-in-a-group-unseen.md).
 
 **Tests.** `a_block_that_a_relay_forges_leaves_no_group`, `a_decline_that_a_relay_forges_leaves_no_group`, `a_relay_that_names_a_blocked_person_as_the_adder_costs_no_group` and
-`a_stolen_phones_block_leaves_no_group_once_that_phone_is_revoked`.
+`a_lost_phones_block_refuses_a_contact_openly_until_it_is_lifted`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

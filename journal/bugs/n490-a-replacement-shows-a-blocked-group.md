@@ -15,5 +15,7 @@ A new phone hides a place that none of her devices kept, if another of them had 
 
 **Since.** What this fix hid is now [either left or shown](fc3-an-old-decline-kept-her-in-a-group-unseen.md).
 
-**Tests.** `a_replacement_does_not_show_a_group_that_a_blocked_person_added_its_predecessor_to`, `a_replacement_does_not_show_a_place_that_a_blocked_person_gave_in_anothers_group` and
+**Tests.** `an_earlier_releases_block_holds_on_every_later_phone` and
 `a_place_is_judged_by_who_began_it_through_a_vacancy_and_two_replacements`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

@@ -10,4 +10,6 @@ Found by: the independent test of the clients at `9c3e7339`.
 
 **Fix.** [A person's answers are in one list](../decisions/answers-belong-to-the-person.md), which the new phone goes by, however it was seated.
 
-**Test.** [`vb1_a_change_of_phones_accepts_requests.py`](../../audit/bugs/signal/vb1_a_change_of_phones_accepts_requests.py).
+**Test.** `a_block_costs_no_device_a_group_that_she_was_in`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

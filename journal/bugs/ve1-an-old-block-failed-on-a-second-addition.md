@@ -10,4 +10,6 @@ Found by: the independent test of the clients at `8c198bde`.
 
 **Fix.** It spares no place that this device has left unseen, nor a blocked person's undoing of its leave.
 
-**Test.** [`ve1_an_old_block_fails_on_a_second_addition.py`](../../audit/bugs/carrying/ve1_an_old_block_fails_on_a_second_addition.py).
+**Test.** `an_earlier_releases_block_holds_on_every_later_phone`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

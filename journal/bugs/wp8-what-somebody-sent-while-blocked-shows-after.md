@@ -10,4 +10,6 @@ Found by: the independent test of the web app at `414cbc76`.
 
 **Fix.** A device remembers the last 256 places that it left so, and adds them to [the list](../decisions/answers-belong-to-the-person.md) with its next unblock.
 
-**Test.** `what_was_declined_during_a_block_stays_declined_on_a_device_that_slept_through_it`.
+**Test.** `a_blocked_contacts_group_shows_on_no_device_whether_online_asleep_or_new`.
+
+**Since then,** [the relays refuse the addition](../decisions/blocks-refuse-at-the-relay.md) of a blocked person, and no device leaves unasked. The tests that are named here check that.

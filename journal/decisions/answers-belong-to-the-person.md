@@ -1,5 +1,7 @@
 # Answers belong to the person, and only proof leaves a group
 
+The list stays as this describes. Devices no longer enforce it: see [the later decision](blocks-refuse-at-the-relay.md).
+
 **The problem.** A [block list](relays-keep-the-block-list.md) reached all of a person's devices, but consent stayed on one, and the list with the highest version won.
 So a block cost other devices their groups (J1), a queued unblock undid a later block (J4), a rollback lost blocks (B2), and neither a second device, a new phone nor the pushes knew what she had accepted (J6, WP3, U6).
 

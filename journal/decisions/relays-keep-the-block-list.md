@@ -1,5 +1,7 @@
 # Relays keep each account's block list, and devices enforce it
 
+The list stays as this describes. Devices no longer enforce it: see [the later decision](blocks-refuse-at-the-relay.md).
+
 **The problem.** A stranger could add someone again after every decline, for ever, and each of her devices had to decline for itself.
 
 ## Where the list lives

@@ -62,12 +62,17 @@ const HABITS: [(Deed, [usize; 3]); 15] = [
 /// All that people have asked for, whether or not it came about.
 #[derive(Default)]
 struct Wishes {
-    /// The people who were to be removed from a group, or to leave or decline it.
+    /// The people who were to be removed from a group, or have declined it as a request.
     exits: BTreeSet<(GroupId, AccountId)>,
-    /// Who has ever blocked whom.
+    /// The phones that were to leave a group by themselves.
+    leaves: BTreeSet<(GroupId, usize)>,
+    /// Who has ever blocked whom, and who has ever unblocked whom.
     blocks: BTreeSet<(AccountId, AccountId)>,
-    /// Who has founded each group, or asked to add anybody to it.
-    adders: BTreeSet<(GroupId, AccountId)>,
+    unblocks: BTreeSet<(AccountId, AccountId)>,
+    /// Who has founded each group.
+    founders: BTreeSet<(GroupId, AccountId)>,
+    /// For each group and person: who has asked to add her, and whether the relays had her block of him then.
+    additions: BTreeMap<(GroupId, AccountId), Vec<(AccountId, bool)>>,
     /// Each phone's messages. A crash can undo one, whose id is then used again.
     messages: BTreeMap<(usize, GroupId, MessageId), bytes::Bytes>,
 }
@@ -115,9 +120,9 @@ impl People {
     /// Returns what the deed was done to, if it could be done.
     fn perform(&mut self, world: &mut World, phone: usize, deed: Deed) -> Option<String> {
         self.counter += 1;
+        let me = world.phones[phone].device.account();
+        let other = self.pick_other(world, phone, deed)?;
         let device = &world.phones[phone].device;
-        let (me, handle) = (device.account(), device.person().to_owned());
-        let other = world.dice.pick(self.handles.iter().filter(|it| **it != handle))?.clone();
         let wants_request = matches!(deed, Deed::Accept | Deed::Decline);
         let fits = |it: &GroupView| {
             it.status() != Status::Removed && it.request().is_some() == wants_request
@@ -143,8 +148,10 @@ impl People {
                     group = world.with_device(phone, |it, now_ms| {
                         it.device.create_shared_group("dock", policy, now_ms).ok()
                     });
+                    self.wishes.founders.insert((group?, me));
                 }
-                self.wishes.adders.insert((group?, me));
+                let (them, is_blocked) = (account(&other), has_confirmed_block(world, &other, me));
+                self.wishes.additions.entry((group?, them)).or_default().push((me, is_blocked));
                 ask(world, group?, Intent::AddPeople(vec![other.clone()]))?;
             }
             Deed::Remove => {
@@ -152,7 +159,7 @@ impl People {
                 ask(world, group?, Intent::RemovePeople(vec![other.clone()]))?;
             }
             Deed::Leave => {
-                self.wishes.exits.insert((group?, me));
+                self.wishes.leaves.insert((group?, phone));
                 ask(world, group?, Intent::Leave)?;
             }
             Deed::Accept => {
@@ -160,6 +167,7 @@ impl People {
             }
             Deed::Decline => {
                 self.wishes.exits.insert((group?, me));
+                world.phones[phone].diary.declined.insert(group?);
                 world.with_device(phone, |it, now_ms| it.device.decline(group?, now_ms).ok())?;
             }
             Deed::Block => {
@@ -171,6 +179,7 @@ impl People {
             }
             Deed::Unblock => {
                 let (account, handle) = blocked?;
+                self.wishes.unblocks.insert((me, account));
                 world.with_device(phone, |it, now_ms| it.device.unblock(account, now_ms).ok())?;
                 return Some(handle);
             }
@@ -190,6 +199,20 @@ impl People {
         }
         let is_about_other = matches!(deed, Deed::Create | Deed::Add | Deed::Remove);
         Some(format!("{} {}", group?, if is_about_other { &other } else { "" }))
+    }
+
+    /// Whom a deed is about. People often block those who have asked them, and those often try again.
+    fn pick_other(&self, world: &mut World, phone: usize, deed: Deed) -> Option<String> {
+        let device = &world.phones[phone].device;
+        let is_likely = |handle: &&String| match deed {
+            Deed::Block => {
+                device.groups().filter_map(|it| it.request()).any(|it| it.adder.person == **handle)
+            }
+            _ => self.wishes.blocks.contains(&(account(handle), device.account())),
+        };
+        let others = self.handles.iter().filter(|it| *it != device.person());
+        let likely = world.dice.pick(others.clone().filter(is_likely));
+        likely.filter(|_| world.dice.one_in(2)).or_else(|| world.dice.pick(others)).cloned()
     }
 
     fn unbox(&mut self, world: &mut World, phone: usize, deed: Deed) -> Option<String> {
@@ -259,6 +282,7 @@ pub(crate) fn walk_out(world: &mut World) {
         let device = &world.phones[phone].device;
         let departing = device.groups().filter(|it| it.is_departing(device.id()));
         for group in Vec::from_iter(departing.map(|it| it.id())) {
+            world.phones[phone].diary.declined.insert(group);
             _ = world.with_device(phone, |it, now_ms| it.device.decline(group, now_ms));
         }
     }
@@ -305,6 +329,15 @@ fn order(world: &mut World, request: impl Into<Request>) {
     if let Some(server) = world.dice.pick(serving) {
         world.with_node(server, |node| node.submit_for_operator(request.into()));
     }
+}
+
+/// Whether one of a person's phones has heard from the relays that they have this block.
+fn has_confirmed_block(world: &World, person: &str, blocked: AccountId) -> bool {
+    valid_phones(world).map(|it| &world.phones[it].device).any(|it| {
+        it.person() == person
+            && it.is_account_settled()
+            && it.blocks().iter().any(|it| it.account == blocked)
+    })
 }
 
 fn account(handle: &str) -> AccountId {

@@ -54,11 +54,6 @@ pub(crate) fn answer_all(world: &mut World) {
         for group in stuck.into_iter().chain(hostile_requests(world, phone)) {
             world.narrate(format_args!("phone {phone} declines {group}"));
             world.phones[phone].diary.declined.insert(group);
-            let device = &world.phones[phone].device;
-            let owner = device.group(group).and_then(|it| it.request()).map(|_| device.account());
-            for it in world.phones.iter_mut().filter(|it| Some(it.device.account()) == owner) {
-                it.diary.unwanted.insert(group);
-            }
             world
                 .with_device(phone, |it, now_ms| it.device.decline(group, now_ms))
                 .expect("it is known");

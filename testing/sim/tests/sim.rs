@@ -103,9 +103,13 @@ fn people_are_seated_and_woken_and_leave_only_when_they_ask() {
         "`hawser-sim replay SEED --people` tells the story: {failures:#?}"
     );
     let deeds = ["Block", "Unblock", "Decline", "Link", "Recover", "Hire", "Enrol"];
-    for path in
-        deeds.iter().chain(&["an admin is off-boarded with a successor", "pushes that were due"])
-    {
+    let outcomes = [
+        "an admin is off-boarded with a successor",
+        "pushes that were due",
+        "an addition is refused",
+        "only blocked people ask to add somebody",
+    ];
+    for path in deeds.iter().chain(&outcomes) {
         assert!(
             coverage.hits(&format!("people: {path}")) >= 5,
             "too little of `{path}`:\n{coverage}"

@@ -36,8 +36,6 @@ pub(crate) struct Diary {
     pub(crate) accepted: BTreeSet<GroupId>,
     /// The groups that its user has walked out of, in which it is owed nothing more.
     pub(crate) declined: BTreeSet<GroupId>,
-    /// The requests that its user has declined on any device, which this one may then decline by itself.
-    pub(crate) unwanted: BTreeSet<GroupId>,
     /// The groups in which it counted delayed messages when it was last checked.
     pub(crate) delaying: BTreeSet<GroupId>,
     /// The bytes of Records and Entries that it has been sent, for each group of an attacker's.
@@ -82,7 +80,6 @@ impl Diary {
             by_name: BTreeSet::new(),
             accepted: BTreeSet::new(),
             declined: BTreeSet::new(),
-            unwanted: BTreeSet::new(),
             delaying: BTreeSet::new(),
             downloaded: BTreeMap::new(),
         }
@@ -90,14 +87,7 @@ impl Diary {
 
     /// Whether it is owed nothing more in this group.
     pub(super) fn has_quit(&self, group: GroupId) -> bool {
-        self.revoked || self.has_declined(group)
-    }
-
-    /// Whether it has declined this group because its user asked, here or on another device.
-    pub(super) fn has_declined(&self, group: GroupId) -> bool {
-        let has_followed =
-            || self.seen_in(group).any(|it| matches!(it.1, GroupEvent::Declined { .. }));
-        self.declined.contains(&group) || (self.unwanted.contains(&group) && has_followed())
+        self.revoked || self.declined.contains(&group)
     }
 
     /// A fetch is not saved, so a crash ends it without a word.

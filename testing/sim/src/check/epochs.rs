@@ -103,7 +103,7 @@ impl<'a> Epochs<'a> {
                         epochs.enter(diary.device, entered)?;
                     }
                     GroupEvent::Declined { .. } => {
-                        let asked = diary.has_declined(group);
+                        let asked = diary.declined.contains(&group);
                         ensure!(asked, Answered, "phone {phone} declined {group} unasked");
                         path.at = None;
                     }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::{GroupEvent, Status};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_client::{GroupEvent, Outcome, Status};
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
-use super::{People, Succession, ordinary_groups, valid_phones};
+use super::{People, Succession, Wishes, account, ordinary_groups, valid_phones};
 use crate::violation::{Verdict, ensure};
 use crate::world::World;
 
@@ -36,7 +37,7 @@ impl People {
                     let is_shown =
                         other.groups().any(|it| it.id() == group && it.status() != Status::Removed);
                     ensure!(
-                        is_seated == is_shown || self.may_refuse(world, at, group),
+                        is_seated == is_shown,
                         Delivered,
                         "phone {at} is wrong about its seat in {group}"
                     );
@@ -46,25 +47,75 @@ impl People {
         Ok(())
     }
 
-    /// No device leaves a group or erases a message unless its owner asked, or it was removed. A
-    /// block excuses that only in a seat from which the device has not written.
-    pub(crate) fn check_exits(&self, world: &World) -> Verdict {
+    /// Every seat is shown, as a group or a request, unless that phone's user has declined it there.
+    /// Then it ends.
+    pub(crate) fn check_shown(world: &World) -> Verdict {
         for phone in valid_phones(world) {
             let device = &world.phones[phone].device;
-            let groups = world.ledger.groups().into_iter();
-            for group in groups.filter(|it| !self.wishes.exits.contains(&(*it, device.account()))) {
-                let mut may_refuse = self.may_refuse(world, phone, group);
+            for group in world.ledger.groups() {
+                let is_shown =
+                    device.groups().any(|it| it.id() == group && it.status() != Status::Removed);
+                ensure!(
+                    is_shown || !world.ledger.has_seat(group, device.id()),
+                    Delivered,
+                    "phone {phone} does not show its seat in {group}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// No seat ends unless its phone's owner asked, or she was removed. No phone erases a group unless
+    /// she asked on that one. A block excuses neither.
+    pub(crate) fn check_exits(&self, world: &World) -> Verdict {
+        for phone in valid_phones(world) {
+            let (device, diary) = (&world.phones[phone].device, &world.phones[phone].diary);
+            for group in world.ledger.groups() {
+                let may_end = self.wishes.exits.contains(&(group, device.account()))
+                    || self.wishes.leaves.contains(&(group, phone));
                 let has_left = world.ledger.has_lost_seat(group, device.id());
-                ensure!(may_refuse || !has_left, Answered, "phone {phone} left {group} unasked");
-                for (_, event) in world.phones[phone].diary.seen_in(group) {
-                    may_refuse &= !matches!(event, GroupEvent::Saved { .. });
-                    let ends =
-                        matches!(event, GroupEvent::Declined { .. } | GroupEvent::Removed { .. });
-                    ensure!(
-                        may_refuse || !ends,
-                        Answered,
-                        "phone {phone} saw {event:?} in {group} unasked"
-                    );
+                ensure!(may_end || !has_left, Answered, "phone {phone} left {group} unasked");
+                for (_, event) in diary.seen_in(group) {
+                    let is_asked = match event {
+                        GroupEvent::Declined { .. } => diary.declined.contains(&group),
+                        GroupEvent::Removed { .. } => may_end,
+                        _ => true,
+                    };
+                    ensure!(is_asked, Answered, "phone {phone} saw {event:?} in {group} unasked");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Nobody is seated who had blocked all that asked for it, and nobody is told of a block that was
+    /// never made.
+    pub(crate) fn check_refusals(&self, world: &mut World) -> Verdict {
+        let Wishes { additions, founders, blocks, unblocks, .. } = &self.wishes;
+        for (&(group, person), askers) in additions {
+            let is_barred = |&(asker, was_blocked): &(AccountId, bool)| {
+                was_blocked && !unblocks.contains(&(person, asker))
+            };
+            if askers.iter().all(is_barred) && !founders.contains(&(group, person)) {
+                world.coverage.hit("people: only blocked people ask to add somebody");
+                let mut hers = world.phones.iter().filter(|it| it.device.account() == person);
+                let has_sat = hers.any(|it| {
+                    world.ledger.has_seat(group, it.device.id())
+                        || world.ledger.has_lost_seat(group, it.device.id())
+                });
+                ensure!(!has_sat, Answered, "a blocked person has added {person} to {group}");
+            }
+        }
+        for (index, phone) in world.phones.iter().enumerate() {
+            let events = world.ledger.groups().into_iter().flat_map(|it| phone.diary.seen_in(it));
+            for (_, event) in events {
+                if let GroupEvent::Ended { outcome: Outcome::Refused(denial), .. } = event
+                    && denial.reason == Reason::Blocked
+                {
+                    world.coverage.hit("people: an addition is refused");
+                    let blocker = account(denial.detail.split('"').nth(1).unwrap_or_default());
+                    let is_true = blocks.contains(&(blocker, phone.device.account()));
+                    ensure!(is_true, Answered, "phone {index} was wrongly told: {denial}");
                 }
             }
         }
@@ -92,27 +143,14 @@ impl People {
                     epoch,
                 ));
                 ensure!(
-                    copies == owed || (copies == 0 && self.may_refuse(world, reader, group)),
+                    copies == owed
+                        || (copies == 0 && world.phones[reader].diary.declined.contains(&group)),
                     Delivered,
                     "phone {reader} has {copies} of message {sent} of phone {sender} in {group}"
                 );
             }
         }
         Ok(())
-    }
-
-    /// Whether a phone's owner may have declined a group, or has blocked anybody who may have put her in it.
-    fn may_refuse(&self, world: &World, phone: usize, group: GroupId) -> bool {
-        let owner = world.phones[phone].device.account();
-        let mut blocked = self.wishes.blocks.iter().filter(|it| it.0 == owner);
-        // A request is shown as its committer's, who need not have asked for it.
-        let was_shown_as = |person| {
-            let hers = world.phones.iter().filter(|it| it.device.account() == owner);
-            let mut events = hers.flat_map(|it| it.diary.seen_in(group));
-            events.any(|it| matches!(it.1, GroupEvent::Requested(it) if it.adder.account == person))
-        };
-        self.wishes.exits.contains(&(group, owner))
-            || blocked.any(|it| self.wishes.adders.contains(&(group, it.1)) || was_shown_as(it.1))
     }
 
     /// The pushes that [`Self::all_talk`] should cause: one to each sleeping phone for each of its

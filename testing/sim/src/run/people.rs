@@ -24,7 +24,8 @@ pub(super) fn play(world: &mut World) -> Verdict {
         |world: &mut World| (0..world.phones.len()).for_each(|it| world.set_online(it, true));
     wake_all(world);
     settle(world, &mut operator, |world, operator| {
-        is_quiet(world, operator).and_then(|()| people.check_seats(world))
+        is_quiet(world, operator)?;
+        People::check_shown(world).and_then(|()| people.check_seats(world))
     })?;
 
     if let Some(succession) = Succession::draw(world) {
@@ -61,6 +62,7 @@ pub(super) fn play(world: &mut World) -> Verdict {
         People::check_woken(world)?;
     }
     settle(world, &mut operator, |world, _| people.check_messages(world))?;
+    people.check_refusals(world)?;
     people.check_exits(world)
 }
 
