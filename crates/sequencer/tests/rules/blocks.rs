@@ -34,8 +34,8 @@ fn a_refused_commit_names_its_blockers_and_its_author_is_excused_once_in_an_epoc
     let mut expected = [0, 1].map(|at| account(&dock, newcomers[at]));
     expected.sort();
     dock.ask(1, Need::Turn);
-    for is_excused in [true, false] {
-        assert_eq!(dock.only_turn().0, 1);
+    assert_eq!(dock.only_turn().0, 1);
+    for next in [1, 2] {
         let additions = newcomers.map(|it| dock.add(it)).into();
         let commit = dock.build(1, additions);
         // Another member has the next turn, and gives it back once both have asked for the one after.
@@ -45,12 +45,9 @@ fn a_refused_commit_names_its_blockers_and_its_author_is_excused_once_in_an_epoc
         assert_eq!((refusal.reason(), &refusal.blockers[..]), (Reason::Blocked, &expected[..]));
         assert_eq!(dock.only_turn().0, 0);
         [1, 2].into_iter().for_each(|it| dock.ask(it, Need::Turn));
-        if is_excused {
-            [0, 2].into_iter().for_each(|it| dock.ask(it, Need::Nothing));
-        } else {
-            dock.ask(0, Need::Nothing);
-            assert_eq!(dock.only_turn().0, 2);
-        }
+        dock.ask(0, Need::Nothing);
+        assert_eq!(dock.only_turn().0, next);
+        dock.ask(2, Need::Nothing);
     }
     assert_eq!(dock.members(), [0, 1, 2]);
 }
