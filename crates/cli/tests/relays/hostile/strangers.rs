@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use hawser_client::{Quota, Status};
 use hawser_mls::{CommitRequest, Group, Held, KeyPackage, NO_PROPOSALS, Proposal};
 use hawser_protocol::GroupId;
-use hawser_protocol::limits::OFFERS_PER_STRANGER;
 use hawser_protocol::limits::{OFFERS_PER_STRANGER, PERSON_GROUPS};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Claim, Create, Policy, notice::Kind, request};
