@@ -107,6 +107,9 @@ test("the app says who has blocked an addition", async ({ harbor, phone }) => {
   const bram = await harbor.member("bram");
   await harbor.member("max");
   await bram(["block", "eve"]);
-  await eve.create("Prizes", ["max", "bram"]);
+  await eve.visit("New group");
+  await eve.page.getByLabel("Name", { exact: true }).fill("Prizes");
+  for (const name of [/max/, /bram/]) await eve.page.getByRole("checkbox", { name }).check();
+  await eve.tap(/^Create/);
   await eve.sees("this person has blocked you from adding them");
 });

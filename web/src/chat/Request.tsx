@@ -34,7 +34,11 @@ export function Request({ me, group: { id: group, request, status } }: Props) {
         <Deliberate className="quiet" onClick={decline}>
           {hasEnded ? "Clear" : "Decline"}
         </Deliberate>
-        {isBlocked ? <DeclineAll {...{ account, person: from }} onDeclined={() => (location.hash = "#/")} /> : <Block {...{ account, person: from }} />}
+        {isBlocked ? (
+          <DeclineAll {...{ account, person: from }} onDeclined={() => (location.hash = "#/")} />
+        ) : (
+          <Block {...{ account, person: from }} />
+        )}
       </div>
     </section>
   );

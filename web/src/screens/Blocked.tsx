@@ -20,7 +20,8 @@ export function Blocked({ me }: { me: Overview }) {
         <div className="card">
           {me.blocks.map(({ account, person }) => {
             const requests = me.groups.filter((it) => it.request?.account === account).length;
-            const hint = requests > 0 ? `Blocked, with ${count(requests, "request")} left` : "Blocked";
+            const hint =
+              requests > 0 ? `Blocked, with ${count(requests, "request")} left` : "Blocked";
             return (
               <Entry key={account} person={person} hint={hint}>
                 {requests > 0 && <DeclineAll {...{ account, person }} />}

@@ -36,8 +36,11 @@ impl People {
                     );
                     let is_shown =
                         other.groups().any(|it| it.id() == group && it.status() != Status::Removed);
+                    // A paused request has yet to read that its seat has ended.
+                    let is_paused =
+                        other.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused);
                     ensure!(
-                        is_seated == is_shown,
+                        is_seated == is_shown || (is_shown && is_paused),
                         Delivered,
                         "phone {at} is wrong about its seat in {group}"
                     );

@@ -146,7 +146,7 @@ fn a_block_holds_on_a_later_device_until_it_is_lifted() {
     tablet.ok(&["enrol", &fleet.invite(&["ben"]).to_code()]);
     assert_eq!(tablet.ok(&["blocked"])[0]["person"], "eve");
     eve.ok(&["create", "Prizes"]);
-    eve.fails(&["add", "Prizes", "ben"], 3, "\"ben\": this person has blocked you");
+    eve.fails(&["add", "Prizes", "ben"], 3, "this person has blocked you");
     assert_eq!([&ben, &tablet].map(|it| it.ok(&["groups"]).len()), [0; 2]);
 
     tablet.ok(&["unblock", "eve"]);

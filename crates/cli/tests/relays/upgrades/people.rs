@@ -17,14 +17,15 @@ fn people() -> Fleet {
 #[test]
 fn devices_keep_their_rolls_blocks_and_limits() {
     let fleet = people();
-    for (person, args) in [
-        ("ada", &["show", "Quay"][..]),
-        ("bram", &["blocked"]),
-        ("erin", &["read", "Manifests", "--all"]),
-    ] {
+    for (person, args) in
+        [("ada", &["show", "Quay"][..]), ("erin", &["read", "Manifests", "--all"])]
+    {
         let name = format!("{person}-{}", args[0]);
         assert_prints_as_before(&fleet, person, &[args, &["--timeout=1ms"]].concat(), &name);
     }
+    // That release also listed Oscar, whose request Bram had only declined.
+    let blocked = Member::at(&fleet, "bram").ok(&["blocked", "--timeout=1ms"]);
+    assert_eq!(Vec::from_iter(blocked.iter().map(|it| text(&it["person"]))), ["mallory"]);
     assert_eq!(Member::at(&fleet, "erin").ok(&["storage"])[0]["limit_bytes"], 1_000_000);
 }
 
@@ -65,10 +66,10 @@ fn a_block_still_holds_and_a_queued_unblock_is_made() {
         let blocks = member.ok(&["blocked"]);
         BTreeSet::from_iter(blocks.iter().map(|it| text(&it["person"]).to_owned()))
     };
-    assert_eq!(listed(&tablet), ["mallory", "oscar", "piet"].map(String::from).into());
+    assert_eq!(listed(&tablet), ["mallory", "piet"].map(String::from).into());
     eventually("the unblock", || {
         bram.ok(&["status"]);
-        (listed(&tablet) == ["mallory", "oscar"].map(String::from).into()).then_some(())
+        (listed(&tablet) == ["mallory"].map(String::from).into()).then_some(())
     });
     mallory.ok(&["create", "More prizes"]);
     mallory.fails(&["add", "More prizes", "bram"], 3, "has blocked you");
