@@ -259,7 +259,7 @@ impl Group {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
-        let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group).epoch());
+        let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group, cx.device).epoch());
         self.feed.unfollow(cx);
         // A founder's seat begins at record 0, which its cursor may not have passed.
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
