@@ -33,6 +33,7 @@ A model searched all histories of three devices and two adders, with sleeps, blo
 - **The check is two hash lookups for each newcomer.** A list holds up to 512 blocks, so scanning would have cost a commit of 8,000 newcomers four million comparisons. Each list has an index, which is not stored. Nothing visits the group's members.
 - **A Removal may name its asker's unseated devices,** as a device that has not opened a request does not know which have seats. It is signed for the latest epoch that the device knew, so it cannot end a later addition. A device that was seated after that epoch stays, and shows the request.
 - **The list is read again before a decline is signed,** at one round trip, and only if she has another device. An acceptance that has not reached the relays by then is lost, and that device shows its removal.
+- **A confirmed decline still writes `DECLINED`,** which decides nothing. Without it the request would stay in the list as unanswered, and those would fill their share of it.
 - **Declining from a person repeats** until a whole answer of offers has none of his that may be older than the order. A block used to clear a flood, and a relay offers 16 of one stranger's at a time. The order is not saved.
 - **An ended request is labelled afresh** when a present seat is offered. Otherwise a contact's addition would wait behind a stranger's quota, under his name.
 
@@ -46,7 +47,7 @@ A model searched all histories of three devices and two adders, with sleeps, blo
 
 ## Upgrades
 
-The relays' formats stay, and old entries are merged as before. Entries with a group, and the answers `DECLINED` and `SKIPPED`, are ignored. Device format 28 drops what served the verdicts.
+The relays' formats stay, and old entries are merged as before. Entries with a group, and the answer `SKIPPED`, are ignored. Device format 28 drops what served the verdicts.
 A device of protocol 5 would wait for ever for an answer about its place, with the seat hidden, so the relays refuse that version.
 
 **Tests.** `strangers::histories`, `declining` and `refusals` in the client's suite, `blocks` in the sequencer's, and the simulator's runs with `--people`.

@@ -1,12 +1,12 @@
 //! Declining: the one way in which a request ends at the user's word.
 //!
 //! It is one Removal of all her devices, so the group's log orders it against every addition, and no
-//! other device has anything to decide. Only this one erases what it has read. Nothing is remembered
-//! once the relays have confirmed it.
+//! other device has anything to decide. Only this one erases what it has read. It has no effect on
+//! a later addition.
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::wire::{Ask, Seat};
+use hawser_protocol::wire::{Answer, Ask, Seat, Standing};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -134,10 +134,16 @@ impl Device {
 
     /// Takes an offer of a seat that the user has declined.
     pub(super) fn review_decline(&mut self, seat: &Seat) {
-        match seat.ended {
-            true => self.set_open(seat.group, None),
-            false => self.queue_removal(seat.group, seat.epoch),
+        if !seat.ended {
+            return self.queue_removal(seat.group, seat.epoch);
         }
+        // The list has room for only so many unanswered requests.
+        let (id, list) = (seat.group, self.blocks.list());
+        let is_listed = |it: &&Place| list.answer(id, it.since, Standing::Unanswered).is_some();
+        if let Some(place) = self.declines.open.get(&id).filter(is_listed) {
+            self.blocks.note(Answer::new(id, place.epoch, Standing::Declined), &mut self.cx);
+        }
+        self.set_open(id, None);
     }
 
     fn queue_removal(&mut self, id: GroupId, epoch: u64) {

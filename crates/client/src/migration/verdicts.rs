@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use hawser_protocol::AccountId;
-use hawser_protocol::wire::{BlockList, Standing};
+use hawser_protocol::wire::BlockList;
 use zeroize::Zeroizing;
 
 use crate::store::{Key, LoadError, decode, encode};
@@ -24,7 +24,6 @@ pub(super) fn forget(pairs: &mut BTreeMap<Key, Zeroizing<Vec<u8>>>) -> Result<()
     let Some(value) = pairs.get_mut(&Key::Blocks) else { return Ok(()) };
     let (logged, mut pending, _, _, _, still_blocked): Released = decode(value)?;
     pending.entries.retain(|it| it.blocked().is_some());
-    pending.answers.retain(|it| !matches!(it.standing(), Standing::Declined | Standing::Skipped));
     *value = encode(&(logged, pending, still_blocked)).into();
     Ok(())
 }

@@ -32,3 +32,15 @@ fn answers_to_requests_stand_and_queued_ones_are_made() {
     ada.expect(&id(&fleet, "Open"), &["piet: in Open"]);
     oscar.expect(&id(&fleet, "Accepted"), &["oscar: in Accepted", "ada: queued"]);
 }
+
+/// Bug EE4.
+#[test]
+fn a_blocked_persons_seat_that_had_yet_to_be_left_is_a_request_and_the_block_holds() {
+    let fleet = half_done();
+    let [bram, mallory] = ["bram", "mallory"].map(|it| Member::at(&fleet, it));
+    let yard = id(&fleet, "Yard");
+    bram.expect(&yard, &["mallory: in Yard", "cleo: for bram"]);
+    assert_eq!(bram.ok(&["requests"])[0]["group"], *yard);
+    bram.ok(&["decline", &yard]);
+    mallory.fails(&["add", &yard, "bram"], 3, "has blocked you");
+}

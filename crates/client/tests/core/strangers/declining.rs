@@ -154,3 +154,16 @@ fn declining_from_a_person_goes_on_until_no_offer_of_his_is_held_back() {
     assert!(flood.iter().all(|it| world.view(PEST, *it).member_count() == 1));
     assert!([other, later].iter().all(|it| world.view(VICTIM, *it).request().is_some()));
 }
+
+#[test]
+fn a_declined_request_does_not_stay_in_her_list_as_unanswered() {
+    let (mut world, _) = scene(1);
+    let group = add_to_new(&mut world, PEST, 1)[0];
+    let laptop = world.enrol_sibling(VICTIM);
+    let real = world.phones[VICTIM].device.groups().find(|it| it.id() != group).unwrap().id();
+    world.grant(VICTIM, real, Intent::Add(vec![world.id(laptop)]));
+    assert!(world.phones[laptop].device.lacks_a_group());
+    decline(&mut world, group);
+    world.run(10_000);
+    assert!(!world.phones[laptop].device.lacks_a_group());
+}
