@@ -4,8 +4,8 @@ use foldhash::HashSet;
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{Denial, DeviceId};
 
-use super::CommitScheduler;
 use super::commit_check::too_early;
+use super::{CommitScheduler, TurnEnd};
 use crate::origin::{Now, Origin};
 use crate::owner::{Candidate, Owner};
 use crate::state::State;
@@ -60,6 +60,9 @@ impl CommitScheduler {
             && self.surprised.is_first(committer.owner, self.tip.epoch());
         if is_own_fault && !is_surprise {
             self.turns.refused(committer, &denial, now.instant);
+            if denial.reason.is_final() {
+                self.seat_offers.end_turn(origin.device, TurnEnd::Refused);
+            }
             return denial;
         }
         self.turns.excused(committer);

@@ -28,6 +28,8 @@ pub(super) fn play(world: &mut World) -> Verdict {
         People::check_shown(world).and_then(|()| people.check_seats(world))
     })?;
 
+    people.check_seated_first(world)?;
+
     if let Some(succession) = Succession::draw(world) {
         world.coverage.hit("people: an admin is off-boarded with a successor");
         settle(world, &mut operator, |world, operator| {
