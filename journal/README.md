@@ -933,6 +933,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SE7: A roster joined two groups' names, and erased the clerk's notes](bugs/se7-a-roster-joined-names-and-erased-notes.md)
 - [SE8: Some statements of the operator's guides were untrue](bugs/se8-small-untrue-statements.md)
 - [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
+- [ST1: A device in over 4,096 groups never read the rest](bugs/st1-a-device-in-many-groups-lost-messages.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)
 - [T14: The test of QUIC read a counter before the relay had published it](bugs/t14-the-test-of-quic-read-a-late-counter.md)
 - [T15: Just after an outage, a short connection left another group's old messages to expire](bugs/t15-on-a-starved-machine-a-short-connection.md)

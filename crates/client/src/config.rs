@@ -1,5 +1,6 @@
 //! What the owner of a device may choose. None of it is saved.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use hawser_protocol::DeviceId;
@@ -26,6 +27,9 @@ pub struct Config {
     pub reads_pages: bool,
     /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
+    /// How many groups one request names. A device with more sends further requests. The default is the
+    /// most that fits a Hello, and lowering it makes the Hello smaller.
+    pub cursors_at_once: NonZeroUsize,
     /// A device with a store is sent at most this much of its backlogs on a connection before it has
     /// saved their commits, which might otherwise expire unread. It takes an eighth of that once
     /// a group has gone unread for days.
@@ -105,6 +109,7 @@ impl Default for Config {
             persistent: true,
             reads_pages: false,
             credit_bytes: 1 << 20,
+            cursors_at_once: const { NonZeroUsize::new(6144).unwrap() },
             prefetch_after_bytes: 64 << 10,
             lead_after_records: u64::MAX,
             idle_ping_ms: 20_000,

@@ -5,6 +5,7 @@ mod backlogs;
 mod blocking;
 mod chunks;
 mod commands;
+mod cursors;
 mod files;
 mod frame_queue;
 mod lookups;
@@ -83,6 +84,7 @@ pub struct Device {
     directory: Directory,
     downloads: Downloads,
     inbox: Inbox,
+    next_offers: Option<cursors::NextOffers>,
     isolation: Isolation,
     push: PushReporter,
     /// The groups that the current call has changed.
@@ -202,6 +204,7 @@ impl Device {
             directory: Directory::default(),
             downloads: Downloads::default(),
             inbox: Inbox::default(),
+            next_offers: None,
             isolation: Isolation::default(),
             push: PushReporter::default(),
             stirred: Vec::new(),

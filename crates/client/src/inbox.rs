@@ -332,6 +332,11 @@ impl Backlog {
         (self.not_before_ms, self.declined_ms) = (now_ms + ASKING_MS, None);
     }
 
+    /// A part of the answer has come, and the next has been asked for.
+    pub(crate) fn note_progress(&mut self, now_ms: u64) {
+        self.not_before_ms = now_ms + ASKING_MS;
+    }
+
     /// A Hello has asked, on a new connection.
     pub(crate) fn note_greeted(&mut self, now_ms: u64) {
         *self = Self::default();

@@ -105,6 +105,9 @@ pub const LINKING_LIST_BYTES: usize = OPEN_LIST_BYTES - (256 << 10);
 /// A person who is in this many groups of their own making, or was within retention, can make no more.
 pub const PERSON_GROUPS: usize = 4096;
 
+/// The most groups that a Hello follows. Any others need a Follow each.
+pub const HELLO_GROUPS: usize = 4096;
+
 /// The most Seats in the answer to a Hello or an Offers, those from strangers apart.
 pub const OFFERS: usize = 4096;
 
@@ -137,7 +140,7 @@ pub const MESSAGE_GENERATIONS: u32 = 4;
 /// The most entries in a block list. Declined requests give way to blocked people, the oldest first.
 pub const BLOCKS: usize = 512;
 
-/// The most places that a block list records as kept. It is more than a connection can follow.
+/// The most places that a block list records as kept.
 pub const KEPT_PLACES: usize = 5120;
 
 /// The most that it records as declined, and the most as unanswered.

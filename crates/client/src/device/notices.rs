@@ -11,7 +11,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Denial, GroupId, relays_digest};
 
 use super::Device;
-use super::requests::Cursors;
+use super::cursors::Cursors;
 use super::window::ReceiveWindow;
 use crate::connection::LinkId;
 use crate::connection::Wait;

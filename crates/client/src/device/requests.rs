@@ -1,9 +1,7 @@
 //! Being added to groups: the relay's offers, and the user's answers.
 
-use std::cmp::Reverse;
-
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Answer, Entry, Follow, Offered, Offers, Seat, Standing};
+use hawser_protocol::wire::{Answer, Entry, Offered, Seat, Standing};
 
 use super::Device;
 use crate::consent::Consent;
@@ -11,19 +9,6 @@ use crate::error::CommandError;
 use crate::group::Group;
 use crate::inbox::Inbox;
 use crate::peer::{Peer, Person};
-
-/// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
-/// that a relay takes from a device which it has yet to accept. Any other group follows later.
-const FOLLOWED: usize = 2048;
-const LISTED: usize = 4096;
-
-/// What a Hello says of the device's groups.
-pub(super) struct Cursors {
-    pub(super) followed: Vec<Follow>,
-    /// How many of those, from the first, the user has accepted.
-    pub(super) accepted: u32,
-    pub(super) unfollowed: Vec<Follow>,
-}
 
 impl Device {
     /// Lifts the [`Quota`](crate::Quota) from a group, and makes its members contacts. Sending
@@ -255,29 +240,6 @@ impl Device {
         self.apply_answers(id);
     }
 
-    /// Restarts every group for a new connection. Accepted groups come first, as a relay follows
-    /// only so many.
-    pub(super) fn greet_groups(&mut self) -> Cursors {
-        self.inbox.backlog.note_greeted(self.cx.now_ms);
-        self.cx.has_old_backlog = self.may_have_old_backlog();
-        let mut groups = Vec::from_iter(&mut self.groups);
-        groups.sort_by_key(|(_, group)| !group.consent.is_given());
-        let (mut followed, mut accepted, mut unfollowed) = (Vec::new(), 0, Vec::new());
-        for (id, group) in groups {
-            let cx = self.cx.scope(*id);
-            match group.greet(followed.len() < FOLLOWED, &cx) {
-                Some(cursor) => {
-                    accepted += u32::from(group.consent.is_given());
-                    followed.push(cursor);
-                }
-                None => unfollowed.extend(group.covering_cursor(&cx)),
-            }
-        }
-        unfollowed.sort_by_key(|(rank, _)| Reverse(*rank));
-        let unfollowed = unfollowed.into_iter().take(LISTED).map(|(_, cursor)| cursor).collect();
-        Cursors { followed, accepted, unfollowed }
-    }
-
     /// Asks for the offers that were held back, once those that came have been dealt with.
     pub(super) fn ask_for_offers(&mut self) {
         let Some(due_ms) = self.inbox.backlog.deadline() else { return };
@@ -320,6 +282,9 @@ impl Device {
     }
 
     pub(super) fn handle_offered(&mut self, Offered { id }: Offered) {
+        if self.continue_offers(id) {
+            return;
+        }
         self.inbox.backlog.note_answered(id);
         let is_behind = self.groups.values().any(|group| group.is_behind());
         if self.inbox.backlog.is_complete(id) && !self.has_seats() && !is_behind {
@@ -380,20 +345,5 @@ impl Device {
 
     fn has_seats(&self) -> bool {
         self.groups.values().any(|group| group.has_seats())
-    }
-
-    fn request_offers(&mut self, id: u64) {
-        let mut cursors = Vec::new();
-        for (id, group) in &self.groups {
-            let accepted = group.consent.is_given() && !group.is_over();
-            let covering = group.covering_cursor(&self.cx.scope(*id));
-            cursors.extend(covering.map(|(rank, cursor)| (Reverse((accepted, rank)), cursor)));
-        }
-        cursors.sort_by_key(|(rank, _)| *rank);
-        cursors.truncate(FOLLOWED + LISTED);
-        let accepted = cursors.partition_point(|(Reverse((accepted, _)), _)| *accepted) as u32;
-        let cursors = cursors.into_iter().map(|(_, cursor)| cursor).collect();
-        self.cx.output.request(Offers { cursors, accepted, id }.into());
-        self.inbox.backlog.note_asked(id, self.cx.now_ms);
     }
 }

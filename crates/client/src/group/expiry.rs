@@ -37,8 +37,21 @@ impl Group {
             // The only answer would be the same Gap.
             return self.feed.repeat.reset();
         }
+        if cx.device.now_ms < self.feed.follow_from_ms && !self.has_operations() {
+            return;
+        }
         self.feed.fetch_again(self.delayed.first_due(), cx);
         self.feed.advance(cx);
+    }
+
+    /// Has it leave the connection to other groups until this time.
+    pub(crate) fn follow_from(&mut self, time_ms: u64) {
+        self.feed.follow_from_ms = time_ms;
+    }
+
+    /// When it last had all that the log held, by the device's own clock.
+    pub(crate) fn caught_up_ms(&self) -> u64 {
+        self.current_ms
     }
 
     /// Begins to fetch the backlog's commits, if any are missing. Returns whether it has.

@@ -19,7 +19,9 @@ pub(super) struct Feed {
     refused: bool,
     /// Whether the relay has been given the cursor.
     following: bool,
-    /// When that was, by the device's own clock.
+    /// It is not given it before this time on this connection, unless the user is waiting.
+    pub(super) follow_from_ms: u64,
+    /// When it was given it, by the device's own clock.
     pub(super) followed_ms: u64,
     /// Whether the log is set aside while delayed messages are fetched again.
     pub(super) has_turned_back: bool,
@@ -114,7 +116,7 @@ impl Feed {
     /// Starts afresh on a new connection.
     pub(super) fn reconnect(&mut self) {
         self.restart();
-        self.takes_whole_backlog = false;
+        (self.takes_whole_backlog, self.follow_from_ms) = (false, 0);
     }
 
     /// Forgets all that the relay has said, so that it is asked again.

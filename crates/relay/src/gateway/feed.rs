@@ -142,7 +142,16 @@ impl Feed {
     }
 
     /// Takes the node's word on where a cursor stands, and tells the device.
-    pub(super) fn locate(&mut self, session: &mut Session, position: Position, now: Instant) {
+    ///
+    /// A member's groups are all followed. A cursor that is ahead of this node shows no membership,
+    /// and anyone can make up any number, so a session with over `limit` subscriptions keeps none.
+    pub(super) fn locate(
+        &mut self,
+        session: &mut Session,
+        position: Position,
+        limit: usize,
+        now: Instant,
+    ) {
         let Position { cursor, head, epoch, sequence, access } = position;
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
@@ -178,6 +187,13 @@ impl Feed {
         };
         subscription.backlog_limit.take_if(|_| subscription.progress != Progress::Behind);
         let Subscription { progress, end, backlog_limit, .. } = *subscription;
+        if progress == Progress::Ahead && session.subscriptions.len() > limit {
+            let denial = Reason::Unavailable.because("this node has yet to reach that record");
+            session.push_notice(about.refuse(denial));
+            let index = session.find(group).expect("it has just been located");
+            session.subscriptions.remove(index);
+            return;
+        }
         let missed = head.min(end).saturating_sub(next);
         let suspended = session.would_exceed(backlog_limit, missed * LEAST_RECORD_BYTES);
         let epoch = (access == Access::Open && missed > 0).then_some(epoch);

@@ -15,7 +15,7 @@ pub struct Limits {
     pub handshakes: usize,
     /// Connections of one device to one gateway. A newer one displaces the oldest.
     pub connections_per_device: usize,
-    /// Groups that one connection follows.
+    /// Groups that one connection follows, before it may follow only those of which it is a member.
     pub subscriptions: usize,
     /// Requests a second from one device to one gateway, on average over [`Limits::burst_s`].
     pub requests_per_s: u32,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_protocol::limits::LIST_EVENT_BYTES;
+use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
 use hawser_protocol::wire::{
     Challenge, Follow, Hello, Message, Offers, Pong, Reason, Request, Subject, request::Kind,
 };
@@ -260,23 +260,16 @@ impl Gateway {
         self.commands.push_back((command, Some(self.queue_quota.charge(payer, bytes))));
     }
 
-    /// Subscribes a session from these cursors, as far as its limit allows. Of several cursors in
-    /// one group, the last counts.
+    /// Subscribes a session from these cursors. Of several in one group, the last counts.
     pub(super) fn follow(&mut self, now: Now, id: SessionId, all: Vec<Follow>, pool: Pool) {
         let Some(session) = self.sessions.get(id).filter(|it| it.is_open()) else { return };
-        let limit = self.settings.limits.subscriptions;
-        let mut room = limit.saturating_sub(session.subscriptions.len());
-        let (mut cursors, mut places, mut refused) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let (mut cursors, mut places) = (Vec::new(), BTreeMap::new());
         for cursor in all {
-            let is_new = session.find(cursor.group).is_err();
             if let Some(place) = places.get(&cursor.group) {
                 cursors[*place] = cursor;
-            } else if room > 0 || !is_new {
-                room -= usize::from(is_new);
+            } else if cursors.len() < HELLO_GROUPS {
                 places.insert(cursor.group, cursors.len());
                 cursors.push(cursor);
-            } else {
-                refused.push(cursor.group);
             }
         }
         // In order of group, so that a Hello's subscriptions are only ever appended.
@@ -285,11 +278,6 @@ impl Gateway {
         }
         if let Some((caller, payer)) = session.caller().zip(session.payer(pool)) {
             self.command(payer, Command::Locate { caller, cursors });
-        }
-        for group in refused {
-            let about = About { subject: Subject::Follow, group, number: 0 };
-            let detail = format!("a connection may follow at most {limit} groups");
-            self.tell(now, id, about.refuse(Reason::TooLarge.because(detail)));
         }
         self.enforce_budgets(now, id);
     }

@@ -41,7 +41,8 @@ impl Gateway {
             Update::Notify(caller, notice) => self.notify(now, caller, *notice),
             Update::Position(id, position) => {
                 if let Some(session) = self.sessions.get(id) {
-                    self.feed.locate(session, position, now.instant);
+                    let limit = self.settings.limits.subscriptions;
+                    self.feed.locate(session, position, limit, now.instant);
                     self.schedule(now, id);
                 }
             }
@@ -286,7 +287,8 @@ impl Gateway {
         if !stamped.is_empty() {
             self.command(payer, Command::Locate { caller, cursors: stamped });
         }
-        self.command(payer, Command::Offers(caller, Offers { cursors, accepted, id: 0 }));
+        let asked = Offers { cursors, accepted, ..Offers::default() };
+        self.command(payer, Command::Offers(caller, asked));
 
         // Only an accepted session displaces another.
         let others = self.sessions_of(caller.device);

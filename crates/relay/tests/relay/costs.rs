@@ -74,7 +74,8 @@ fn costliest(
         Kind::Follow(_) => ("Follow", MANY, Follow { group, ..Follow::default() }.into()),
         Kind::Offers(_) => {
             let cursors = cursors().split_off(PERSON_GROUPS / 2);
-            ("Offers", 1, Offers { accepted: cursors.len() as u32, cursors, id }.into())
+            let accepted = cursors.len() as u32;
+            ("Offers", 1, Offers { accepted, cursors, id, ..Offers::default() }.into())
         }
         Kind::Post(_) => ("Post", 4, post(group, me.device(), MESSAGE_BYTES - 128).into()),
         Kind::PackedPost(_) => {

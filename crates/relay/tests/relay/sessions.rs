@@ -183,7 +183,7 @@ fn subscriptions_and_connections_are_limited() {
         ..Follow::default()
     });
     let first = rig.dial(&ana, cursors.into(), PLENTY);
-    assert_eq!(rig.refusals(first), [(Subject::Follow, TooLarge)]);
+    assert_eq!(rig.refusals(first), [(Subject::Follow, Unavailable)]);
     let others = [rig.follow(&ana, 0, PLENTY), rig.follow(&ana, 0, PLENTY)];
     assert_dismissed(&mut rig, first, Subject::Connection, Overloaded);
     let (fourth, challenge) = rig.open();
@@ -191,6 +191,27 @@ fn subscriptions_and_connections_are_limited() {
     rig.send(fourth, hello(&ana, &challenge));
     assert_dismissed(&mut rig, fourth, Subject::Hello, Overloaded);
     assert!(others.into_iter().all(|id| rig.refusals(id).is_empty()));
+}
+
+/// Bug ST1.
+#[test]
+fn the_limit_on_subscriptions_keeps_no_member_from_its_groups() {
+    let mut rig = Rig::new(Limits { subscriptions: 2, ..Limits::default() }, 1);
+    let ana = rig.identity();
+    let groups = [1, 2, 3, 4, 5].map(|byte| GroupId::from_bytes([byte; 16]));
+    groups.iter().for_each(|group| rig.publish(*group, 10, &[ana.device()], &[]));
+    let [cursors @ .., last] = groups.map(|group| Follow { group, next: 1, ..Follow::default() });
+    let id = rig.dial(&ana, cursors.into(), PLENTY);
+    assert_eq!(rig.refusals(id), []);
+    rig.send(id, last);
+    assert_eq!(rig.refusals(id), []);
+    groups.iter().for_each(|group| rig.publish(*group, 10, &[], &[]));
+    rig.settle();
+    let received = rig.take(id).into_iter().filter_map(|notice| match notice.kind {
+        Some(Kind::Record(record)) => Some(record.group),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(received), groups);
 }
 
 /// A device abroad keeps trying its own region, and leaves its relay at the first Challenge.

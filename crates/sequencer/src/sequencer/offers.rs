@@ -8,6 +8,7 @@
 //! Choosing must look at every membership, so it is done in slices, between the node's other work.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
 
 use hawser_protocol::limits::{
     OFFERS, OFFERS_FROM_STRANGERS, OFFERS_PER_CONTACT, OFFERS_PER_STRANGER,
@@ -51,6 +52,8 @@ impl Source {
 pub struct OfferScan {
     device: DeviceId,
     id: u64,
+    /// The groups that it is about.
+    groups: (Bound<GroupId>, Bound<GroupId>),
     /// In order.
     accepted: Vec<GroupId>,
     cursors: BTreeMap<GroupId, u64>,
@@ -85,9 +88,12 @@ impl OfferScan {
         accepted.sort_unstable();
         let cursors = asked.cursors.iter().map(|it| (it.group, it.next)).collect();
         let (next, sources, shares, known, unknown, more) = Default::default();
+        let has_end = asked.end != GroupId::default();
+        let end = if has_end { Bound::Excluded(asked.end) } else { Bound::Unbounded };
         Self {
             device,
             id: asked.id,
+            groups: (Bound::Included(asked.first), end),
             accepted,
             cursors,
             next,
@@ -151,7 +157,7 @@ impl Sequencer {
                 return None;
             }
             lookups += 1;
-            if scan.is_covered(span) {
+            if scan.is_covered(span) || !scan.groups.contains(&span.group) {
                 continue;
             }
             let source = if scan.accepted.binary_search(&span.group).is_ok() {

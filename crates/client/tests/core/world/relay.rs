@@ -179,7 +179,8 @@ impl Relay {
         session.ready = true;
         let Hello { cursors, accepted, unfollowed, .. } = std::mem::take(&mut session.hello);
         cursors.iter().for_each(|follow| self.follow(id, *follow));
-        self.offer(id, &Offers { cursors: [cursors, unfollowed].concat(), accepted, id: 0 });
+        let cursors = [cursors, unfollowed].concat();
+        self.offer(id, &Offers { cursors, accepted, ..Offers::default() });
     }
 
     fn offer(&mut self, id: u64, asked: &Offers) {
