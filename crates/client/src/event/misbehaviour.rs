@@ -48,11 +48,8 @@ pub enum RelayMisbehaviour {
     /// The commit stands, as its author could not tell. The device can be added again.
     #[error("the relay had a device removed by a request from before it was last added")]
     OldRemoval,
-    /// By the device's own clock. If the relay's clock agrees, the device keeps its keys and asks
-    /// again. If not, one of the two is wrong, and it rejoins as after any gap.
-    #[error(
-        "messages have expired that are recent by this device's clock: either that clock is slow or has been fast, or the relay is at fault"
-    )]
+    /// By the relay's own clock, and by the device's. The device keeps its keys and asks again.
+    #[error("the relay says that recent messages have expired")]
     EarlyGap,
     /// As after a restore of every relay from a backup. The device keeps its keys, and neither reads
     /// nor sends in the group unless a relay has those records again: members that were removed

@@ -11,6 +11,7 @@
 
 mod inherited;
 mod removed;
+mod skipped;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -88,6 +89,8 @@ struct Pending {
 pub(super) struct Escrow {
     /// Every member's floor is at least this. `None` while nothing is being kept.
     pub(super) since: Option<u64>,
+    /// The last epoch in which messages may have been [skipped].
+    skipped: Option<u64>,
     epochs: BTreeMap<u64, Kept>,
     debts: BTreeMap<DeviceId, Debt>,
     pending: BTreeMap<DeviceId, Pending>,
@@ -352,6 +355,7 @@ impl Escrow {
     }
 
     pub(super) fn clear(&mut self, cx: &mut Scope) {
+        self.skipped.inspect(|_| cx.touch(Part::Skipped));
         let Self { epochs, debts, pending, starts, inherited, removed, .. } = std::mem::take(self);
         inherited.inspect(|_| cx.touch(Part::Inherited));
         starts.into_keys().for_each(|epoch| cx.touch(Part::Start(epoch)));
@@ -359,15 +363,6 @@ impl Escrow {
         epochs.into_keys().for_each(|epoch| cx.touch(Part::Epochs(epoch / PAGE_EPOCHS)));
         debts.into_keys().for_each(|device| cx.touch(page_of(device)));
         pending.into_keys().for_each(|device| cx.touch(Part::Want(device)));
-    }
-
-    /// For a device that has missed the messages which show a seal to be needless. A stolen leaf would
-    /// then open a past epoch, whereas a mask serves only somebody who has the epoch before it.
-    pub(super) fn drop_seals(&mut self, cx: &mut Scope) {
-        for (device, debt) in self.debts.iter_mut().filter(|it| !it.1.seals.is_empty()) {
-            debt.seals.clear();
-            cx.touch(page_of(*device));
-        }
     }
 
     fn debt(&mut self, device: DeviceId, cx: &mut Scope) -> &mut Debt {
@@ -452,6 +447,7 @@ impl Escrow {
             Part::Want(asker) => self.pending.get(&asker).map(encode),
             Part::Start(epoch) => self.starts.get(&epoch).map(encode),
             Part::Inherited => self.inherited.as_ref().map(encode),
+            Part::Skipped => self.skipped.as_ref().map(encode),
             Part::Removed(device) => self.removed.get(&device).map(encode),
             _ => None,
         }
@@ -464,6 +460,7 @@ impl Escrow {
             Part::Want(asker) => drop(self.pending.insert(asker, decode(value)?)),
             Part::Start(epoch) => drop(self.starts.insert(epoch, decode(value)?)),
             Part::Inherited => self.inherited = Some(decode(value)?),
+            Part::Skipped => self.skipped = Some(decode(value)?),
             Part::Removed(device) => {
                 let removed: Removed = decode(value)?;
                 self.asking.extend(removed.is_asking().then_some(device));

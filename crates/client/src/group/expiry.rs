@@ -190,23 +190,10 @@ impl Group {
             return;
         }
         let from = self.feed.cursor;
-        if self.was_current(cx) {
-            // The device's clock may be wrong, but not if the relay's own agrees with it.
-            if is_recent(cx.device.log_ms(), self.read_ms, &cx.device.retention.presented) {
-                return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
-            }
-            let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention.presented);
-            if is_recent(log_ms, self.current_ms, retention) {
-                cx.alarm(from, RelayMisbehaviour::EarlyGap);
-            } else {
-                // The relay's time must not choose a shorter retention.
-                let kept_ms = retention.kept_ms(log_ms).max(retention.kept_ms(cx.device.now_ms));
-                self.doubt_gap(
-                    from,
-                    self.current_ms.max(self.read_ms).saturating_add(kept_ms / 2),
-                    cx,
-                );
-            }
+        // Only the relay's own time can show it to be wrong. But that may lag, so the device's may excuse it.
+        let retention = &cx.device.retention.presented;
+        if is_recent(cx.device.log_ms(), self.read_ms, retention) && self.was_current(cx) {
+            return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
         }
         if first_kept > from && self.keys_mut().is_none_or(|it| !it.metadata.creating) {
             self.prefetch.replay_until(first_kept);
@@ -261,9 +248,6 @@ impl Group {
             self.give_up_left(u64::MAX, cx);
             self.handle_record(commit, shelf, cx);
         }
-        if self.prefetch.replays_until.is_some() && self.is_blind() {
-            self.escrow.drop_seals(cx);
-        }
         self.roster().map(Roster::epoch) > epoch
     }
 
@@ -302,6 +286,7 @@ impl Group {
         self.report_gap(cx);
         self.keys_mut().into_iter().for_each(|member| member.note_skipped(records));
         self.senders.lose_count(cx);
+        self.escrow.note_skipped(roster.epoch(), cx);
         self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
         self.skipped = Some(next);
         self.restart_at(next);

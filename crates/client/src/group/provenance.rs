@@ -117,15 +117,11 @@ impl Group {
 
     /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {
-        [self.recheck.lookup(), self.early_gap.as_ref().and_then(|it| it.lookup)]
-            .contains(&Some(id))
+        self.recheck.lookup() == Some(id)
     }
 
     pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         self.recheck.handle_attested(found, cx);
-        if self.early_gap.take_if(|it| it.lookup == Some(found.id)).is_some() {
-            cx.touch(Part::EarlyGap);
-        }
     }
 
     /// Brings up to date what is known against the members, before anything is encrypted for them.

@@ -92,6 +92,11 @@ impl Senders {
         self.0.get(&device).is_some_and(|known| known.last.is_some())
     }
 
+    /// Whether it is known that none of its messages has been missed since the last that was read.
+    pub(super) fn is_in_step(&self, device: DeviceId) -> bool {
+        self.0.get(&device).is_some_and(|known| !known.missed)
+    }
+
     pub(super) fn has_spoken(&self, device: DeviceId) -> bool {
         self.0.get(&device).is_some_and(|known| known.heard)
     }

@@ -98,9 +98,8 @@ fn a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_commits_epoch
     wait_for_late_suppliers(false);
 }
 
-/// What is left of bug JE4.
+/// Bug JE4.
 #[test]
-#[should_panic = "it is lost"]
 fn a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_welcomes_epoch() {
     wait_for_late_suppliers(true);
 }

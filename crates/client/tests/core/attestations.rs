@@ -539,15 +539,14 @@ fn a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay() {
     return_with_a_corrected_clock(365);
 }
 
-/// What is left of bug JE2.
+/// Bug JE2.
 #[test]
-#[should_panic = "it accuses the relays"]
 fn a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay() {
     return_with_a_corrected_clock(20);
 }
 
 #[test]
-fn a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart() {
+fn a_relay_that_excuses_a_gap_by_a_later_time_cannot_hide_the_gap() {
     for restarts in [false, true] {
         let (mut world, group) = World::with_group(2);
         world.attesters.captured = 4;
@@ -568,7 +567,8 @@ fn a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart
             world.crash(1);
         }
         world.run(60_000);
-        assert_eq!(early_gaps(&world, 1, group), 1, "restarts: {restarts}");
+        let is_gap = |it: &&GroupEvent| matches!(it, GroupEvent::Gap { .. });
+        assert_eq!(world.phones[1].events(group).filter(is_gap).count(), 1, "restarts: {restarts}");
         assert!(world.phones[1].device.is_account_settled());
     }
 }

@@ -14,6 +14,7 @@ use crate::intents::strict;
 use crate::world::World;
 
 mod abuse;
+mod late_suppliers;
 
 const PAYLOAD: u8 = 1;
 const WANT: u8 = 4;
@@ -88,6 +89,12 @@ impl Impostor {
     }
 
     fn ask_as(&mut self, world: &mut World, model: &Want) -> Vec<u64> {
+        let shares = self.shares(world, model).into_iter();
+        let epochs = shares.map(|(Share::Masked(epoch, _) | Share::Sealed(epoch, _))| epoch);
+        BTreeSet::from_iter(epochs).into_iter().collect()
+    }
+
+    fn shares(&mut self, world: &mut World, model: &Want) -> Vec<Share> {
         let (private, key) = epoch_recovery::key_pair(&mut world.rng);
         // It claims to have the link before each, or it would be given only what follows from a seal.
         for first in [0, 1] {
@@ -97,9 +104,7 @@ impl Impostor {
         let answers = overheard::<Answer>(world, self.group, self.keys.clone(), ANSWER);
         let opened =
             answers.iter().filter_map(|it| epoch_recovery::open_answer(&private, &it.sealed));
-        let shares = opened.flat_map(|it| postcard::from_bytes::<Vec<Share>>(&it).unwrap());
-        let epochs = shares.map(|(Share::Masked(epoch, _) | Share::Sealed(epoch, _))| epoch);
-        BTreeSet::from_iter(epochs).into_iter().collect()
+        opened.flat_map(|it| postcard::from_bytes::<Vec<Share>>(&it).unwrap()).collect()
     }
 }
 

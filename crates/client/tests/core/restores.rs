@@ -125,10 +125,3 @@ fn a_leap_of_the_devices_clock_does_not_move_the_relays() {
     device.handle_timeout(leapt_ms);
     assert_eq!(device.clock_skew_ms(leapt_ms), None);
 }
-
-/// Bug JA5.
-#[test]
-fn the_alarm_for_an_early_gap_names_the_devices_clock_too() {
-    let alarm = hawser_client::RelayMisbehaviour::EarlyGap.to_string();
-    assert!(alarm.contains("clock is slow") && alarm.contains("relay"));
-}

@@ -38,6 +38,11 @@ impl Seat {
     pub(crate) fn new(record: u64, epoch: u64, adder: DeviceId) -> Self {
         Self { record, epoch, sequence: 1, earliest: epoch, adder }
     }
+
+    /// The epoch after that of its latest message, or 0 if it has sent none.
+    pub(crate) fn silent_from(&self) -> u64 {
+        if self.sequence > 1 { self.earliest + 1 } else { 0 }
+    }
 }
 
 /// Removals that are in the log, but that no member has committed yet.
