@@ -47,6 +47,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
+- [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](decisions/removals-cover-siblings.md)
@@ -310,9 +311,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md) (not reached)
 - [HE9: On three relays with a cut link, `resume` does not finish](bugs/he9-resume-does-not-finish-on-three-with-a-cut-link.md) (not reached)
-- [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md) (tried)
-- [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md) (tried)
-- [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md) (not reached)
+- [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md)
+- [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md)
+- [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)

@@ -13,4 +13,6 @@ When only the relay's time explains a gap, the device now asks them to attest th
 
 **Cost.** That alarm comes up to 30 s later. A device whose clock is always over half the retention slow raises none about a group that has been silent for as long.
 
-**Tests.** `a_device_whose_clock_stood_still_accuses_no_honest_relay`, and as the control `a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart`.
+**Tests.** `a_device_whose_clock_stood_still_accuses_no_honest_relay`.
+
+That alarm has since been [deleted](je2-a-corrected-clock-accuses-the-relays.md).

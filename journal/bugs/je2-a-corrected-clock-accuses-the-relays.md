@@ -4,13 +4,16 @@ Bug: JE2
 
 Found by: the independent check of the record at `8c198bde`.
 
-Open: A device that is away for over 30 days can raise a false alarm about expired messages, if its clock was weeks fast as it left and is right on its return; nothing is lost.
+**How it showed.** A device left with its clock 20 days fast, and returned after 33 with it right. It raised an alarm about messages that had really expired.
 
 **Cause.** It notes by its own clock when it last had everything, so that a relay cannot excuse a gap by lying about the time.
 
-**Fix,** in part. A note that lies over half the retention period in the future no longer counts. The alarm now says that the clock may have been fast.
+**Fix.** No alarm rests on that note any more. One is raised only if the relay's own time puts the last record that the device read within half the retention period.
+The [question to the nodes](ja5-a-device-whose-clock-stood-still-accuses.md) went too.
 
-**Tried.** Noting the earlier of its own time and the relay's passed the client's tests, and was not kept. By our reading, a captured relay could then silence a true alarm, by giving an early time on one connection and the right time on the next.
-Telling those apart needs a fresh attestation of the time as the note is made, which was not built.
+**Cost.** A relay that lies about the time, or drops the first messages after a silence of 15 days, causes a gap and no alarm. The gap is always shown.
 
-**Tests.** `a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay`. `a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay` is expected to fail.
+**Tried.** Ignoring a note that lay over half the retention period in the future cured only clocks that had been very fast. Noting the earlier of its own time and the relay's passed the client's tests,
+but let a captured relay silence a true alarm just as well.
+
+**Tests.** `a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay`, `a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay` and `a_relay_that_excuses_a_gap_by_a_later_time_cannot_hide_the_gap`.

@@ -181,9 +181,10 @@ It would take new evidence: a forward-secure signature key in every leaf, which 
 The first changes every kind of leaf and the saved keys, and helps no leaf of an earlier release. The second can be of any size, and a request has 64 KiB.
 
 A device that was added by a package whose secret it had erased also gets nothing once it is removed. It holds just what the thief of a phone that had joined by that package would.
+A victim that rejoins twice, and asks in between, gets no seal for its first gap from [a supplier that has missed all of that](je4-a-late-supplier-wiped-its-escrow.md#what-is-left).
 The [limits](../../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty key change has delayed can be lost if no member who could read them returns within 60 days, or in some cases if their reader is removed first.
+Open: Messages that a faulty key change has delayed can be lost if no member who could read them returns within 60 days, or in some cases if their reader is removed first, or is cut off again while all of those stay away for 30.
 
 ## The cost
 

@@ -202,9 +202,15 @@ export interface Failure extends Placed {
 
 export type Notice = Placed &
   (
-    | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
+    | { kind: "founded" | "rejoined" | "unconfirmed" }
+    | { kind: "added" | "removed"; by: string | null }
     | {
         kind: "change";
+        /** What somebody is known to have asked for. The lists below leave those people out. */
+        additions: { by: string; joined: People; reserved: People }[];
+        removals: { by: string; people: People }[];
+        leavers: People;
+        policyBy: string | null;
         joined: People;
         left: People;
         linked: People;

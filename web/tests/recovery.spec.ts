@@ -12,7 +12,7 @@ test("a person is added before enrolling, and a recovery code brings her group a
   await ada.page.getByLabel("Name", { exact: true }).fill("Quay");
   await ada.page.getByRole("checkbox", { name: /noor.*No device yet/ }).check();
   await ada.tap(/^Create/);
-  await ada.sees("noor was added, with no device yet");
+  await ada.sees("noor was added by ada, with no device yet");
   await ada.manage("Quay", "Members");
   await ada.page.getByRole("checkbox", { name: /noor.*No device yet/ }).check();
   await ada.tap("Make admin");

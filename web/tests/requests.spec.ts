@@ -24,7 +24,7 @@ test("a stranger's group is a request, which can be accepted or declined", async
   await bram.sees("Day shift");
   await bram.page.reload();
   await bram.visit("Day shift");
-  await bram.sees("You were added.");
+  await bram.sees("You were added by ada. Earlier messages");
   await expect(request).toHaveCount(0);
   await bram.visit();
   await expect(bram.page.getByRole("link", { name: "Free prizes" })).toHaveCount(0);

@@ -24,7 +24,7 @@ test("two browsers and a terminal talk through a dead relay, an absence and a re
   await ada.page.getByLabel("Name").fill(GROUP);
   for (const name of ["bram", "chidi"]) await ada.page.getByRole("checkbox", { name }).check();
   await ada.tap("Create group");
-  await ada.sees("bram and chidi joined");
+  await ada.sees("bram and chidi joined, added by ada");
   await say(ada, `<img src=x onerror="alert(1)"><b>Berth 4</b>`);
   await bram.sees("1 unread");
   await bram.visit(GROUP);
@@ -77,7 +77,7 @@ test("two browsers and a terminal talk through a dead relay, an absence and a re
     await ada.tap("Remove");
     await ada.visit(GROUP);
     await say(ada, "The new gate code is 7291");
-    await ada.sees("bram left or was removed");
+    await ada.sees("bram was removed by ada");
     await bram.visit(GROUP);
     await bram.page.reload();
     await expect(bram.page.getByRole("alert")).toContainText("You are no longer in this group");

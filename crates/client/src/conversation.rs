@@ -369,9 +369,9 @@ impl Conversation {
     }
 
     fn erase_request(&mut self, kept: Option<u64>) {
-        let end = kept.map(|epoch| Body::Notice(Kind::Removed { epoch }));
+        let is_end = |item: &Item| matches!(&item.body, Body::Notice(it) if kept.is_some() && it.seat_end() == kept);
         // A reader that began after that removal has seen only the request.
-        let last = self.items.iter().rposition(|item| Some(&item.body) == end.as_ref());
+        let last = self.items.iter().rposition(is_end);
         for Item { position, time_ms, body } in self.items.split_off(last.map_or(0, |it| it + 1)) {
             match body {
                 Body::MessageView(said) => {

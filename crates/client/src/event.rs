@@ -130,6 +130,10 @@ pub enum GroupEvent {
         /// Who committed the removal. `None` if every member left at once, or if the removal has
         /// expired, in which case `epoch` is only the first that the device knows nothing of.
         by: Option<DeviceId>,
+        /// Who asked for it, if that is known and was another person.
+        asker: Option<Peer>,
+        /// Whether the removal has expired.
+        is_forgotten: bool,
     },
     /// An intent has ended.
     Ended {
@@ -275,8 +279,8 @@ pub struct Entered {
 pub enum Via {
     /// It created the group, or adopted it.
     Founding,
-    /// It was added.
-    Welcome,
+    /// It was added, at this other person's request unless its owner had a place already.
+    Welcome(Option<Peer>),
     /// By a commit, its own or another's.
     Commit(Arc<Change>),
     /// By its own external commit, after a [`GroupEvent::Gap`].
@@ -288,6 +292,8 @@ pub enum Via {
 pub struct Change {
     /// Who made it.
     pub committer: DeviceId,
+    /// Who asked for it.
+    pub askers: crate::askers::Askers,
     /// Devices that it gave a seat.
     pub added: Vec<DeviceId>,
     /// The same devices, with whose they are.

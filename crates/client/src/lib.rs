@@ -17,6 +17,7 @@
 mod absence;
 mod account;
 mod agreement;
+mod askers;
 mod attested;
 mod blocks;
 mod checked;
@@ -66,6 +67,7 @@ mod uploads;
 pub use absence::{Absence, NotMembers};
 pub use account::Announcement;
 pub use agreement::agreement_code;
+pub use askers::{AskedBy, Askers};
 pub use config::Config;
 pub use connection::{Action, LinkId};
 pub use consent::{GroupRequest, Limit, Quota};

@@ -14,6 +14,7 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{AccountId, Denial, DeviceId, Trust};
 
+use crate::askers::Askers;
 use crate::event::{Change, Peer, Person};
 
 /// Cloning is O(1).
@@ -41,6 +42,8 @@ pub(crate) struct Verdict {
     pub(crate) reservations: Vec<AccountId>,
     /// The first epoch of each place that goes on with other devices.
     pub(crate) places: BTreeMap<AccountId, u64>,
+    /// See [`rules::removers`].
+    pub(crate) removers: BTreeMap<AccountId, DeviceId>,
 }
 
 impl Verdict {
@@ -90,6 +93,8 @@ impl Roster {
                 Reason::Invalid.because("these are not the bytes that its committer signed")
             );
         }
+        let removers = rules::removers(&self.public, &self.policy, &commit, &change);
+        let askers = Askers::of(&self.public, &commit, &change, &removers);
         let rules::Change {
             committer,
             added,
@@ -121,6 +126,7 @@ impl Roster {
         };
         let change = Arc::new(Change {
             committer,
+            askers,
             newcomers: added.iter().filter_map(|device| next.peer(*device)).collect(),
             added,
             first_seated: roll.seated.iter().copied().filter(is_first).collect(),
@@ -148,6 +154,7 @@ impl Roster {
             siblings,
             reservations: roll.reserved,
             places,
+            removers,
         })
     }
 

@@ -13,6 +13,7 @@ mod cause;
 mod gaps;
 mod operations;
 mod released;
+mod removal;
 mod timeline_writer;
 
 use bytes::Bytes;
@@ -74,9 +75,12 @@ pub enum Kind {
         cause: Cause,
     },
     /// The device lost its seat.
+    #[serde(with = "removal")]
     Removed {
         /// The first epoch that it is no part of.
         epoch: u64,
+        /// Who asked for that, if it is known and was another person.
+        by: Option<Peer>,
     },
     /// The group got a new name.
     Renamed {
@@ -126,7 +130,7 @@ pub enum Kind {
     },
     /// The user declined the group, which was a request. That request's entries are to be erased.
     Declined {
-        /// They are those after the [`Kind::Removed`] with this epoch, or else all before this one.
+        /// They are those after the entry with this [`Kind::seat_end`], or else all before this one.
         kept: Option<u64>,
     },
     /// An operation may or may not have succeeded, and the device will never know.
@@ -164,6 +168,21 @@ pub enum Kind {
         /// See [`Message::epoch`].
         epoch: Option<u64>,
     },
+    /// The device lost its seat so long ago that the relays no longer know when.
+    Forgotten {
+        /// The first epoch that it did not enter. It may have had its seat for longer.
+        unentered: u64,
+    },
+}
+
+impl Kind {
+    /// If it ends a seat, the epoch by which a [`Kind::Declined`] refers to it.
+    pub fn seat_end(&self) -> Option<u64> {
+        match *self {
+            Self::Removed { epoch, .. } | Self::Forgotten { unentered: epoch } => Some(epoch),
+            _ => None,
+        }
+    }
 }
 
 /// A message that the log holds.

@@ -3,7 +3,7 @@
 use hawser_client::conversation::{Conversation, amended_record};
 use hawser_client::native::Ticket;
 use hawser_client::timeline::{Cause, Entry, Kind, Operation, Position, RollChange};
-use hawser_client::{Label, Peer};
+use hawser_client::{AskedBy, Askers, Label, Peer};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
@@ -51,6 +51,18 @@ pub struct Event {
     pub ticket: Option<Ticket>,
     /// What.
     pub kind: EventKind,
+    /// For `Joined` and `Removed`: the other person who asked for that, if any is known to have.
+    #[uniffi(default = None)]
+    pub asker: Option<Peer>,
+}
+
+/// The people whom one member asked to have added, or removed.
+#[uniffi::remote(Record)]
+pub struct AskedBy {
+    /// That member.
+    pub by: Peer,
+    /// Their handles.
+    pub people: Vec<String>,
 }
 
 /// The kinds of event. Each `reason` is fit to show to a person.
@@ -65,13 +77,18 @@ pub enum EventKind {
     Joined,
     /// The group has new keys, and these devices have joined and left. The rest are handles: of those
     /// devices' owners who are in the group both before and after, and of the people who were added
-    /// (`reserved`) or removed (`struck`) while they had no device.
+    /// (`reserved`) or removed (`struck`) while they had no device. The last four say who asked
+    /// for that, who left of their own accord, and who chose new rules.
     Committed {
         added: Vec<Peer>,
         removed: Vec<Peer>,
         staying: Vec<String>,
         reserved: Vec<String>,
         struck: Vec<String>,
+        added_by: Vec<AskedBy>,
+        removed_by: Vec<AskedBy>,
+        left: Vec<String>,
+        policy_by: Option<Peer>,
     },
     /// The group has a new name or topic.
     Renamed { author: Peer, name: String, topic: String },
@@ -116,7 +133,11 @@ impl From<(Position, Entry)> for Event {
     fn from((position, entry): (Position, Entry)) -> Self {
         let Entry { group, time_ms, ends, .. } = entry;
         let ticket = ends.map(|operation| Ticket { group, operation });
-        Self { position, group, time_ms, ticket, kind: EventKind::of(position, entry) }
+        let asker = match &entry.kind {
+            Kind::Epoch { cause: Cause::Added { by }, .. } | Kind::Removed { by, .. } => by.clone(),
+            _ => None,
+        };
+        Self { position, group, time_ms, ticket, kind: EventKind::of(position, entry), asker }
     }
 }
 
@@ -130,16 +151,30 @@ impl EventKind {
                 let message = conversation.push(position, entry).and_then(Message::of);
                 message.map(|message| Self::Posted { message }).or(amended).unwrap_or(Self::Done)
             }
-            Kind::Epoch { cause: Cause::Commit { added, removed, staying, roll, .. }, .. } => {
+            Kind::Epoch {
+                cause: Cause::Commit { added, removed, staying, roll, askers, .. },
+                ..
+            } => {
                 let RollChange { reserved, struck, .. } = *roll;
-                Self::Committed { added, removed, staying, reserved, struck }
+                let Askers { added_by, removed_by, left, policy_by } = *askers;
+                Self::Committed {
+                    added,
+                    removed,
+                    staying,
+                    reserved,
+                    struck,
+                    added_by,
+                    removed_by,
+                    left,
+                    policy_by,
+                }
             }
             Kind::Epoch { .. } => Self::Joined,
             Kind::Renamed { by, name } => {
                 let Label { name, topic } = Label::parse(&name);
                 Self::Renamed { author: by, name: name.into(), topic: topic.into() }
             }
-            Kind::Removed { .. } => Self::Removed,
+            Kind::Removed { .. } | Kind::Forgotten { .. } => Self::Removed,
             Kind::Declined { .. } => Self::Declined,
             Kind::Unconfirmed { .. } => Self::Unconfirmed,
             Kind::Done { .. } | Kind::Disappeared { .. } => Self::Done,

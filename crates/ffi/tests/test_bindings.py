@@ -54,6 +54,7 @@ class Bindings(unittest.TestCase):
         await ada.send(group, "not for Cho", reply_to=sent.record)
         self.assertEqual((await heard(bram, group, 2))[1].reply_to, sent.record)
         await first(cho, group, lambda kind: kind.is_removed())
+        await first(bram, group, lambda kind: kind.is_committed() and [(it.by.person, it.people) for it in kind.removed_by] == [("ada", ["cho"])])
         self.assertEqual(texts(await cho.history(group)), [words])
         self.assertEqual((await cho.groups())[0].status, GroupStatus.REMOVED)
         with self.assertRaises(HawserError.NotAMember):

@@ -8,7 +8,7 @@ use hawser_mls::ValidatedCommit;
 
 use crate::limits::FRAME_BYTES;
 use crate::refusal::Denial;
-use crate::wire::{GroupId, Message, Notice, Reason, Record, RollNote, Warrants};
+use crate::wire::{AdditionNote, GroupId, Message, Notice, Reason, Record, RollNote, Warrants};
 
 /// A message may have this many large items in its lists, and one more for so many bytes. Every
 /// real one has a name, a key or a signature, and is longer.
@@ -22,6 +22,7 @@ const ITEM: Lists = Lists(&[]);
 const REMOVAL: Lists = Lists(&[(3, ITEM), (6, ITEM), (7, ITEM)]);
 const WARRANTS: Lists = Lists(&[(1, REMOVAL), (2, ITEM)]);
 const ROLL_NOTE: Lists = Lists(&[(12, ITEM)]);
+const ADDITION_NOTE: Lists = Lists(&[(16, ITEM)]);
 const RECORD: Lists = Lists(&[(5, Lists(&[(4, ITEM)])), (6, WARRANTS)]);
 const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM), (11, ITEM), (13, ITEM)]);
 const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
@@ -117,6 +118,13 @@ impl Warrants {
 
     pub(crate) fn in_data(data: &[u8]) -> Self {
         WARRANTS.check(data).ok().and_then(|()| Self::decode(data).ok()).unwrap_or_default()
+    }
+}
+
+impl AdditionNote {
+    /// The one in a commit's authenticated data, or an empty one.
+    pub fn in_data(data: &[u8]) -> Self {
+        ADDITION_NOTE.check(data).ok().and_then(|()| Self::decode(data).ok()).unwrap_or_default()
     }
 }
 

@@ -3,6 +3,7 @@
 //! The relay and every member call [`judge_commit`] with the same bytes and the same time. It
 //! depends on nothing else, so they reach the same verdict, and a relay cannot slip one past.
 
+mod askers;
 mod places;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use hawser_mls::{
     Added, Digest, Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal,
 };
 
+pub use self::askers::{adders, removers};
 pub use self::places::RollChange;
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;

@@ -68,6 +68,18 @@ pub(crate) struct Welcomes {
     pub(crate) welcome: Bytes,
     /// Each added device, and the reference of the key package that it was added with.
     pub(crate) invitees: Vec<(DeviceId, [u8; 32])>,
+    /// Those whose additions the committer did not ask for, each with the member that did.
+    pub(crate) adders: Vec<(DeviceId, DeviceId)>,
+}
+
+impl Welcomes {
+    /// Earlier releases stored no adders.
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, crate::format::Unreadable> {
+        crate::format::decode(bytes).or_else(|_| {
+            let (welcome, invitees) = crate::format::decode(bytes)?;
+            Ok(Self { welcome, invitees, adders: Vec::new() })
+        })
+    }
 }
 
 /// An item of [`Stream::Checkpoints`] or [`Stream::Trees`].

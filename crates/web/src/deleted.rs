@@ -51,7 +51,7 @@ impl AbandonedGroups {
     /// Takes each new entry, and returns whether it belongs in the history. All do until the relays
     /// have confirmed the leave, as it may yet be refused.
     pub(crate) fn admits(&mut self, device: &Device, entry: &Entry) -> bool {
-        if let Kind::Removed { .. } = entry.kind {
+        if entry.kind.seat_end().is_some() {
             self.0.remove(&entry.group.to_string());
         }
         self.0.is_empty()
@@ -89,8 +89,8 @@ impl DeletedGroups {
         }
         let id = entry.group.to_string();
         match entry.kind {
-            Kind::Removed { .. } => !self.0.remove(&id),
-            Kind::Epoch { cause: Cause::Added | Cause::Rejoined { .. }, .. } => {
+            Kind::Removed { .. } | Kind::Forgotten { .. } => !self.0.remove(&id),
+            Kind::Epoch { cause: Cause::Added { .. } | Cause::Rejoined { .. }, .. } => {
                 self.0.remove(&id);
                 true
             }

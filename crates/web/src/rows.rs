@@ -113,25 +113,48 @@ fn message(said: &MessageView, quoted: Option<&Item>, me: &str) -> Value {
 }
 
 fn notice(kind: &Kind) -> Value {
+    let handle = |peer: &Option<Peer>| peer.as_ref().map(|it| it.person.clone());
     match kind {
         Kind::Epoch { cause: Cause::Founded, .. } => json!({ "kind": "founded" }),
-        Kind::Epoch { cause: Cause::Added, .. } => json!({ "kind": "added" }),
+        Kind::Epoch { cause: Cause::Added { by }, .. } => {
+            json!({ "kind": "added", "by": handle(by) })
+        }
         Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => json!({ "kind": "rejoined" }),
         Kind::Epoch {
-            cause: Cause::Commit { added, removed, staying, policy, admins, roll, .. },
+            cause: Cause::Commit { added, removed, staying, policy, admins, roll, askers, .. },
             ..
-        } => json!({
-            "kind": "change",
-            "joined": people(added, |person| !staying.contains(person) || roll.first_seated.contains(person)),
-            "left": people(removed, |person| !staying.contains(person)),
-            "linked": people(added, |person| staying.contains(person) && !roll.seated.contains(person)),
-            "seated": names(&roll.on_new_devices()),
-            "reserved": names(&roll.reserved),
-            "struck": names(&roll.struck),
-            "unlinked": people(removed, |person| staying.contains(person)),
-            "policy": policy.as_ref().map(|it| self::policy(it, admins)),
-        }),
-        Kind::Removed { .. } => json!({ "kind": "removed" }),
+        } => {
+            let explained = askers.explained();
+            let is_open = |person: &String| !explained.contains(person);
+            let reserved = BTreeSet::from_iter(&roll.reserved);
+            let additions = askers.added_by.iter().map(|it| {
+                let [joined, absent] = [false, true]
+                    .map(|is| names(it.people.iter().filter(|it| reserved.contains(it) == is)));
+                json!({ "by": it.by.person, "joined": joined, "reserved": absent })
+            });
+            let removals = askers.removed_by.iter();
+            let removals =
+                removals.map(|it| json!({ "by": it.by.person, "people": names(&it.people) }));
+            let is_first =
+                |person: &String| !staying.contains(person) || roll.first_seated.contains(person);
+            json!({
+                "kind": "change",
+                "additions": Value::from_iter(additions),
+                "removals": Value::from_iter(removals),
+                "leavers": names(&askers.left),
+                "joined": people(added, |person| is_open(person) && is_first(person)),
+                "left": people(removed, |person| is_open(person) && !staying.contains(person)),
+                "linked": people(added, |person| staying.contains(person) && !roll.seated.contains(person)),
+                "seated": names(&roll.on_new_devices()),
+                "reserved": names(roll.reserved.iter().filter(|it| is_open(it))),
+                "struck": names(roll.struck.iter().filter(|it| is_open(it))),
+                "unlinked": people(removed, |person| staying.contains(person)),
+                "policy": policy.as_ref().map(|it| self::policy(it, admins)),
+                "policyBy": handle(&askers.policy_by),
+            })
+        }
+        Kind::Removed { by, .. } => json!({ "kind": "removed", "by": handle(by) }),
+        Kind::Forgotten { .. } => json!({ "kind": "removed", "by": null }),
         Kind::Renamed { by, name } => {
             let Label { name, topic } = Label::parse(name);
             json!({ "kind": "renamed", "by": by.person, "name": name, "topic": topic })

@@ -91,15 +91,22 @@ export function notice(row: Notice): string {
     case "founded":
       return "You made this group";
     case "added":
-      return "You were added. Earlier messages are not shared";
+      return `${row.by === null ? "You were added" : `You were added by ${row.by}`}. Earlier messages are not shared`;
     case "rejoined":
       return "You have new keys, and can read on from here";
     case "unconfirmed":
       return "You came back to a group that nobody you knew had vouched for";
     case "removed":
-      return "You are no longer in this group";
+      return `${row.by === null ? "" : `You were removed by ${row.by}. `}You are no longer in this group`;
     case "change":
       return [
+        ...row.additions.flatMap(({ by, joined, reserved }) => [
+          joined.count > 0 && `${names(joined)} joined, added by ${by}`,
+          reserved.count > 0 &&
+            `${names(reserved)} ${was(reserved)} added by ${by}, with no device yet`,
+        ]),
+        ...row.removals.map(({ by, people }) => `${names(people)} ${was(people)} removed by ${by}`),
+        row.leavers.count > 0 && `${names(row.leavers)} left`,
         row.joined.count > 0 && `${names(row.joined)} joined`,
         row.seated.count > 0 && `${names(row.seated)} joined on a new device`,
         row.reserved.count > 0 &&
@@ -109,6 +116,7 @@ export function notice(row: Notice): string {
         row.linked.count > 0 && `A device of ${names(row.linked)} joined`,
         row.unlinked.count > 0 && `A device of ${names(row.unlinked)} left or was removed`,
         row.policy && rules(row.policy),
+        row.policyBy !== null && `Set by ${row.policyBy}`,
       ]
         .filter(Boolean)
         .join(". ");

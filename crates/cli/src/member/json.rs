@@ -1,7 +1,7 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
 use hawser_client::timeline::{Cause, Entry, Kind, Position};
-use hawser_client::{GroupView, Hold, Label, Peer, Person};
+use hawser_client::{AskedBy, GroupView, Hold, Label, Peer, Person};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde_json::{Value, json};
@@ -69,7 +69,10 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
         }
         Kind::Reapplied(it) => json!({ "kind": "reapplied", "record": it.record }),
         Kind::Declined { .. } => json!({ "kind": "declined" }),
-        Kind::Removed { epoch } => json!({ "kind": "removed", "epoch": epoch }),
+        Kind::Removed { epoch, by } => {
+            json!({ "kind": "removed", "epoch": epoch, "by": by.as_ref().map(peer) })
+        }
+        Kind::Forgotten { .. } => json!({ "kind": "removed", "epoch": null, "by": null }),
         Kind::Renamed { by, name } => {
             let Label { name, topic } = Label::parse(name);
             json!({ "kind": "renamed", "by": peer(by), "name": name, "topic": topic })
@@ -125,20 +128,29 @@ fn payload(bytes: &[u8]) -> Value {
 }
 
 fn cause(cause: &Cause) -> Value {
+    let asked = |all: &[AskedBy]| {
+        Value::from_iter(all.iter().map(|it| json!({ "by": peer(&it.by), "people": it.people })))
+    };
     match cause {
         Cause::Founded => json!({ "kind": "founded" }),
-        Cause::Added => json!({ "kind": "added" }),
+        Cause::Added { by } => json!({ "kind": "added", "by": by.as_ref().map(peer) }),
         Cause::Rejoined { record } => json!({ "kind": "rejoined", "record": record }),
-        Cause::Commit { committer, added, removed, staying, policy, admins, roll } => json!({
-            "kind": "commit",
-            "committer": peer(committer),
-            "added": peers(added),
-            "removed": peers(removed),
-            "staying": staying,
-            "seated": roll.seated,
-            "reserved": roll.reserved,
-            "struck": roll.struck,
-            "policy": policy.as_ref().map(|it| self::policy(it, admins)),
-        }),
+        Cause::Commit { committer, added, removed, staying, policy, admins, roll, askers } => {
+            json!({
+                "kind": "commit",
+                "committer": peer(committer),
+                "added": peers(added),
+                "removed": peers(removed),
+                "staying": staying,
+                "seated": roll.seated,
+                "reserved": roll.reserved,
+                "struck": roll.struck,
+                "policy": policy.as_ref().map(|it| self::policy(it, admins)),
+                "added_by": asked(&askers.added_by),
+                "removed_by": asked(&askers.removed_by),
+                "left": askers.left,
+                "policy_by": askers.policy_by.as_ref().map(peer),
+            })
+        }
     }
 }

@@ -7,7 +7,7 @@ use anstyle::{AnsiColor, Style};
 use hawser_client::Hold;
 use hawser_client::conversation::{MessageView, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{GroupRequest, GroupView, Label, Peer};
+use hawser_client::{AskedBy, GroupRequest, GroupView, Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use indicatif::HumanBytes;
@@ -99,7 +99,16 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
         Kind::Done { .. } | Kind::Disappeared { .. } => return None,
         Kind::Declined { .. } | Kind::Reapplied(_) => return None,
-        Kind::Removed { .. } => {
+        Kind::Removed { by: Some(by), .. } => {
+            let by = line(&by.person);
+            (
+                ALERT,
+                format!(
+                    "* Removed by {by}: you are no longer in this group, and cannot read what follows"
+                ),
+            )
+        }
+        Kind::Removed { .. } | Kind::Forgotten { .. } => {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())
         }
         Kind::Renamed { by, name } => {
@@ -183,19 +192,22 @@ fn lines(text: &str) -> String {
 }
 
 fn change(cause: &Cause) -> Option<String> {
-    let (added, removed, staying, rules, admins, roll) = match cause {
+    let (added, removed, staying, rules, admins, roll, askers) = match cause {
         Cause::Founded => return Some("You made the group".into()),
-        Cause::Added => return Some("You were added".into()),
+        Cause::Added { by } => return Some(format!("You were added{}", by_whom(by.as_ref()))),
         Cause::Rejoined { .. } => {
             return Some("You have new keys, and can read on from here".into());
         }
-        Cause::Commit { added, removed, staying, policy, admins, roll, .. } => {
-            (added, removed, staying, policy, admins, roll)
+        Cause::Commit { added, removed, staying, policy, admins, roll, askers, .. } => {
+            (added, removed, staying, policy, admins, roll, askers)
         }
     };
+    let explained = askers.explained();
     let list = |peers: &[Peer], stays, verb| {
         let is_staying = |it| staying.contains(it) && !roll.first_seated.contains(it);
-        let peers = Vec::from_iter(peers.iter().filter(|it| is_staying(&it.person) == stays));
+        let peers = Vec::from_iter(peers.iter().filter(|it| {
+            is_staying(&it.person) == stays && (stays || !explained.contains(&it.person))
+        }));
         let people: BTreeSet<_> = peers.iter().map(|peer| &peer.person).collect();
         let devices = if peers.len() > people.len() {
             format!(" ({} devices)", peers.len())
@@ -204,23 +216,40 @@ fn change(cause: &Cause) -> Option<String> {
         };
         (!peers.is_empty()).then(|| format!("{verb}: {}{devices}", names(people)))
     };
-    let rules = rules.as_ref().map(|rules| format!("New rules: {}", policy(rules, admins)));
+    let by = by_whom(askers.policy_by.as_ref());
+    let rules = rules.as_ref().map(|rules| format!("New rules{by}: {}", policy(rules, admins)));
     let linked =
         Vec::from_iter(added.iter().filter(|it| !roll.seated.contains(&it.person)).cloned());
     let named = |people: &[String], verb| {
         (!people.is_empty()).then(|| format!("{verb}: {}", names(people)))
     };
+    let asked = |all: &[AskedBy], verb| {
+        let one = |it: &AskedBy| format!("{verb}{}: {}", by_whom(Some(&it.by)), names(&it.people));
+        Some(Vec::from_iter(all.iter().map(one)).join(". ")).filter(|it| !it.is_empty())
+    };
+    let struck = Vec::from_iter(roll.struck.iter().filter(|it| !explained.contains(it)).cloned());
+    let has_adder = roll.reserved.iter().all(|it| explained.contains(it));
     let parts = [
+        asked(&askers.added_by, "Added"),
         named(&roll.on_new_devices(), "Joined on a new device"),
         list(added, false, "Joined"),
-        named(&roll.reserved, "Added, with no device yet"),
-        named(&roll.struck, "Removed, with no device"),
+        named(
+            &roll.reserved,
+            if has_adder { "With no device yet" } else { "Added, with no device yet" },
+        ),
+        asked(&askers.removed_by, "Removed"),
+        named(&askers.left, "Left"),
+        named(&struck, "Removed, with no device"),
         list(removed, false, "Left or removed"),
         list(&linked, true, "Added a device"),
         list(removed, true, "Lost a device, but is still here"),
         rules,
     ];
     parts.into_iter().flatten().reduce(|all, part| format!("{all}. {part}"))
+}
+
+fn by_whom(asker: Option<&Peer>) -> String {
+    asker.map(|it| format!(" by {}", line(&it.person))).unwrap_or_default()
 }
 
 fn ink(person: &str) -> Style {

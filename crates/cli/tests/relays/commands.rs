@@ -274,9 +274,9 @@ fn someone_who_leaves_on_one_of_two_devices_is_not_shown_as_gone() {
         String::from_utf8(ada.plain(&["read", "Quay"]).output().unwrap().stdout).unwrap()
     };
     let shown = shown_after_leaving(&rui);
-    assert!(shown.contains("still here: rui") && !shown.contains("Left or removed"), "{shown}");
-    assert_eq!(shown.matches("Joined: rui").count(), 1, "{shown}");
-    assert!(shown_after_leaving(&tablet).contains("Left or removed: rui"));
+    assert!(shown.contains("still here: rui") && !shown.contains("Left"), "{shown}");
+    assert_eq!(shown.matches("Added by ada: rui").count(), 1, "{shown}");
+    assert!(shown_after_leaving(&tablet).contains("Left: rui"));
 }
 
 #[test]

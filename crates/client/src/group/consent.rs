@@ -5,6 +5,7 @@ use hawser_mls::{Extensions, Proposal};
 use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn, notice::Kind};
 use hawser_protocol::{AccountId, DeviceId};
 
+use super::seat::Unseating;
 use super::{Group, Membership, Status};
 use crate::consent::{Consent, Visibility};
 use crate::context::{Context, Scope};
@@ -288,13 +289,13 @@ impl Group {
     }
 
     /// Tells the user that the seat has ended.
-    pub(super) fn note_removal(&mut self, epoch: u64, by: Option<DeviceId>, cx: &mut Scope) {
+    pub(super) fn note_removal(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
         self.sent_ahead.end_before(u64::MAX, &mut self.outbox, cx);
         self.past.ended = Some(epoch);
         if !matches!(self.consent, Consent::Pending(_)) {
             self.past.kept = self.past.ended;
         }
-        cx.event(GroupEvent::Removed { epoch, by });
+        cx.event(how.event(epoch));
     }
 
     /// The user has written here on another device, which is as good as accepting on this one.
@@ -338,7 +339,7 @@ impl Group {
             self.past.ended = self.past.kept;
             cx.event(GroupEvent::Declined { kept: self.past.kept });
         } else if !self.is_over() {
-            self.note_removal(next_epoch, None, cx);
+            self.note_removal(next_epoch, Unseating::Uncommitted, cx);
         }
         let hidden = is_request && self.past.kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);

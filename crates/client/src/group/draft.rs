@@ -14,7 +14,8 @@ use hawser_mls::{
 use hawser_protocol::roll::Settlement;
 use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{
-    Certificate, Commit, CommitBody, Message, Need, Policy, Propose, Reservation, Turn, Warrants,
+    Addition, AdditionNote, Certificate, Commit, CommitBody, Message, Need, Policy, Propose,
+    Reservation, Turn, Warrants,
 };
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
@@ -181,11 +182,18 @@ impl Member {
         } else {
             note.encode_to_vec()
         };
-        let data = [warrants.encode_to_vec(), note, label].concat();
+        let carried = BTreeSet::from_iter(
+            newcomers.iter().map(|it| Certificate::in_leaf(&it.leaf_node).device()),
+        );
+        let asked = turn.newcomers.iter().map(|it| &it.addition);
+        let asked = asked.filter(|it| carried.contains(&it.device));
+        let asked = asked.map(|it| Addition { claim: 0, ..it.clone() }).collect();
+        let asked = AdditionNote { additions: asked }.encode_to_vec();
+        let data = [warrants.encode_to_vec(), note, label, asked].concat();
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();
-        proposals.extend(newcomers);
+        proposals.extend(newcomers.into_iter().map(Proposal::Add));
         let request = CommitRequest {
             proposals,
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
@@ -270,9 +278,9 @@ fn without_dismissed(
     struck: &[AccountId],
     cited: &[Bytes],
     newcomers: &[KeyPackage],
-) -> (Vec<Bytes>, Vec<Proposal>) {
+) -> (Vec<Bytes>, Vec<KeyPackage>) {
     let stays = |package: &KeyPackage| struck.binary_search(&owner(package)).is_err();
-    let newcomers = newcomers.iter().filter(|it| stays(it)).cloned().map(Proposal::Add);
+    let newcomers = newcomers.iter().filter(|it| stays(it)).cloned();
     let adds_struck = |message: PublicMessage| matches!(message.content.content, Content::Proposal(Proposal::Add(it)) if !stays(&it));
     let cited = cited
         .iter()

@@ -11,6 +11,7 @@ use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
+use super::seat::Unseating;
 use super::{Group, Membership, NO_EPOCH};
 use crate::context::Scope;
 use crate::directory::{self, Answer};
@@ -280,12 +281,12 @@ impl Group {
                 self.close(0, &Failure::Moot, cx);
             }
             (Subject::Enter, &Membership::Lost { epoch }) if denied => {
-                self.unseat(epoch + 1, None, cx)
+                self.unseat(epoch + 1, Unseating::Forgotten, cx)
             }
             (Subject::Enter, Membership::Watching { roster, .. })
                 if denied && self.skipped.is_some() =>
             {
-                self.unseat(roster.epoch() + 1, None, cx)
+                self.unseat(roster.epoch() + 1, Unseating::Forgotten, cx)
             }
             // The relays have forgotten the seat in which messages were left with them.
             (Subject::Follow, _) if denied && self.feed.has_turned_back => {
@@ -316,7 +317,7 @@ impl Group {
                         authors: Vec::new(),
                     });
                     // Another copy of the device may have entered it, and sent what is queued.
-                    self.note_removal(epoch.saturating_add(1), None, cx);
+                    self.note_removal(epoch.saturating_add(1), Unseating::Forgotten, cx);
                     self.close(epoch.saturating_add(1), &Failure::Unknown, cx);
                 }
             }

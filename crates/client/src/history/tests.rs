@@ -118,7 +118,7 @@ pub(crate) fn random_kind(rng: &mut DeviceRng, record: u64) -> Kind {
     let body = format!("box{} {mention} {padding}", rng.below(10));
     let payload = match rng.below(400) {
         0 => return Kind::Declined { kept: rng.below(3).checked_sub(1) },
-        1..10 => return Kind::Removed { epoch: rng.below(2) },
+        1..10 => return Kind::Removed { epoch: rng.below(2), by: None },
         10..20 => return Kind::Done { epoch: None },
         20..30 => {
             return Kind::Failed {

@@ -3,6 +3,7 @@
 use hawser_protocol::wire::Policy;
 use serde::{Deserialize, Serialize};
 
+use crate::askers::Askers;
 use crate::peer::Peer;
 
 /// How a device came into an epoch.
@@ -12,7 +13,10 @@ pub enum Cause {
     /// It created the group.
     Founded,
     /// It was added.
-    Added,
+    Added {
+        /// Who asked for that, unless its owner had a place already.
+        by: Option<Peer>,
+    },
     /// It got new keys, after a gap.
     Rejoined {
         /// The record by which it did. The gap ends there.
@@ -34,6 +38,8 @@ pub enum Cause {
         admins: Vec<String>,
         /// What it did to the roll, beyond adding and removing those devices.
         roll: Box<RollChange>,
+        /// Who asked for all that.
+        askers: Box<Askers>,
     },
 }
 
@@ -68,6 +74,8 @@ enum StoredCause {
     CommitWithRoll(StoredCommit, Box<RollChange>),
     /// With that change's `first_seated`.
     CommitWithFirstSeats(StoredCommit, Box<RollChange>, Vec<String>),
+    AddedBy(Peer),
+    CommitWithAskers(StoredCommit, Box<RollChange>, Vec<String>, Box<Askers>),
 }
 
 type StoredCommit = (Peer, Vec<Peer>, Vec<Peer>, Vec<String>, Option<Policy>, Vec<String>);
@@ -76,11 +84,23 @@ impl From<Cause> for StoredCause {
     fn from(cause: Cause) -> Self {
         match cause {
             Cause::Founded => Self::Founded,
-            Cause::Added => Self::Added,
+            Cause::Added { by } => by.map_or(Self::Added, Self::AddedBy),
             Cause::Rejoined { record } => Self::Rejoined(record),
-            Cause::Commit { committer, added, removed, staying, policy, admins, mut roll } => {
+            Cause::Commit {
+                committer,
+                added,
+                removed,
+                staying,
+                policy,
+                admins,
+                mut roll,
+                askers,
+            } => {
                 let commit = (committer, added, removed, staying, policy, admins);
                 match std::mem::take(&mut roll.first_seated) {
+                    first if *askers != Askers::default() => {
+                        Self::CommitWithAskers(commit, roll, first, askers)
+                    }
                     first if first.is_empty() => Self::CommitWithRoll(commit, roll),
                     first => Self::CommitWithFirstSeats(commit, roll, first),
                 }
@@ -91,16 +111,22 @@ impl From<Cause> for StoredCause {
 
 impl From<StoredCause> for Cause {
     fn from(cause: StoredCause) -> Self {
-        let ((committer, added, removed, staying, policy, admins), roll) = match cause {
+        let (commit, mut roll, first_seated, askers) = match cause {
             StoredCause::Founded => return Self::Founded,
-            StoredCause::Added => return Self::Added,
+            StoredCause::Added => return Self::Added { by: None },
+            StoredCause::AddedBy(by) => return Self::Added { by: Some(by) },
             StoredCause::Rejoined(record) => return Self::Rejoined { record },
-            StoredCause::Commit(commit) => (commit, Box::default()),
-            StoredCause::CommitWithRoll(commit, roll) => (commit, roll),
-            StoredCause::CommitWithFirstSeats(commit, roll, first_seated) => {
-                (commit, Box::new(RollChange { first_seated, ..*roll }))
+            StoredCause::Commit(commit) => (commit, Box::default(), Vec::new(), Box::default()),
+            StoredCause::CommitWithRoll(commit, roll) => (commit, roll, Vec::new(), Box::default()),
+            StoredCause::CommitWithFirstSeats(commit, roll, first) => {
+                (commit, roll, first, Box::default())
+            }
+            StoredCause::CommitWithAskers(commit, roll, first, askers) => {
+                (commit, roll, first, askers)
             }
         };
-        Self::Commit { committer, added, removed, staying, policy, admins, roll }
+        roll.first_seated = first_seated;
+        let (committer, added, removed, staying, policy, admins) = commit;
+        Self::Commit { committer, added, removed, staying, policy, admins, roll, askers }
     }
 }

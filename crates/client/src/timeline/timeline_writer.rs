@@ -75,7 +75,7 @@ impl TimelineWriter {
                     Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. }
                 );
                 let removal = entries.pop_if(|last: &mut Entry| {
-                    is_undone && last.group == group && matches!(last.kind, Kind::Removed { .. })
+                    is_undone && last.group == group && last.kind.seat_end().is_some()
                 });
                 entries.extend([entry].into_iter().chain(removal));
             }
@@ -158,7 +158,12 @@ impl TimelineWriter {
                     }
                 }
             }
-            &GroupEvent::Removed { epoch, .. } => Kind::Removed { epoch },
+            &GroupEvent::Removed { epoch, is_forgotten: true, .. } => {
+                Kind::Forgotten { unentered: epoch }
+            }
+            GroupEvent::Removed { epoch, asker, .. } => {
+                Kind::Removed { epoch: *epoch, by: asker.clone() }
+            }
             GroupEvent::Renamed { by, name } => {
                 Kind::Renamed { by: self.peer(*by), name: name.clone() }
             }
@@ -211,7 +216,7 @@ impl TimelineWriter {
                 return self.commit(group, change);
             }
             Via::Founding => Cause::Founded,
-            Via::Welcome => Cause::Added,
+            Via::Welcome(by) => Cause::Added { by: by.clone() },
             Via::Rejoining(_) => Cause::Rejoined { record },
         };
         self.meet(device.group(group));
@@ -266,6 +271,7 @@ impl TimelineWriter {
         };
         Cause::Commit {
             roll: roll.into(),
+            askers: change.askers.clone().into(),
             admins: admins.collect(),
             committer: self.peer(change.committer),
             added: change.newcomers.clone(),
@@ -325,6 +331,7 @@ mod tests {
         };
         let newcomers = vec![tablet, peer("femi", 4)];
         let change = Change {
+            askers: <_>::default(),
             seated: Vec::new(),
             first_seated: Vec::new(),
             reserved: Vec::new(),

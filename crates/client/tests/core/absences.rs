@@ -4,7 +4,7 @@ use hawser_client::Intent;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Reason, Subject};
 
-use crate::epoch_recovery::{come_back, say, spoiling};
+use crate::epoch_recovery::{come_back, cut_off, say, spoiling};
 use crate::rejoining::assert_whole;
 use crate::world::{Crash, DAY_MS, World};
 
@@ -72,6 +72,10 @@ fn a_spoilt_welcome_loses_nothing_that_is_kept_however_old_it_is() {
 
 /// The reader's commit or Welcome is spoilt. It rejoins and asks, but the other is away for 33 days.
 fn wait_for_late_suppliers(is_by_welcome: bool) {
+    wait_after(is_by_welcome, |_, _| {});
+}
+
+fn wait_after(is_by_welcome: bool, meanwhile: impl Fn(&mut World, GroupId)) {
     let (mut world, group) = away(2 - usize::from(is_by_welcome));
     world.grant(0, group, Intent::Rotate);
     let epoch = world.view(0, group).epoch().unwrap();
@@ -81,6 +85,7 @@ fn wait_for_late_suppliers(is_by_welcome: bool) {
     say(&mut world, 0, group, "delayed");
     world.go_offline(0);
     world.witness = READER;
+    meanwhile(&mut world, group);
     for _ in 0..3 {
         come_back(&mut world, [READER]);
         world.grant(READER, group, Intent::Rotate);
@@ -102,6 +107,21 @@ fn a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_commits_epoch
 #[test]
 fn a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_welcomes_epoch() {
     wait_for_late_suppliers(true);
+}
+
+/// Part of bug X3.
+#[test]
+#[should_panic = "it is lost"]
+fn a_late_supplier_gives_the_first_gap_of_a_victim_that_was_cut_off_again() {
+    wait_after(true, |world, group| {
+        come_back(world, [READER]);
+        let poisoner = world.enrol("poisoner");
+        world.settle();
+        world.grant(READER, group, Intent::Add(vec![world.id(poisoner)]));
+        let victims = spoiling(world);
+        cut_off(world, &victims, poisoner, &[READER], group);
+        world.run(10_000);
+    });
 }
 
 #[test]

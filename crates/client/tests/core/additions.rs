@@ -19,7 +19,12 @@ fn with_outsider(members: usize, policy: Policy) -> (World, GroupId, usize) {
 }
 
 /// The asker goes offline when its first requests have arrived, and before any answer has.
-fn ask_and_vanish(world: &mut World, asker: usize, group: GroupId, phone: usize) -> IntentId {
+pub(crate) fn ask_and_vanish(
+    world: &mut World,
+    asker: usize,
+    group: GroupId,
+    phone: usize,
+) -> IntentId {
     let intent = world.request_change(asker, group, Intent::Add(vec![world.id(phone)]));
     world.run(30);
     world.go_offline(asker);

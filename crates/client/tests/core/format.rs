@@ -120,7 +120,7 @@ fn the_first_batch_brings_a_released_store_wholly_to_the_present_format() {
 fn timeline_entries_of_the_released_and_the_present_version_read_alike() {
     let group = GroupId::default();
     for ends in [None, Some(Operation::Creation)] {
-        let entry = Entry { group, time_ms: 5, ends, kind: Kind::Removed { epoch: 7 } };
+        let entry = Entry { group, time_ms: 5, ends, kind: Kind::Removed { epoch: 7, by: None } };
         let mut released = postcard::to_stdvec(&group).unwrap();
         released.extend(if ends.is_some() { &[5, 1, 0, 2, 7][..] } else { &[5, 0, 2, 7] });
         assert_eq!(Entry::from_bytes(&released).as_ref(), Ok(&entry));

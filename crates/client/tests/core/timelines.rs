@@ -9,6 +9,7 @@ use hawser_protocol::wire::{Payload, Policy, Text, notice};
 use crate::epoch_recovery::{come_back, cut_off, spoiling};
 use crate::world::{DAY_MS, World, account};
 
+mod askers;
 mod changes;
 mod moderation;
 mod orders;

@@ -7,7 +7,7 @@ use hawser_protocol::limits::{
     COMMIT_DATA_BYTES, CONTEXT_BYTES, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, PROPOSAL_BYTES,
 };
 use hawser_protocol::rules::RollChange;
-use hawser_protocol::wire::{Message, Reason, RollNote};
+use hawser_protocol::wire::{AdditionNote, Message, Reason, RollNote};
 
 /// More than the framing of a commit, its author's leaf and the public keys of its path.
 const FIXED_BYTES: usize = 2 * KEY_PACKAGE_BYTES;
@@ -17,6 +17,8 @@ const ITEM_BYTES: usize = 96;
 const SECRETS_BYTES: usize = 256;
 /// More than one id in a Removal.
 const TARGET_BYTES: usize = 32;
+/// More than one Addition in a note, which has 130 bytes at most.
+const ADDITION_BYTES: usize = 160;
 /// The most in an extension's type and length.
 const HEADER_BYTES: usize = 6;
 
@@ -34,6 +36,8 @@ pub(super) fn check_commit(
         true => 0,
         false => RollNote::in_data(commit.authenticated_data()).encoded_len(),
     };
+    let carried = AdditionNote::in_data(commit.authenticated_data()).additions.len();
+    let note_bytes = note_bytes + carried.min(commit.added().len()) * ADDITION_BYTES;
     let data_limit = COMMIT_DATA_BYTES + warrant_bytes + ids * TARGET_BYTES + note_bytes;
     let data = commit.authenticated_data().len();
     if data > data_limit {

@@ -83,9 +83,10 @@ pub(super) fn entry(
     tree: &Tree,
     welcomes: Option<Bytes>,
 ) -> Result<Entry, Denial> {
-    let mut own = Vec::new();
+    let (mut own, mut adder) = (Vec::new(), DeviceId::default());
     if let Some(bytes) = welcomes {
-        let Welcomes { welcome, invitees } = format::decode(&bytes).map_err(damaged)?;
+        let Welcomes { welcome, invitees, adders } = Welcomes::decode(&bytes).map_err(damaged)?;
+        adder = adders.into_iter().find(|it| it.0 == device).unwrap_or_default().1;
         let invitee = invitees.into_iter().find(|(invitee, _)| *invitee == device);
         let welcome = Welcome::from_bytes(&welcome).map_err(damaged)?;
         let cut = invitee.and_then(|(_, package)| welcome.for_joiner(&KeyPackageRef(package)));
@@ -102,6 +103,7 @@ pub(super) fn entry(
         tree,
         welcome,
         group_info,
+        adder,
     })
 }
 

@@ -327,7 +327,7 @@ impl Seat {
         let keys = device.group(self.id).and_then(|view| view.keys());
         let change = match via {
             Via::Commit(change) | Via::Rejoining(change) => Some(change),
-            Via::Founding | Via::Welcome => None,
+            Via::Founding | Via::Welcome(_) => None,
         };
         match via {
             Via::Founding => {
@@ -341,7 +341,7 @@ impl Seat {
                 numbers(&change.removed).into_iter().for_each(|it| self.roster.remove(it));
                 numbers(&change.added).into_iter().for_each(|it| self.roster.add(it));
             }
-            Via::Commit(_) | Via::Welcome | Via::Rejoining(_) => {
+            Via::Commit(_) | Via::Welcome(_) | Via::Rejoining(_) => {
                 let members = keys.iter().flat_map(|keys| keys.public().members());
                 let ids =
                     members.map(|member| hawser_protocol::DeviceId::from_bytes(member.id().0));

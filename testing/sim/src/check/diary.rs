@@ -168,7 +168,7 @@ impl Diary {
             GroupEvent::Failed { .. } => "device: messages given up with the seat",
             GroupEvent::Entered(entered) => match &entered.via {
                 Via::Founding => "device: groups created",
-                Via::Welcome => "device: joins",
+                Via::Welcome(_) => "device: joins",
                 Via::Rejoining(_) => "recovery: a device rejoins after a gap",
                 Via::Commit(change) if change.committer != self.device => return,
                 Via::Commit(change) if change.repair => "device: commits that repair the tree",

@@ -69,7 +69,7 @@ impl<'a> Epochs<'a> {
                         let is_next = at.map(|at| at + 1) == Some(epoch);
                         let follows = match entered.via {
                             Via::Founding => at.is_none() && epoch == 0,
-                            Via::Welcome => at.is_none() && path.removals.last() <= Some(&epoch),
+                            Via::Welcome(_) => at.is_none() && path.removals.last() <= Some(&epoch),
                             Via::Commit(ref it)
                                 if in_gap && it.reseated.contains(&diary.device) =>
                             {

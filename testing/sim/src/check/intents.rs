@@ -351,7 +351,7 @@ fn is_overtaken(
 
 /// Whether some member saw the group end, in place of this epoch.
 fn is_over(epochs: &Epochs, diaries: &[&Diary], epoch: u64) -> bool {
-    let end = GroupEvent::Removed { epoch, by: None };
+    let end = GroupEvent::Removed { epoch, by: None, asker: None, is_forgotten: false };
     epochs.all.range(epoch..).next().is_none()
         && diaries.iter().any(|it| it.seen_in(epochs.group).any(|(_, event)| *event == end))
 }

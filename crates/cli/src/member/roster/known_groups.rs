@@ -133,7 +133,7 @@ impl KnownGroup {
                 false
             }
             // Nobody but the founder is in a group before its first commit.
-            Kind::Epoch { cause: Cause::Added, epoch, .. } => epoch > 1,
+            Kind::Epoch { cause: Cause::Added { .. }, epoch, .. } => epoch > 1,
             Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => true,
             Kind::Gap { from, .. } => from == 0,
             _ => false,

@@ -216,8 +216,7 @@ impl<'a> TimelineEditor<'a> {
         declined: Position,
         kept: Option<u64>,
     ) -> Result<(), Error> {
-        let is_start =
-            |it: &Entry| matches!(it.kind, Kind::Removed { epoch } if Some(epoch) == kept);
+        let is_start = |it: &Entry| kept.is_some() && it.kind.seat_end() == kept;
         let (mut entries, mut end) = (Vec::new(), declined + 1);
         while end > 0 {
             let page = self.messages.store.entries(Some(group), 0..end, End::Newest, PAGE)?;
