@@ -177,6 +177,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
 - [An account changes in one step](decisions/accounts-change-in-one-step.md)
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
+- [A leap of the clocks waits for the operator](decisions/a-leap-waits-for-the-operator.md)
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
@@ -310,15 +311,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md) (not reached)
-- [HE9: On three relays with a cut link, `resume` does not finish](bugs/he9-resume-does-not-finish-on-three-with-a-cut-link.md) (not reached)
-- [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md)
-- [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md)
-- [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
-- [LE4: A relay asked for the operator after only a minority's faults](bugs/le4-a-relay-asked-for-the-operator-needlessly.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -342,7 +338,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
-- [SE3: After most clocks were ahead, the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
@@ -521,6 +516,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HE2, HE8: A voiding of invitations could have the wrong date](bugs/he2-a-voiding-had-the-wrong-date.md)
 - [HE3: A `revoke` that timed out in an outage seemed to stand](bugs/he3-a-timed-out-revoke-seemed-to-stand.md)
 - [HE5: A roster added people, and then exited with 2](bugs/he5-a-roster-acted-and-then-refused.md)
+- [HE9: On three relays with a cut link, `resume` does not finish](bugs/he9-resume-does-not-finish-on-three-with-a-cut-link.md)
 - [I2: A queued QUIC dial to a killed relay holds up all other dials](bugs/i2-a-queued-quic-dial-to-a-killed.md)
 - [I3: A reboot while another relay was regaining its vote delayed a cold start](bugs/i3-a-reboot-while-another-relay-is-regaining.md)
 - [I4: `hawser-load` counted a phone's planned absence as a wait](bugs/i4-hawser-load-counts-a-phones-planned-absence.md)
@@ -557,6 +553,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [JD1: A change was never called off if the new nodes could not write](bugs/jd1-a-failing-archive-was-never-called-off.md)
 - [JD2: A change that blocked only other leaders than shard 0's was never called off](bugs/jd2-only-one-leader-could-call-a-change-off.md)
 - [JE1: A spoilt Welcome that was over 30 days old cost the messages that were still kept](bugs/je1-an-old-spoilt-welcome-lost-kept-messages.md)
+- [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md)
+- [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md)
+- [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md)
 - [JE3, EE7: A command still aborted as it exited](bugs/je3-a-command-still-aborted-as-it-exited.md)
 - [JE6: The load generator raised two false alarms](bugs/je6-the-load-generator-raised-two-false-alarms.md)
 - [K1: A captured relay with a cancelled invitation or recovery code can seat its holder in that person's groups](bugs/k1-a-captured-relay-with-a-cancelled-invitation.md)
@@ -593,6 +592,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [LE1: Three of the four mutants no longer applied](bugs/le1-three-mutants-no-longer-applied.md)
 - [LE2: `@ben- come` mentioned nobody](bugs/le2-a-hyphen-after-a-handle-hid-a-mention.md)
 - [LE3: The bindings' tests could invite before any relay listened](bugs/le3-a-test-invited-before-the-relays-listened.md)
+- [LE4: A relay asked for the operator after only a minority's faults](bugs/le4-a-relay-asked-for-the-operator-needlessly.md)
 - [M1: A replay used up another sender's keys](bugs/m1-a-replay-used-up-a-senders-keys.md)
 - [M2: One expired record cost a device 30 days of messages](bugs/m2-one-expired-record-cost-all-the-rest.md)
 - [M3: A restored device threw away messages that it had the keys for](bugs/m3-a-restored-device-gave-up-its-keys.md)
@@ -929,6 +929,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
 - [SE1: A timed-out `resume` cancelled no invitation, and a revoked phone returned](bugs/se1-a-timed-out-resume-cancelled-nothing.md)
 - [SE2: A repeated `resume` did not sign the number of nodes](bugs/se2-a-repeated-resume-signed-no-count.md)
+- [SE3: After most clocks were ahead, messages expired and the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md)
 - [SE4: With today's `federation.toml`, `resume --not-members` never ended a cold start](bugs/se4-not-members-did-not-end-the-wait.md)
 - [SE5: After a restore, a recovered phone was told that its program is too old](bugs/se5-a-recovered-phone-was-called-too-old.md)
 - [SE6: A restore of `414cbc76`'s backups let a revoked laptop back in](bugs/se6-b1-remained-for-earlier-backups.md)
