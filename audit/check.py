@@ -210,6 +210,10 @@ class Checker:
         self.on_confirmed(group, seat, event)
 
     def on_removed(self, group, seat, event):
+        if event["epoch"] is None:
+            if not (seat.lapse or seat.excuses):
+                self.fail("P4", f"not away for 30 days, yet {event}")
+            event = dict(event, epoch=seat.last_epoch() + 1)
         if seat.lapse and event["epoch"] > seat.last_epoch():
             self.end_lapse(seat, event["epoch"])
         elif not seat.inside or event["epoch"] != seat.last_epoch() + 1:

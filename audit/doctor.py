@@ -47,7 +47,7 @@ def blackbox(it, history):
     read = it.find("decrypt", lambda event: event["n"] > 3)
     earlier = it.find("decrypt", lambda e: seat(e) == seat(read) and e["sender"] == read["sender"])
     later = it.find("decrypt", lambda e: seat(e) == seat(read) and e["sender"] == read["sender"] and e["n"] > earlier["n"])
-    removal = it.find("removed", lambda event: event["epoch"] > 2)
+    removal = it.find("removed", lambda event: (event["epoch"] or 0) > 2)
     entry = it.find("epoch", lambda event: seat(event) == seat(removal))
     stay = [event for event in history if event["event"] == "epoch" and seat(event) == seat(history[0])]
     old = it.find("ack", lambda event: event["group"] == removal["group"] and event["epoch"] < removal["epoch"])

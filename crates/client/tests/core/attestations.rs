@@ -551,7 +551,8 @@ fn a_relay_that_excuses_a_gap_by_a_later_time_cannot_hide_the_gap() {
         let (mut world, group) = World::with_group(2);
         world.attesters.captured = 4;
         world.go_offline(1);
-        let mut gap = Some(Gap { group, first_kept: world.view(1, group).cursor() + 1 });
+        let first_kept = world.view(1, group).cursor() + 1;
+        let mut gap = Some(Gap { group, first_kept });
         world.send(0, group, "this is dropped");
         world.settle();
         world.tamper = Box::new(move |_, mut notice| match &mut notice.kind {
@@ -559,6 +560,7 @@ fn a_relay_that_excuses_a_gap_by_a_later_time_cannot_hide_the_gap() {
                 ready.time_ms += 33 * DAY_MS;
                 vec![notice, gap.take().unwrap().into()]
             }
+            Some(notice::Kind::Record(record)) if record.number < first_kept => Vec::new(),
             _ => vec![notice],
         });
         world.go_online(1);

@@ -60,15 +60,8 @@ impl Impostor {
 
     fn post(&mut self, world: &mut World, purpose: Purpose, kind: u8, body: &impl Serialize) {
         let id = world.id(self.phone);
-        let mut sequence = 0;
-        for record in world.relay.records(self.group) {
-            match record.body {
-                Some(Body::Message(it)) if it.sender == id => sequence = it.sequence,
-                Some(Body::Commit(it)) if it.added.contains(&id) => sequence = 0,
-                _ => {}
-            }
-        }
-        let data = purpose.mark(tagged_data(sequence + 1, 0, id));
+        let sequence = world.relay.host.sequencer.next_sequence(id, self.group).unwrap();
+        let data = purpose.mark(tagged_data(sequence, 0, id));
         let plaintext = [vec![kind], postcard::to_stdvec(body).unwrap()].concat();
         let ciphertext = self.keys.encrypt(&plaintext, &data, Padding::None, &mut world.rng);
         inject(

@@ -7,6 +7,7 @@ use hawser_protocol::wire::{Policy, Who, request};
 
 use crate::additions::ask_and_vanish;
 use crate::intents::strict;
+use crate::roll::{lose, replace};
 use crate::world::World;
 
 /// A phone's timeline, as it reads once stored.
@@ -72,7 +73,9 @@ fn an_addition_is_its_askers_even_if_another_member_commits_it() {
 
 #[test]
 fn additions_that_are_folded_into_one_commit_are_each_their_proposers() {
-    let (mut world, group, newcomers) = with_outsiders(["xia", "yan", "zoe"]);
+    let (mut world, group) = World::with_group(12);
+    let newcomers: [usize; 12] = std::array::from_fn(|nth| world.enrol(&format!("new{nth}")));
+    world.settle();
     for (member, newcomer) in newcomers.into_iter().enumerate() {
         world.request_change(member, group, Intent::Add(vec![world.id(newcomer)]));
     }
@@ -120,12 +123,9 @@ fn somebody_who_leaves_was_removed_by_nobody() {
 #[test]
 fn nobody_asks_for_a_revocation_or_for_a_seat_that_the_roll_makes_due() {
     let (mut world, _, []) = with_outsiders([]);
-    let (lost, person) = (world.id(2), peer(&world, 2).person);
-    world.phones[2].device.revoke(lost, world.now_ms);
-    world.run(30_000);
+    lose(&mut world, 2);
     assert_eq!(last_change(&world, 0).1, Askers::default());
-    let new = world.enrol(&person);
-    world.run(30_000);
+    let new = replace(&mut world, "p2", 1);
     assert_eq!(adder(&world, new), None);
     assert_eq!(last_change(&world, 0).1, Askers::default());
 }
