@@ -2,6 +2,8 @@
 
 mod corrections;
 mod files;
+mod mentions;
+mod retractions;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -37,6 +39,7 @@ pub(crate) struct Phone {
     /// Each group's latest epochs since the start, with their agreement hashes.
     pub(crate) agreements: BTreeMap<GroupId, VecDeque<(u64, [u8; 32])>>,
     pub(crate) files: Files,
+    last_handles: mentions::LastHandles,
     pub(crate) timeline_writer: TimelineWriter,
     /// The last position that was applied before the batch that is being gathered.
     told: Option<Position>,
@@ -77,6 +80,7 @@ impl Phone {
             timeline_writer: TimelineWriter::new(&device),
             history: History::new(device.person()),
             files: Files::new(&device),
+            last_handles: Default::default(),
             device,
             notes,
             search: None,

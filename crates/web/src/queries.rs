@@ -150,6 +150,7 @@ pub(crate) fn timeline(
     let queued = Queued::of(&phone.device, group);
     let shown = items.iter().zip(quoted).map(|(item, quoted)| {
         let mut row = rows::row(item, quoted, &queued, phone.device.person());
+        phone.mark_mentions(group, item, &mut row);
         row["progress"] = json!(phone.fetch_progress(item.position));
         row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
         if item.said().is_none()
@@ -176,6 +177,7 @@ fn unsent(phone: &Phone, group: GroupId) -> Value {
             Some(json!({
                 "id": id,
                 "text": payload.as_text(),
+                "mentions": phone.mention_spans(group, payload.as_text().unwrap_or_default(), &payload.not_mentioned),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
                 "hold": view.hold(id).map(Hold::name),
