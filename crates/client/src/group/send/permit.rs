@@ -38,6 +38,8 @@ pub(in crate::group) struct SendFacts {
     /// The earliest of the user's additions and removals that has not ended.
     pub(in crate::group) first_change: Option<(IntentId, Hold)>,
     pub(in crate::group) is_checking_members: bool,
+    /// Devices that are due a seat have yet to be given one.
+    pub(in crate::group) is_seating: bool,
     pub(in crate::group) right: Right,
     /// It has that right only because a succession was deferred, and is about to complete that.
     pub(in crate::group) may_lose_right: bool,
@@ -126,6 +128,7 @@ pub(in crate::group) fn permit(facts: &SendFacts, class: Class) -> Result<SendPe
         (facts.has_revoked_member, Wait::Revocation),
         (facts.has_departing_member, Wait::Removal),
         (facts.is_checking_members, Wait::MemberCheck),
+        (needs_right && facts.is_seating, Wait::Seating),
         (needs_right && facts.may_lose_right, Wait::Succession),
     ]);
     let members = members.into_iter().chain(change.map(|(_, hold)| hold.into()));
