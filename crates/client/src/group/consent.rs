@@ -5,7 +5,7 @@ use hawser_mls::{Extensions, Proposal};
 use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn, notice::Kind};
 use hawser_protocol::{AccountId, DeviceId};
 
-use super::seat::Unseating;
+use super::unseating::Unseating;
 use super::{Group, Membership, Status};
 use crate::consent::{Consent, Visibility};
 use crate::context::{Context, Scope};

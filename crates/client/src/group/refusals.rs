@@ -11,7 +11,7 @@ use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
-use super::seat::Unseating;
+use super::unseating::Unseating;
 use super::{Group, Membership, NO_EPOCH};
 use crate::context::Scope;
 use crate::directory::{self, Answer};
