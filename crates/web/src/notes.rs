@@ -41,6 +41,8 @@ pub(crate) struct Notes {
     pub(crate) failures: BTreeMap<Position, String>,
     /// The queued messages that wait because the user is correcting them, each after its group.
     pub(crate) correcting: BTreeSet<(String, MessageId)>,
+    /// By group. Each unread mention up to this position has been on the screen.
+    pub(crate) mentions_seen: BTreeMap<String, Position>,
     /// The queued files that were sent together: each one's group, its message, and a name that they share.
     pub(crate) albums: BTreeSet<(String, MessageId, String)>,
     pub(crate) deleted: DeletedGroups,
