@@ -42,8 +42,8 @@ export interface Overview {
   devices: OwnDevice[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
   announcements: { device: string | null }[];
-  /** Each is a person who is blocked, or one request of theirs that was declined. */
-  blocks: { account: string; person: string; declined: boolean }[];
+  /** The people who are blocked. */
+  blocks: { account: string; person: string }[];
   /** Whether the user wants notifications, once they have said. */
   notifying: boolean | null;
   /** What messages and copies of files take, and may take. */
@@ -209,9 +209,15 @@ export interface Failure extends Placed {
 
 export type Notice = Placed &
   (
-    | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
+    | { kind: "founded" | "rejoined" | "unconfirmed" }
+    | { kind: "added" | "removed"; by: string | null }
     | {
         kind: "change";
+        /** What somebody is known to have asked for. The lists below leave those people out. */
+        additions: { by: string; joined: People; reserved: People }[];
+        removals: { by: string; people: People }[];
+        leavers: People;
+        policyBy: string | null;
         joined: People;
         left: People;
         linked: People;
@@ -243,8 +249,8 @@ export interface Stretch {
     mentions: Span[];
     file: Enclosure | null;
     progress: Progress;
-    /** The kind of earlier change that it waits for. */
-    hold: "addition" | "removal" | "revocation" | null;
+    /** Why it may not go yet, in words that follow "Waiting". */
+    wait: string | null;
     /** Whether it waits for the user to finish correcting it. */
     correcting: boolean;
     cancellable: boolean;
@@ -374,6 +380,7 @@ export interface Commands {
   confirm(_: In<{ number: number }>): void;
   accept(_: In): void;
   decline(_: In): void;
+  declineFrom(_: { account: string }): void;
   block(_: { account: string; person: string }): void;
   unblock(_: { account: string }): void;
   retry(_: In): void;
@@ -447,7 +454,7 @@ export type News =
 export type Start = "wait" | "steal" | "erase" | "offline";
 
 export type Order =
-  | { order: "start"; how: Start }
+  | { order: "start"; how: Start; hadDevice: boolean }
   | { order: "network" }
   | { order: "shown" }
   | { order: "log"; records: Sealed[] }

@@ -6,6 +6,8 @@ mod backlogs;
 mod blocking;
 mod chunks;
 mod commands;
+mod cursors;
+mod declines;
 mod files;
 mod frame_queue;
 mod lookups;
@@ -82,9 +84,11 @@ pub struct Device {
     shelf: Shelf,
     account: OwnAccount,
     blocks: Blocks,
+    declines: declines::Declines,
     directory: Directory,
     downloads: Downloads,
     inbox: Inbox,
+    next_offers: Option<cursors::NextOffers>,
     isolation: Isolation,
     push: PushReporter,
     /// The groups that the current call has changed.
@@ -190,6 +194,7 @@ impl Device {
                 hello_ms: 0,
                 reach: Default::default(),
                 connected: false,
+                is_relay_silent: false,
                 busy_ms: 0,
                 has_slow_link: false,
                 page_bytes: 0,
@@ -202,9 +207,11 @@ impl Device {
             groups: BTreeMap::new(),
             shelf: Shelf::default(),
             blocks: Blocks::default(),
+            declines: <_>::default(),
             directory: Directory::default(),
             downloads: Downloads::default(),
             inbox: Inbox::default(),
+            next_offers: None,
             isolation: Isolation::default(),
             push: PushReporter::default(),
             stirred: Vec::new(),
@@ -363,9 +370,6 @@ impl Device {
         if self.inbox.hold.repeat.expire(now_ms) {
             self.inbox.hold.rewind();
         }
-        if self.inbox.checks.repeat.expire(now_ms) {
-            self.inbox.checks.rewind();
-        }
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
@@ -403,6 +407,7 @@ impl Device {
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
         self.notice_disconnection();
+        self.notice_silence();
         for (device, denial) in self.account.take_refused() {
             for (id, group) in &mut self.groups {
                 group.revocation_refused(device, &denial, &mut self.cx.scope(*id));
@@ -427,6 +432,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.reconsider_provisional();
+            self.sweep_requests();
             self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
@@ -441,8 +447,7 @@ impl Device {
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.wake_by(self.inbox.review_ms);
             self.advance_hold();
-            self.inbox.checks.advance(&mut self.cx);
-            self.repeat_by(self.inbox.checks.repeat.deadline());
+            self.advance_declines();
             self.ask_for_offers();
             self.check_for_welcomes();
             // Key packages get it seated, and a device that it replaces could still remove it.
@@ -481,6 +486,7 @@ impl Device {
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
         self.wake_by(self.connection.deadline());
+        self.wake_by(self.connection.silent_ms().filter(|_| !self.cx.is_relay_silent));
         let reach = &mut self.cx.reach;
         (reach.link, reach.links_made) = self.connection.link_numbers();
         reach.challenged_ms = self.connection.challenged_ms;
@@ -538,6 +544,16 @@ impl Device {
             self.cx.connected = false;
             self.cx.output.drop_requests();
             self.cx.output.event(Event::Disconnected);
+        }
+    }
+
+    fn notice_silence(&mut self) {
+        let is_silent = self.connection.silent_ms().is_some_and(|it| it <= self.cx.now_ms);
+        if std::mem::replace(&mut self.cx.is_relay_silent, is_silent) != is_silent
+            && self.cx.connected
+        {
+            self.cx.output.event(Event::Stalled(self.serving_relay().is_none()));
+            self.stirred.extend(&self.unsettled);
         }
     }
 

@@ -153,6 +153,9 @@ pub(crate) enum Request {
     Decline {
         group: String,
     },
+    DeclineFrom {
+        account: String,
+    },
     Block {
         account: String,
         person: String,
@@ -277,8 +280,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Ok(Value::Null)
         };
     Ok(match request {
-        Request::Overview {} => queries::overview(phone),
-        Request::Group { group } => queries::group(phone, group.parse()?),
+        Request::Overview {} => queries::overview(phone)?,
+        Request::Group { group } => queries::group(phone, group.parse()?)?,
         Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
         Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
@@ -413,6 +416,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.device.decline(group.parse()?, now_ms)?;
             Value::Null
         }
+        Request::DeclineFrom { account } => {
+            phone.device.decline_from(account.parse()?, now_ms)?.into()
+        }
         Request::Block { account, person } => {
             phone.device.block(account.parse()?, &person, now_ms)?.into()
         }
@@ -453,7 +459,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::SawMention { group, position } => {
-            phone.history.mark_mention_seen(group.parse()?, position);
+            phone.see_mention(group.parse()?, position)?;
             Value::Null
         }
         Request::Mute { group, muted } => {

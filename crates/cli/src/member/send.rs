@@ -77,6 +77,9 @@ impl Manner {
             return Ok(());
         }
         let outcome = session.finish(session.outcome(ticket)).await;
+        if outcome.as_ref().is_err_and(is_queued) {
+            session.explain_wait(ticket.group);
+        }
         session.say(saved(outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?), "")
     }
 }

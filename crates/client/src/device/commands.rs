@@ -140,12 +140,7 @@ impl Device {
         if self.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused) {
             return Err(CommandError::Unaccepted);
         }
-        let is_leave = matches!(intent, Intent::Leave);
-        let id = self.command(group, now_ms, |group, cx| group.request_change(intent, cx))?;
-        if is_leave {
-            self.note_leaving(group);
-        }
-        Ok(id)
+        self.command(group, now_ms, |group, cx| group.request_change(intent, cx))
     }
 
     /// Asks the relay whether these people are members, if the device has a backlog in the group.
@@ -322,9 +317,10 @@ impl Device {
     }
 
     /// The relay to show the user: the one that it is connected to, unless that is out of touch
-    /// with the others, and so can save nothing.
+    /// with the others or has long been silent, and so can save nothing.
     pub fn serving_relay(&self) -> Option<&Relay> {
-        let relay = self.relay().filter(|_| !self.connection.is_stalled());
+        let relay =
+            self.relay().filter(|_| !self.connection.is_stalled() && !self.cx.is_relay_silent);
         relay.map(|index| &self.federation.relays[index])
     }
 

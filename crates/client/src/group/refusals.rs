@@ -3,14 +3,17 @@
 //! They are hints. One may hasten a repeat or end an intent, but none ends a seat whose log can
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
+use std::collections::BTreeSet;
+
 use hawser_mls::KeyPackage;
 use hawser_protocol::wire::{
     Certificate, Claimed, Found, Queued, Reason, Refusal, Reservation, Subject,
 };
-use hawser_protocol::{Denial, DeviceId, Ending};
+use hawser_protocol::{AccountId, Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
+use super::unseating::Unseating;
 use super::{Group, Membership, NO_EPOCH};
 use crate::context::Scope;
 use crate::directory::{self, Answer};
@@ -286,12 +289,12 @@ impl Group {
                 self.close(0, &Failure::Moot, cx);
             }
             (Subject::Enter, &Membership::Lost { epoch }) if denied => {
-                self.unseat(epoch + 1, None, cx)
+                self.unseat(epoch + 1, Unseating::Forgotten, cx)
             }
             (Subject::Enter, Membership::Watching { roster, .. })
                 if denied && self.skipped.is_some() =>
             {
-                self.unseat(roster.epoch() + 1, None, cx)
+                self.unseat(roster.epoch() + 1, Unseating::Forgotten, cx)
             }
             // The relays have forgotten the seat in which messages were left with them.
             (Subject::Follow, _) if denied && self.feed.has_turned_back => {
@@ -322,7 +325,7 @@ impl Group {
                         authors: Vec::new(),
                     });
                     // Another copy of the device may have entered it, and sent what is queued.
-                    self.note_removal(epoch.saturating_add(1), None, cx);
+                    self.note_removal(epoch.saturating_add(1), Unseating::Forgotten, cx);
                     self.close(epoch.saturating_add(1), &Failure::Unknown, cx);
                 }
             }
@@ -373,6 +376,15 @@ impl Group {
         }
     }
 
+    /// Gives up adding these people, who have blocked the user, so that the rest can go on. Returns
+    /// whether any was being added.
+    fn leave_out(&mut self, blockers: &[AccountId], cx: &mut Scope) -> bool {
+        let blockers = BTreeSet::from_iter(blockers.iter().copied());
+        let devices = self.claims.held_for(&blockers);
+        devices.iter().for_each(|device| self.give_up(*device, Denial::blocked(), cx));
+        self.intents.note_blockers(&blockers) || !devices.is_empty()
+    }
+
     fn offer_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
         let only = self.pending_commits.held().commits.len() == 1;
         let offer = match refusal.subject() {
@@ -383,6 +395,9 @@ impl Group {
         if let Some(commit) = upload.commit {
             let (epoch, commit) = (upload.epoch, only.then_some(commit));
             cx.event(GroupEvent::CommitRefused { epoch, commit, denial: denial.clone() });
+        }
+        if denial.reason == Reason::Blocked && self.leave_out(&refusal.blockers, cx) {
+            return self.turns.rewind();
         }
         // Claiming again shows which device, if any, can no longer be added.
         self.claims = Claims::default();
