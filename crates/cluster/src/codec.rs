@@ -79,6 +79,10 @@ impl Writer {
         self.open.advance(count);
     }
 
+    pub(crate) fn checksum(&mut self, checksum: u32) {
+        checksum.to_le_bytes().into_iter().for_each(|it| self.byte(it));
+    }
+
     pub(crate) fn finish(mut self) -> Bytes {
         let mut out = BytesMut::with_capacity(self.len());
         self.drain_into(&mut out, self.len());
@@ -108,6 +112,10 @@ impl Reader {
 
     pub(crate) fn millis(&mut self) -> Result<Duration, Malformed> {
         self.varint().map(Duration::from_millis)
+    }
+
+    pub(crate) fn checksum(&mut self) -> Result<u32, Malformed> {
+        Ok(u32::from_le_bytes([self.byte()?, self.byte()?, self.byte()?, self.byte()?]))
     }
 
     pub(crate) fn flag(&mut self) -> Result<bool, Malformed> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::connectivity::Connectivity;
+use crate::egress::Egress;
 use crate::event::Event;
 use crate::expiry::ListExpiry;
 use crate::fetch_windows::FetchWindows;
@@ -52,6 +53,7 @@ pub(crate) struct Context {
     pub(crate) changed_at: BTreeMap<NodeId, Instant>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     pub(crate) fetch_windows: FetchWindows,
+    pub(crate) egress: Egress,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
     /// Whether any node with a newer list has had time to reach this one since it started.
@@ -91,6 +93,8 @@ pub(crate) struct Context {
     pub(crate) disk_is_full: bool,
     pub(crate) failure: Option<DiskError>,
 
+    /// Whether a replica has made a promise that the driver has yet to save.
+    pub(crate) has_new_promise: bool,
     pub(crate) events: VecDeque<Event>,
     /// Snapshot jobs. Writes are gathered from the shards when the disk is free.
     pub(crate) jobs: VecDeque<Job>,
@@ -119,6 +123,8 @@ impl Context {
             withdrawn: Vec::new(),
             changed_at: BTreeMap::new(),
             peers: BTreeMap::new(),
+            egress: Egress::default(),
+            has_new_promise: false,
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
             has_listened: false,

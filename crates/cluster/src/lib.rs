@@ -65,6 +65,7 @@ mod node_list;
 mod payload;
 mod peer;
 mod placement;
+mod promise;
 mod read_times;
 mod recovered;
 mod replica;

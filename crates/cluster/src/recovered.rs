@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::ids::ShardId;
 use crate::log::{FOLLOWER_CACHE_BYTES, Log};
+use crate::promise::Promise;
 use crate::restart_marker::Votes;
 use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta};
 
@@ -14,6 +15,8 @@ pub struct Recovered {
     pub(crate) shards: BTreeMap<ShardId, StoredShard>,
     /// Empty unless a [restart marker](crate::restart_marker) vouches for the log.
     pub(crate) votes: Votes,
+    /// By shard. Each binds only the replica that made it.
+    pub(crate) promises: Vec<Promise>,
 }
 
 pub(crate) struct StoredShard {

@@ -21,11 +21,12 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
 use crate::payload::{Leader, Payload, PayloadId, Reference};
+use crate::promise::{Answer, Question};
 use crate::request::Request;
 use crate::restart_marker::Tenure;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 17;
+pub(crate) const VERSION: u8 = 18;
 
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
@@ -68,9 +69,9 @@ pub(crate) enum ShardItem {
         founding: bool,
     },
     Fetch(Leader, FetchItem),
-    /// Asks a follower whether it is still in the sender's term, in the round with this number.
-    Confirm(Envelope, u64),
-    Confirmed(Envelope, u64),
+    /// Asks a follower whether it is still in the sender's term, and to confirm what that has proposed.
+    Confirm(Envelope, Question),
+    Confirmed(Envelope, Answer),
 }
 
 /// Sent to every peer on every heartbeat.
@@ -329,9 +330,13 @@ impl ShardItem {
         match self {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
-            Self::Confirm(envelope, round) | Self::Confirmed(envelope, round) => {
+            Self::Confirm(envelope, question) => {
                 envelope.encode(out);
-                out.varint(*round);
+                question.encode(out);
+            }
+            Self::Confirmed(envelope, answer) => {
+                envelope.encode(out);
+                answer.encode(out);
             }
             Self::Diverged(dissent) => dissent.encode(out),
             Self::RecoveryVoteRequest { envelope, founding } => {
@@ -377,8 +382,8 @@ impl ShardItem {
             11 => Self::PayloadRequest(PayloadId::decode(input)?),
             12 => Self::PayloadProbe(PayloadId::decode(input)?),
             13 => Self::PayloadPending(PayloadId::decode(input)?),
-            16 => Self::Confirm(Envelope::decode(input, route)?, input.varint()?),
-            17 => Self::Confirmed(Envelope::decode(input, route)?, input.varint()?),
+            16 => Self::Confirm(Envelope::decode(input, route)?, Question::decode(input)?),
+            17 => Self::Confirmed(Envelope::decode(input, route)?, Answer::decode(input)?),
             14 => Self::Diverged(Box::new(Dissent::decode(input, route)?)),
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));

@@ -19,7 +19,7 @@ use crate::storage::DiskError;
 use crate::wire::{Item, NodeHeartbeat};
 
 /// A write that takes this long has failed.
-pub(super) const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A snapshot that takes as long makes the disk slow. It has failed once the log, which cannot be
 /// trimmed meanwhile, has also grown by this much.
 const MOST_GROWTH_BYTES: usize = 16 << 20;
@@ -186,7 +186,7 @@ impl Cluster {
         self.round_trip = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let since = context.now.checked_sub(3 * context.config.timing.heartbeat);
         let fresh = context.peers.values().filter(|peer| peer.live && peer.was_heard_after(since));
-        self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
+        context.egress.observe(fresh.map(Peer::queued).collect(), context.now);
     }
 
     /// The median time that a round trip to another node of this region spends in queues. Those links

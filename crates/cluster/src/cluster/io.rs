@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::beat::DISK_TIMEOUT;
 use super::{Cluster, Frame};
 use crate::codec::{Malformed, Reader};
 use crate::context::Context;
@@ -13,6 +12,7 @@ use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, LinkState};
 use crate::node_list::Node;
 use crate::peer::Peer;
+use crate::promise::Promise;
 use crate::read_times::Queue;
 use crate::replica::Replica;
 use crate::restart_marker::{Tenure, Votes};
@@ -56,8 +56,6 @@ impl Cluster {
                 self.context.events.push_back(Event::PeerChanged { node, live: false });
             }
             self.shards.iter_mut().for_each(|shard| shard.lose_link(node, &mut self.context));
-        } else if lane == Lane::Log && state != LinkState::Down && was_down {
-            self.shards.iter_mut().for_each(|shard| shard.gain_link(node, &mut self.context));
         }
     }
 
@@ -138,7 +136,6 @@ impl Cluster {
         }
         match done {
             Done::SnapshotWaits => {}
-            Done::Written if context.failure.is_some() => self.writing_since = None,
             _ if context.failure.is_some() => {}
             Done::Written => {
                 let since = self.writing_since.take().unwrap_or(context.awake);
@@ -191,6 +188,7 @@ impl Cluster {
         for shard in &mut self.shards {
             shard.request_overdue_payloads(&mut self.context);
             shard.ask_if_due(&mut self.context);
+            shard.log_confirmed(&mut self.context);
             shard.resume();
         }
         if self.is_beat_due(now) {
@@ -223,7 +221,10 @@ impl Cluster {
         }
         let peers = self.context.peers.values();
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
-        let timers = |it: &Replica| [it.payload_due(&self.context), it.round_due(&self.context)];
+        let context = &self.context;
+        let timers = |it: &Replica| {
+            [it.payload_due(context), it.round_due(context), it.reservation_due(context)]
+        };
         let shards = self.shards.iter().flat_map(timers);
         frames.chain(shards).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
@@ -235,7 +236,13 @@ impl Cluster {
 
     fn frame_due(&self, peer: &Peer, lane: Lane, now: Instant) -> Option<Instant> {
         let due = peer.due(lane, now, &self.context.config.timing)?;
-        Some(self.egress.next_bulk().filter(|_| lane == Lane::Bulk).map_or(due, |it| it.max(due)))
+        Some(
+            self.context
+                .egress
+                .next_bulk()
+                .filter(|_| lane == Lane::Bulk)
+                .map_or(due, |it| it.max(due)),
+        )
     }
 
     /// The next job for the disk. One write carries all that every shard has gathered.
@@ -243,7 +250,7 @@ impl Cluster {
         self.set_time(now);
         self.advance();
         if self.context.failure.is_some() {
-            return self.take_last_write().map(Job::Write);
+            return None;
         }
         if self.write_due().is_some_and(|due| due <= now) {
             let shards = self.shards.iter_mut().zip((0..).map(ShardId));
@@ -272,23 +279,11 @@ impl Cluster {
         })
     }
 
-    /// Whether a node that was resumed has yet to cut off the entries that it could have made twice.
-    pub(super) fn awaits_last_write(&self) -> bool {
-        self.context.failure == Some(DiskError::Resumed)
-            && match self.writing_since {
-                Some(since) => self.context.awake < since + DISK_TIMEOUT,
-                None => self.shards.iter().any(|it| it.start_of_own_tail().is_some()),
-            }
-    }
-
-    fn take_last_write(&mut self) -> Option<Write> {
-        if self.writing_since.is_some() || !self.awaits_last_write() {
-            return None;
-        }
-        self.writing_since = Some(self.context.awake);
-        let shards = self.shards.iter_mut().zip((0..).map(ShardId));
-        let parts = shards.filter_map(|(it, id)| Some((id, it.take_last_write()?))).collect();
-        Some(Write { parts, votes: Votes::default() })
+    /// Every shard's promise, if any is new. They must be put beside the restart marker before the
+    /// next frame leaves.
+    pub(crate) fn poll_promises(&mut self) -> Option<Vec<Promise>> {
+        let is_new = std::mem::take(&mut self.context.has_new_promise);
+        is_new.then(|| self.shards.iter().map(|it| it.promise).collect())
     }
 
     fn write_due(&self) -> Option<Instant> {
@@ -317,7 +312,7 @@ impl Cluster {
             }
             if let Some(bytes) = bytes {
                 if lane == Lane::Bulk {
-                    self.egress.sent_bulk(bytes.len(), now);
+                    self.context.egress.sent_bulk(bytes.len(), now);
                 }
                 self.traffic.count_frame(to, bytes.len());
                 return Some(Frame { to, lane, bytes });

@@ -20,7 +20,6 @@ use crate::clock::Clock;
 use crate::completeness::Completeness;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
-use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
@@ -57,7 +56,6 @@ pub struct Cluster {
     /// The last heartbeat at which most live peers were no better off than a stalled node.
     others_stalled_at: Instant,
     adaptive_timeout: AdaptiveTimeout,
-    egress: Egress,
     traffic: TrafficMeter,
     round_trip: Duration,
     next_beat: Instant,
@@ -120,12 +118,12 @@ impl Cluster {
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_else(StoredShard::empty);
             let former = recovered.votes.ids.get(usize::from(id.0)).copied();
-            Replica::recover(id, stored, former, &mut context)
+            let promise = recovered.promises.get(usize::from(id.0)).copied();
+            Replica::recover(id, stored, former, promise, &mut context)
         });
         let mut cluster = Self {
             shards: shards.collect(),
             adaptive_timeout: AdaptiveTimeout::new(context.config.timing.election_timeout),
-            egress: Egress::default(),
             traffic: TrafficMeter::default(),
             round_trip: Duration::ZERO,
             context,
@@ -164,7 +162,10 @@ impl Cluster {
         Some(event)
     }
 
-    /// Appends an entry to a shard that this node leads, and returns its index.
+    /// Proposes an entry to a shard that this node leads, and returns its index.
+    ///
+    /// No log gets the entry until a quorum has confirmed it, so it is older than the election of any
+    /// successor. The log gets a prefix of what is proposed, in order.
     ///
     /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
     /// goes on failing until the next [`Event::Leading`] has been polled.
@@ -246,12 +247,12 @@ impl Cluster {
     /// How long what this node sends waits on its way out, as its peers measure it. From
     /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
     pub fn egress_delay(&self) -> Duration {
-        self.egress.delay()
+        self.context.egress.delay()
     }
 
     /// Whether it has lately been that crowded.
     pub fn is_egress_paced(&self, now: Instant) -> bool {
-        self.egress.is_paced(now)
+        self.context.egress.is_paced(now)
     }
 
     /// What this node has sent to its peers since it started.
@@ -494,7 +495,7 @@ impl Cluster {
 
     /// Why this node has taken itself out, if it has. It then sends and applies nothing more.
     pub fn failure(&self) -> Option<&DiskError> {
-        self.context.failure.as_ref().filter(|_| !self.awaits_last_write())
+        self.context.failure.as_ref()
     }
 
     /// How the cluster looks from here.

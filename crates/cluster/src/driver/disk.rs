@@ -27,6 +27,7 @@ use super::{identity, parallel};
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
+use crate::promise::Promise;
 use crate::recovered::{Recovered, StoredShard};
 use crate::restart_marker::RestartMarker;
 use crate::storage::{DiskError, Done, Job, Read, Write};
@@ -82,6 +83,8 @@ pub(super) fn recover(
             tracing::info!("the log is as the last process left it, so this node keeps its votes");
         }
         (store.restart_marker, recovered.votes) = (restart_marker.clone(), renewed.votes);
+        recovered.promises =
+            restart_marker.as_ref().and_then(|it| it.promises()).unwrap_or_default();
         // A node that has had a log knows that there has been a cluster.
         let config = Config { may_found: config.may_found && !damaged.exists(), ..config.clone() };
         match Cluster::new(config, recovered, seed, Instant::now()) {
@@ -159,7 +162,7 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
         Ok((shard, StoredShard::read(shard, state, snapshot, last_index, &*engine)?))
     });
     let shards = shards.into_iter().collect::<Result<BTreeMap<_, _>, DiskError>>()?;
-    let recovered = Recovered { shards, votes: Default::default() };
+    let recovered = Recovered { shards, votes: Default::default(), promises: Vec::new() };
     Ok((Store { writer, snapshots, restart_marker: None }, recovered))
 }
 
@@ -232,6 +235,11 @@ impl Disk {
     pub(super) fn abandon(&mut self) {
         self.restart_marker.take().inspect(|file| file.destroy());
         self.threads.clear();
+    }
+
+    /// Only a process that may keep these ids needs their promises.
+    pub(super) fn save_promises(&self, promises: &[Promise]) -> Result<(), DiskError> {
+        self.restart_marker.iter().try_for_each(|file| file.set_promises(promises)).map_err(failed)
     }
 
     pub(super) fn restart_marker(&self) -> Option<&Path> {

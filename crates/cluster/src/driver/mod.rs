@@ -169,6 +169,9 @@ impl Driver {
     /// Sends every frame that is due. Each is checked once it has been made, so a resumed machine
     /// can at most repeat one that the original went on to send.
     fn send(&mut self, cluster: &mut Cluster, now: Instant) {
+        if let Some(Err(error)) = cluster.poll_promises().map(|it| self.disk.save_promises(&it)) {
+            cluster.halt(error);
+        }
         while let Some(frame) = cluster.poll_frame(now)
             && !self.halt_if_resumed(cluster)
         {
@@ -207,9 +210,8 @@ impl Driver {
         if beats {
             self.send(cluster, now);
         }
-        // If the hypervisor tells, nothing has been written since the snapshot, or needs cutting off.
-        let told = self.halt_if_resumed(cluster).then_some(&DiskError::Resumed);
-        let Some(failure) = cluster.failure().or(told) else { return Ok(()) };
+        self.halt_if_resumed(cluster);
+        let Some(failure) = cluster.failure() else { return Ok(()) };
         self.disk.abandon();
         Err(failure.clone().into())
     }

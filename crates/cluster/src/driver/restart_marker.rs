@@ -11,12 +11,14 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use crate::ids::{NodeId, ReplicaId};
+use crate::promise::{Prefix, Promise};
 use crate::restart_marker::{RestartMarker, Tenure, Votes};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 /// A seal begins with a time, which the stamp follows.
 const SEAL_TIME_BYTES: u64 = 16;
+const PROMISE_WORDS: usize = 4;
 
 /// The seal's time of change, in seconds and nanoseconds, and the stamp that it holds.
 type SealVersion = [u64; 3];
@@ -29,6 +31,8 @@ pub(super) struct RestartMarkerFile {
     /// A process can be killed between the two writes. So `file` also holds the [`SealVersion`] that
     /// it found, and counts for as long as the seal has not been written again.
     seal: File,
+    /// Holds each shard's [`Promise`]. Those are made between writes of the log, on another thread.
+    promises: File,
     /// A checksum that has been fed the id of this boot, the machine's generation, and what tells
     /// this file from a copy.
     boot: crc32fast::Hasher,
@@ -63,23 +67,53 @@ impl RestartMarkerFile {
         file.read_to_end(&mut bytes)?;
         seal.read_to_end(&mut sealed)?;
 
-        let this = Self { file, seal, boot, shards, path };
+        let promises = options.open(path.with_extension("promises"))?;
+        let this = Self { file, seal, promises, boot, shards, path };
+        let promises = this.promises();
         let (found, former_seal) = this.decode(&bytes);
         let encoded = this.encode(&found, former_seal);
         // A marker that had more peers may have left its end behind.
         let is_sealed = sealed.starts_with(&seal_of(&stat, &encoded));
         let is_own =
             bytes.starts_with(&encoded) && (is_sealed || former_seal == this.seal_version()?);
-        let found = if is_own { found } else { RestartMarker::default() };
+        let found = if is_own && promises.is_some() { found } else { RestartMarker::default() };
         // This claims a page of memory, which later writes outgrow only with some hundreds of peers
         // and shards.
         this.set(&found)?;
+        this.set_promises(
+            &promises.unwrap_or_else(|| vec![Promise::none(ReplicaId(0), 0); shards]),
+        )?;
         Ok((this, found))
     }
 
     pub(super) fn set(&self, restart_marker: &RestartMarker) -> io::Result<()> {
         let bytes = self.write_unsealed(restart_marker)?;
         self.seal.write_all_at(&seal_of(&self.file.metadata()?, &bytes), 0)
+    }
+
+    /// `None` if they are missing or torn.
+    pub(super) fn promises(&self) -> Option<Vec<Promise>> {
+        let mut words = vec![[0; 8]; PROMISE_WORDS * self.shards + 1];
+        self.promises.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+        let promise = |words: &[[u8; 8]; PROMISE_WORDS]| {
+            let [by, term, index, checksum] = words.map(u64::from_le_bytes);
+            Promise { by: ReplicaId(by), term, prefix: Prefix { index, checksum: checksum as u32 } }
+        };
+        let promises = Vec::from_iter(words.as_chunks().0.iter().map(promise));
+        (self.encode_promises(&promises) == words.as_flattened()).then_some(promises)
+    }
+
+    pub(super) fn set_promises(&self, promises: &[Promise]) -> io::Result<()> {
+        self.promises.write_all_at(&self.encode_promises(promises), 0)
+    }
+
+    fn encode_promises(&self, promises: &[Promise]) -> Vec<u8> {
+        let words = |it: &Promise| [it.by.0, it.term, it.prefix.index, it.prefix.checksum.into()];
+        let mut bytes = Vec::from_iter(promises.iter().flat_map(words).flat_map(u64::to_le_bytes));
+        let mut checksum = self.boot.clone();
+        checksum.update(&bytes);
+        bytes.extend(u64::from(checksum.finalize()).to_le_bytes());
+        bytes
     }
 
     fn write_unsealed(&self, restart_marker: &RestartMarker) -> io::Result<Vec<u8>> {
@@ -180,10 +214,28 @@ mod tests {
     }
 
     #[test]
+    fn votes_are_kept_only_with_all_of_their_promises() {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let promise =
+            Promise { by: ReplicaId(1), term: 2, prefix: Prefix { index: 3, checksum: 4 } };
+        let (file, _) = open(dir.path());
+        file.set(&stamped(1)).unwrap();
+        file.set_promises(&[promise]).unwrap();
+        drop(file);
+        let (file, stamp) = open(dir.path());
+        assert_eq!((stamp, file.promises()), (1, Some(vec![promise])));
+
+        let later = file.encode_promises(&[Promise { term: 5, ..promise }]);
+        file.promises.write_all_at(&later[..16], 0).unwrap();
+        drop(file);
+        assert_eq!([open(dir.path()).1, open(dir.path()).1], [0, 0]);
+    }
+
+    #[test]
     fn what_was_heard_of_peers_is_read_back_even_over_a_longer_marker() {
-        let [file, seal] = [(); 2].map(|()| tempfile::tempfile().unwrap());
+        let [file, seal, promises] = [(); 3].map(|()| tempfile::tempfile().unwrap());
         let (boot, path) = Default::default();
-        let file = RestartMarkerFile { file, seal, boot, shards: 2, path };
+        let file = RestartMarkerFile { file, seal, promises, boot, shards: 2, path };
         for peers in [5, 2] {
             let heard =
                 (0..peers).map(|it| (NodeId(it), Tenure { id: 7, writes: 9 + u64::from(it) }));

@@ -151,6 +151,11 @@ impl RaftNode {
         }
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.0.step(message);
+        // Raft would vote again for the same candidate, which asks again only if it has been put back.
+        // With a shorter log it would then begin the same term at another index.
+        if kind == MessageType::MsgRequestVote && self.0.raft.vote == from {
+            self.abstain();
+        }
         // Pull request 557: a late rejection can make a leader probe below what is matched.
         if kind == MessageType::MsgAppendResponse
             && let Some(progress) = self.0.raft.mut_prs().get_mut(from)

@@ -433,7 +433,8 @@ impl Replica {
         self.restart(self.id(), Arc::new(membership));
         self.node.lead_by_pledges();
         self.observe_role(context);
-        let index = self.append(entry);
+        // This needs no confirmation, as no log may have the term's first entry without it.
+        let index = self.node.append(entry);
         self.set_phase(Phase::Opening(index), context);
     }
 }

@@ -3,6 +3,10 @@
 //! This is the round of Raft's ReadIndex (Ongaro's dissertation, section 6.4). A follower that
 //! answers in the leader's term has voted in no later one. So once a quorum has answered a round,
 //! no successor had been elected when that round began.
+//!
+//! Each round also names the leader's [reservations](super::reservations), and a voter that confirms
+//! those makes a [promise](crate::promise). Answers count by what they promise, as a leader that is
+//! put back with its memory repeats the numbers of its rounds.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +14,8 @@ use super::Replica;
 use crate::context::Context;
 use crate::ids::ReplicaId;
 use crate::lane::Lane;
+use crate::promise::{Answer, Promise, Question};
+use crate::storage::DiskError;
 use crate::wire::{Envelope, Item, ShardItem};
 
 /// With this much queueing on the way to the nearest quorum, nobody can tell who will answer first.
@@ -32,6 +38,16 @@ pub(super) struct Rounds {
     rest_until: Option<Instant>,
     /// `begun` at the last heartbeats, the latest first.
     at_beats: [u64; 2],
+}
+
+/// How far a leader has got with having one voter confirm it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Confirmations {
+    /// The latest round that the voter has answered, and the last index that it has confirmed.
+    round: u64,
+    index: u64,
+    /// What it will have promised once it has had every question. Zero if one may have been lost.
+    asked_index: u64,
 }
 
 impl Replica {
@@ -65,8 +81,16 @@ impl Replica {
             && self.membership.has_quorum(|id| self.has_answered(id, round.number))
     }
 
+    pub(super) fn is_entry_confirmed(&self, index: u64) -> bool {
+        self.membership.has_quorum(|id| id == self.id() || self.confirmations(id).index >= index)
+    }
+
+    fn confirmations(&self, id: ReplicaId) -> Confirmations {
+        self.follower(id).map(|it| it.confirmations).unwrap_or_default()
+    }
+
     fn has_answered(&self, id: ReplicaId, number: u64) -> bool {
-        id == self.id() || self.follower(id).map_or(0, |it| it.round) >= number
+        id == self.id() || self.confirmations(id).round >= number
     }
 
     /// The voters that should answer soonest, this one included.
@@ -94,6 +118,8 @@ impl Replica {
         let (term, [last, overdue]) = (leadership.term(), leadership.rounds.at_beats);
         leadership.rounds.at_beats = [leadership.rounds.begun, last];
         if !self.is_confirmed(Round { term, number: overdue }) {
+            let followers = self.leadership.iter_mut().flat_map(|it| it.followers.values_mut());
+            followers.for_each(|it| it.confirmations.asked_index = 0);
             self.ask(self.membership.replicas().collect(), Duration::ZERO, context);
         }
     }
@@ -104,26 +130,68 @@ impl Replica {
         let (term, number) = (leadership.term(), leadership.rounds.begun);
         (leadership.rounds.asked, leadership.rounds.rest_until) =
             (number, Some(context.now + rest));
-        for to in voters.into_iter().filter(|id| !self.has_answered(*id, number)) {
+        let (logged, end) = (self.node.last_index(), self.reserved_end());
+        for to in voters {
+            if self.has_answered(to, number) {
+                continue;
+            }
+            // The voter must be shown the prefix that it has promised.
+            let Confirmations { index, asked_index, .. } = self.confirmations(to);
+            let skipped = index.max(asked_index).saturating_sub(logged + 1);
+            let reservations = self.leadership.as_ref().map(|it| &it.reservations);
+            let checksums = reservations.map(|it| it.checksums(skipped)).unwrap_or_default();
+            if let Some(follower) = self.follower_mut(to) {
+                follower.confirmations.asked_index = end;
+            }
+            let question = Question { round: number, logged, skipped, checksums };
             let envelope = Envelope { from: self.id(), to, term };
-            self.send_express(to, ShardItem::Confirm(envelope, number), context);
+            self.send_express(to, ShardItem::Confirm(envelope, question), context);
         }
     }
 
-    pub(super) fn answer_round(&self, asked: Envelope, number: u64, context: &mut Context) {
-        if (asked.to, asked.term) == (self.id(), self.node.term()) {
-            let envelope = Envelope { from: asked.to, to: asked.from, ..asked };
-            self.send_express(asked.from, ShardItem::Confirmed(envelope, number), context);
+    pub(super) fn answer_round(
+        &mut self,
+        asked: Envelope,
+        question: &Question,
+        context: &mut Context,
+    ) {
+        let (id, term) = (self.id(), self.node.term());
+        // A restart may have lost a later term from the disk, and with it this one's promise.
+        if (asked.to, asked.term) != (id, term) || self.promise.term > term {
+            return;
         }
+        let before = self.promise;
+        if before.term < term {
+            self.promise = Promise::none(id, term);
+        }
+        let round = if self.promise.extend(question) { question.round } else { 0 };
+        context.has_new_promise |= self.promise != before;
+        let logged = if self.end().term == term { self.end().index } else { 0 };
+        let answer = Answer { round, prefix: self.promise.prefix, logged };
+        let envelope = Envelope { from: id, to: asked.from, term };
+        self.send_express(asked.from, ShardItem::Confirmed(envelope, answer), context);
     }
 
-    pub(super) fn note_confirmation(&mut self, answer: Envelope, number: u64) {
-        if (answer.to, answer.term) == (self.id(), self.node.term())
-            && let Some(follower) = self.follower_mut(answer.from)
-        {
-            follower.round = follower.round.max(number);
-            self.review_new_links();
+    pub(super) fn note_confirmation(
+        &mut self,
+        sent: Envelope,
+        answer: Answer,
+        context: &mut Context,
+    ) {
+        let is_current = (sent.to, sent.term) == (self.id(), self.node.term());
+        let Some(leadership) = self.leadership.as_ref().filter(|_| is_current) else { return };
+        let (Answer { round, prefix, logged }, end) = (answer, self.node.last_index());
+        // The voter knows of an entry that this leader has made, and forgotten.
+        if logged > end || prefix.index > end && !leadership.reservations.contains(prefix) {
+            return self.halt(DiskError::Resumed, context);
         }
+        if let Some(it) = self.follower_mut(sent.from).map(|it| &mut it.confirmations) {
+            (it.round, it.index) = (it.round.max(round), it.index.max(prefix.index));
+            if round == 0 {
+                it.asked_index = 0;
+            }
+        }
+        self.log_confirmed(context);
     }
 
     fn send_express(&self, to: ReplicaId, item: ShardItem, context: &mut Context) {

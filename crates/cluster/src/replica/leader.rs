@@ -10,19 +10,19 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use super::confirmation::{Round, Rounds};
+use super::confirmation::Rounds;
 use super::dissemination::Dissemination;
 use super::replication::{Follower, LAG_BEATS};
+use super::reservations::Reservations;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
-use crate::payload::{Leader, PayloadId};
 use crate::storage::DiskError;
 
 /// The largest entry that can be proposed: 16 MiB, and room for the application's envelope.
 pub const MAX_ENTRY_BYTES: usize = 17 << 20;
 
-/// Why a proposal was not appended.
+/// Why a proposal was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     /// This node is not between a `Leading` and a `NotLeading` for the shard.
@@ -42,8 +42,7 @@ pub(super) struct Leadership {
     /// On the context's waking clock.
     pub(super) elected: Duration,
     pub(super) rounds: Rounds,
-    /// The nodes that have connected anew, and get no entries until these rounds are confirmed.
-    pub(super) new_links: BTreeMap<NodeId, Round>,
+    pub(super) reservations: Reservations,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
@@ -91,24 +90,7 @@ impl Replica {
             1..=MAX_ENTRY_BYTES => *uncommitted_bytes += data.len(),
             _ => return Err(ProposeError::TooLarge),
         }
-        let index = self.append(Entry { data: data.clone(), ..Entry::default() });
-        if let Some(Leadership { term, followers, dissemination, new_links, .. }) =
-            &mut self.leadership
-        {
-            let id = PayloadId { leader: Leader { id: self.node.id(), term: *term }, index };
-            let keeps_up = |node, context: &Context| {
-                followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
-                    && !new_links.contains_key(&node)
-            };
-            dissemination.send(self.shard, id, &data, keeps_up, context);
-        }
-        Ok(index)
-    }
-
-    /// Appends without sending: each follower's next frame gathers whatever it lacks.
-    pub(super) fn append(&mut self, entry: Entry) -> u64 {
-        self.dirty = true;
-        self.node.append(entry)
+        Ok(self.reserve(Entry { data, ..Entry::default() }, context))
     }
 
     pub(crate) fn uncommitted_bytes(&self) -> usize {
@@ -149,15 +131,14 @@ impl Replica {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
         let elected = context.awake;
-        self.led_term = Some(term);
-        let (rounds, new_links, followers, dissemination) = Default::default();
+        let (rounds, reservations, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
         self.leadership = Some(Leadership {
             term,
             phase,
             elected,
             rounds,
-            new_links,
+            reservations,
             followers,
             dissemination,
             ends,
@@ -195,6 +176,14 @@ impl Replica {
         self.node.step_down();
         self.dirty = true;
         self.observe_role(context);
+    }
+
+    /// This node has not run for so long that every peer has given it up. Its machine may have been
+    /// [put back](crate::rewind), and an election gives those peers time to show that.
+    pub(crate) fn handle_long_pause(&mut self, context: &mut Context) {
+        if self.leadership.is_some() && !self.membership.has_quorum(|id| id == self.id()) {
+            self.step_down(context);
+        }
     }
 
     /// A leader's heartbeat.

@@ -12,8 +12,7 @@
 //!   and who leads;
 //! - `dissemination`: how large entries reach a region through one of its nodes;
 //! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
-//! - `confirmation`: how a leader rules out a successor;
-//! - `equivocation`: what keeps a leader that is put back with its memory from forking its term;
+//! - `reservations`, `confirmation`: how a quorum confirms a leader and each entry, before it is logged;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
@@ -27,7 +26,6 @@ mod detour;
 mod dissemination;
 mod divergence;
 mod election;
-mod equivocation;
 mod feed;
 mod following;
 mod health;
@@ -38,6 +36,7 @@ mod ready;
 mod reassembly;
 mod reconfiguration;
 mod replication;
+mod reservations;
 mod snapshot;
 mod snapshot_transfer;
 #[cfg(test)]
@@ -66,6 +65,7 @@ use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::payload::Leader;
+use crate::promise::Promise;
 use crate::recovered::StoredShard;
 use crate::storage::{DiskError, ShardState};
 use crate::wire::{Position, ShardItem};
@@ -100,8 +100,7 @@ pub(crate) struct Replica {
     ballot: Option<Ballot>,
     dissents: Dissents,
     leadership: Option<Leadership>,
-    /// The last term in which this process has led.
-    led_term: Option<u64>,
+    pub(crate) promise: Promise,
     /// How many `Leading` events the application has yet to poll.
     unpolled_leadings: usize,
     /// The leader that the application was last told of.
@@ -111,11 +110,12 @@ pub(crate) struct Replica {
 
 impl Replica {
     /// Starts from what the disk holds, under a new id that has no vote, unless a restart marker
-    /// vouches for a `former` one that has.
+    /// vouches for a `former` one that has. That one is still bound by its `promise`.
     pub(crate) fn recover(
         shard: ShardId,
         stored: StoredShard,
         former: Option<ReplicaId>,
+        promise: Option<Promise>,
         context: &mut Context,
     ) -> Self {
         let StoredShard { mut state, snapshot, log } = stored;
@@ -154,7 +154,7 @@ impl Replica {
             ballot: None,
             dissents: Dissents::default(),
             leadership: None,
-            led_term: None,
+            promise: promise.filter(|it| it.by == id).unwrap_or(Promise::none(id, 0)),
             unpolled_leadings: 0,
             leader: None,
             freshness: Freshness::default(),
@@ -201,8 +201,8 @@ impl Replica {
             ShardItem::RecoveryVoteRequest { envelope, founding } => {
                 self.handle_recovery_vote_request(envelope, founding, context)
             }
-            ShardItem::Confirm(envelope, round) => self.answer_round(envelope, round, context),
-            ShardItem::Confirmed(envelope, round) => self.note_confirmation(envelope, round),
+            ShardItem::Confirm(envelope, it) => self.answer_round(envelope, &it, context),
+            ShardItem::Confirmed(envelope, it) => self.note_confirmation(envelope, it, context),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
         }
         self.step_feed(context);

@@ -87,7 +87,7 @@ impl Replica {
             || next.last_cold_start != current.last_cold_start;
         // A leader on its way out leaves the last step to its successor.
         if differs && next.contains(self.id()) {
-            self.append(next.to_entry());
+            self.reserve(next.to_entry(), context);
         }
     }
 
@@ -114,7 +114,7 @@ impl Replica {
                     self.set_phase(Phase::Reconfiguring, context);
                 }
             }
-            Phase::Reconfiguring if self.applied == self.end().index => {
+            Phase::Reconfiguring if self.applied == self.reserved_end() => {
                 self.set_phase(Phase::Opening(self.applied), context);
             }
             _ => {}
@@ -155,17 +155,18 @@ impl Replica {
         self.follower(id).is_some_and(|follower| follower.keeping_up)
     }
 
-    /// Whether this leader has opened, with no membership in its log still to be applied.
+    /// Whether this leader has opened, with no membership still to be applied.
     fn is_steady(&self) -> bool {
         matches!(self.phase(), Some(Phase::Open { .. } | Phase::Reconfiguring))
             && !self.node.has_pending_membership()
+            && self.leadership.as_ref().is_some_and(|it| !it.reservations.has_membership())
     }
 
     /// Hands leadership to a better node, if there is one.
     pub(super) fn pass_on(&mut self, context: &mut Context) {
         if matches!(self.phase(), Some(Phase::Transferring(until)) if until <= context.awake) {
             self.node.abort_leader_transfer();
-            self.set_phase(Phase::Opening(self.end().index), context);
+            self.set_phase(Phase::Opening(self.reserved_end()), context);
             self.election.back_off(context);
         }
         // An application that takes no entries keeps a leader from opening, perhaps for good.

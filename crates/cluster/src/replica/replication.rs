@@ -12,6 +12,7 @@ use raft::ProgressState;
 
 use super::Replica;
 use super::adapter::{HeartbeatResponseFields, RaftNode};
+use super::confirmation::Confirmations;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -36,8 +37,7 @@ pub(super) struct Follower {
     /// Its own word, since its acknowledgements may be late only for a slow disk or a full way out.
     is_lagging: bool,
     is_far_behind: bool,
-    /// The latest round of confirmation that it has answered.
-    pub(super) round: u64,
+    pub(super) confirmations: Confirmations,
     /// Where the log ended when the follower last caught up, and when that was.
     goal: (u64, Duration),
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
@@ -60,7 +60,7 @@ impl Follower {
             told_end: 0,
             is_lagging: false,
             is_far_behind: false,
-            round: 0,
+            confirmations: Confirmations::default(),
             goal,
             keeping_up: false,
             caught_up: false,
@@ -214,9 +214,7 @@ impl Replica {
             || word.is_some_and(|it| it.catching_up)
             || follower.lacks_much(&self.node, leadership.ends[LAG_BEATS - 1]);
         // An answer also shows that this leader's term is durable.
-        let is_listening = follower.answered
-            && follower.is_present(context)
-            && !leadership.new_links.contains_key(&node);
+        let is_listening = follower.answered && follower.is_present(context);
         if (follower.is_far_behind || was_far_behind) && is_listening {
             let append = self.node.skip_to_end(follower.id);
             context.send(node, self.shard, ShardItem::AbridgedAppend(append, Vec::new()));
@@ -226,7 +224,6 @@ impl Replica {
     pub(super) fn want_frames(&self, context: &mut Context) {
         let commit = self.node.committed();
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        let followers = followers.filter(|(node, _)| !self.withholds_entries_from(**node));
         for (node, follower) in followers.filter(|(_, it)| !it.is_far_behind) {
             let due = match follower.told_end < commit {
                 true => context.now,
@@ -241,9 +238,6 @@ impl Replica {
 
     /// Queues what `node` should have from this shard in the frame that is about to go.
     pub(crate) fn fill(&mut self, node: NodeId, context: &mut Context) {
-        if self.withholds_entries_from(node) {
-            return;
-        }
         let commit = self.node.committed();
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
         let Some(follower) = follower.filter(|it| !it.is_far_behind) else { return };

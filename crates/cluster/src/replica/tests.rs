@@ -16,8 +16,10 @@ use crate::config::{Config, Timing};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
+use crate::promise::{Answer, Prefix};
 use crate::recovered::StoredShard;
 use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta};
+use crate::wire::Envelope;
 
 static DATA: [u8; 1024] = [1; 1024];
 
@@ -46,6 +48,11 @@ fn message(msg_type: MessageType, term: u64) -> Message {
     Message { msg_type, term, from: voter(1).0, to: voter(0).0, ..Message::default() }
 }
 
+/// From voter 1 to voter 0, in term 2.
+fn envelope() -> Envelope {
+    Envelope { from: voter(1), to: voter(0), term: 2 }
+}
+
 /// Voter 0 of three, restarted with its vote, with entries up to `last_index` yet to apply.
 fn restarted(last_index: u64) -> (Replica, Context, Arc<Reader>) {
     let config = Config {
@@ -62,7 +69,7 @@ fn restarted(last_index: u64) -> (Replica, Context, Arc<Reader>) {
     let state = ShardState { term: 1, commit: last_index, whole: true };
     let snapshot = Some((SnapshotMeta { index: 1, term: 1, membership }, Bytes::new()));
     let stored = StoredShard::read(ShardId(0), state, snapshot, last_index, &*reader).unwrap();
-    (Replica::recover(ShardId(0), stored, Some(voter(0)), &mut context), context, reader)
+    (Replica::recover(ShardId(0), stored, Some(voter(0)), None, &mut context), context, reader)
 }
 
 #[test]
@@ -112,6 +119,9 @@ fn a_leader_that_kept_its_vote_through_an_upgrade_logs_its_membership_in_the_pre
     shard.observe_role(&mut context);
     shard.set_phase(Phase::Open { uncommitted_bytes: 0 }, &mut context);
     shard.change_voters(None, &mut context);
+    let prefix = shard.leadership.as_ref().map(|it| it.reservations.checksums(0)[0]);
+    let prefix = Prefix { index: shard.reserved_end(), checksum: prefix.unwrap() };
+    shard.note_confirmation(envelope(), Answer { round: 1, prefix, logged: 0 }, &mut context);
     shard.advance(&mut context);
     assert!(shard.log().membership_at(shard.end().index).last_cold_start.is_some());
 }
@@ -126,5 +136,38 @@ fn a_leader_halts_if_a_follower_has_more_of_its_entries_than_it_has() {
     for (index, failure) in [(11, None), (12, Some(DiskError::Resumed))] {
         shard.step(Message { index, ..message(MessageType::MsgAppendResponse, 2) }, &mut context);
         assert_eq!(context.failure, failure);
+    }
+}
+
+/// Bug N44. Otherwise a leader that has been put back would wait for ever for those voters.
+#[test]
+fn a_leader_halts_if_a_voter_knows_of_a_proposal_that_it_has_not_made() {
+    let resumed = || Some(DiskError::Resumed);
+    for (is_own, index, logged, outcome) in [
+        (true, 12, 11, (12, None)),
+        (false, 12, 11, (11, resumed())),
+        (true, 13, 11, (11, resumed())),
+        (true, 12, 12, (11, resumed())),
+    ] {
+        let (mut shard, mut context, _) = restarted(10);
+        shard.node.raft().become_candidate();
+        shard.node.raft().become_leader();
+        shard.observe_role(&mut context);
+        let entry = |is_own| Entry { data: vec![u8::from(is_own)].into(), ..Entry::default() };
+        shard.reserve(entry(true), &mut context);
+        let prefix = Prefix { index, ..Prefix::default().then(&entry(is_own)) };
+        shard.note_confirmation(envelope(), Answer { round: 1, prefix, logged }, &mut context);
+        assert_eq!((shard.end().index, context.failure), outcome);
+    }
+}
+
+/// Bug N44. The candidate has been put back to before its election, and has a shorter log.
+#[test]
+fn a_candidate_gets_a_vote_only_once_in_a_term() {
+    let (mut shard, mut context, _) = restarted(10);
+    for (index, is_refused) in [(12, false), (10, true)] {
+        let request = Message { index, log_term: 1, ..message(MessageType::MsgRequestVote, 2) };
+        shard.step(request, &mut context);
+        assert_eq!(shard.node.take_messages()[0].reject, is_refused);
     }
 }

@@ -11,6 +11,7 @@ use raft::eraftpb::Entry;
 
 use crate::ids::ShardId;
 use crate::membership::Membership;
+use crate::promise::Promise;
 use crate::recovered::{Recovered, StoredShard};
 use crate::restart_marker::{RestartMarker, Stamps};
 use crate::storage::SnapshotMeta;
@@ -63,7 +64,7 @@ pub struct Backup {
 
 /// What a machine keeps outside its process and its disk. The default is that of one just booted.
 #[derive(Clone, Default)]
-pub struct Memory(RestartMarker);
+pub struct Memory(RestartMarker, pub(super) Vec<Promise>);
 
 /// How often a disk has seen each kind of recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -188,6 +189,7 @@ impl Disk {
         Ok(Recovered {
             shards: shards.collect::<Result<_, _>>()?,
             votes: self.memory.0.votes.clone(),
+            promises: self.memory.1.clone(),
         })
     }
 
@@ -269,9 +271,6 @@ impl ShardImage {
                 tally.swaps += u64::from(membership.is_joint());
             }
             self.entries.insert(entry.index, entry);
-        }
-        if let Some(index) = write.cut {
-            self.entries.split_off(&(index + 1));
         }
         self.snapshot = write.snapshot.or(self.snapshot.take());
         if let Some(index) = write.trim {

@@ -379,6 +379,9 @@ impl Hardware {
             }
             self.schedule(at, node, Kind::Job(job));
         }
+        if let Some(promises) = cluster.poll_promises() {
+            self.disk(node).memory.1 = promises;
+        }
         while let Some(frame) = cluster.poll_frame(clock) {
             if self.fair_link(node).is_some() {
                 self.send_fairly(cluster, frame);

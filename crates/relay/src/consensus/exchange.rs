@@ -11,8 +11,6 @@ use hawser_cluster::{
 };
 use hawser_sequencer::Now;
 
-use hawser_sequencer::Fence;
-
 /// A batch that can take in a later one.
 pub trait Merge: Sized {
     /// Adds the next batch to this one.
@@ -198,8 +196,7 @@ impl Merge for Commands {
 
 /// One that rests on something that the node believed names that, and is void if it no longer holds.
 pub(super) enum Command {
-    /// An entry with a fence keeps its order among those. Any other is appended at once.
-    Propose(Leadership, Bytes, Option<Fence>),
+    Propose(Leadership, Bytes),
     Send(NodeId, Lane, Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.

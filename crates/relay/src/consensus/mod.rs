@@ -9,7 +9,7 @@
 //!
 //! - A proposal names the [`Leadership`] for which it was gated, and is void in any other. That is the
 //!   only refusal, so what a leadership appends is always a prefix of what the node proposed.
-//! - A majority confirms the leadership here, before each batch of messages is appended.
+//! - A majority confirms the leadership here, before each entry is logged.
 //! - A change of the votes names the list of nodes that was judged safe.
 //! - This half reads the clocks itself, so a slow node does not change the agreed time.
 //!
@@ -17,7 +17,6 @@
 //! that hears nothing from this half takes itself to be cut off.
 
 mod exchange;
-mod fenced;
 mod handle;
 mod window;
 
@@ -27,12 +26,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{Cluster, Event, Lane, NodeId, Round, ShardId, Stall};
-pub use hawser_sequencer::Fence;
 use hawser_sequencer::Now;
 
 use self::exchange::{Command, Health, LinkView, Peers, ShardView, View};
 pub use self::exchange::{Commands, Figures, Leadership, Merge, Report};
-use self::fenced::Fenced;
 pub use self::handle::Handle;
 use self::window::Window;
 pub use crate::clock::ClockWentBack;
@@ -48,8 +45,8 @@ const PEERS_INTERVAL: Duration = Duration::from_millis(50);
 struct Shard {
     /// How many `Leading` events it has had.
     leaderships: u64,
-    /// `None` unless the last of those leaderships still takes proposals.
-    fenced: Option<Fenced>,
+    /// Whether the last of those leaderships still takes proposals.
+    is_open: bool,
     /// How many snapshots the node has handed over.
     snapshots: u64,
 }
@@ -142,15 +139,12 @@ impl Consensus {
         self.take_events();
         self.pass_on_progress();
         commands.into_iter().flatten().for_each(|command| self.obey(command));
-        self.cluster.shards().for_each(|shard| self.release(shard));
         Ok(self.report(now))
     }
 
     /// When [`run`](Self::run) must next be called, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
-        let shards = self.cluster.shards().zip(&self.shards);
-        let batches = shards.filter_map(|(id, it)| it.fenced.as_ref()?.due(&self.cluster, id));
-        batches.fold(self.clock.instant() + TICK, Ord::min)
+        self.clock.instant() + TICK
     }
 
     /// Whether the node has just been found stuck while others serve. It cannot tell its gateways
@@ -171,7 +165,7 @@ impl Consensus {
 
     fn is_open(&self, Leadership { shard, number }: Leadership) -> bool {
         let state = &self.shards[usize::from(shard.0)];
-        state.leaderships == number && state.fenced.is_some()
+        state.leaderships == number && state.is_open
     }
 
     fn pass_on_progress(&mut self) {
@@ -186,16 +180,8 @@ impl Consensus {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Propose(leadership, ..) if !self.is_open(leadership) => {}
-            Command::Propose(Leadership { shard, .. }, entry, None) => self.append(shard, entry),
-            Command::Propose(Leadership { shard, .. }, batch, Some(fence)) => {
-                if let Some(fenced) = &mut self.shards[usize::from(shard.0)].fenced {
-                    let round = (fence == Fence::Confirmation)
-                        .then(|| self.cluster.confirm_leadership(shard));
-                    fenced.push(batch, round, self.clock.instant());
-                }
-                self.release(shard);
-            }
+            Command::Propose(leadership, _) if !self.is_open(leadership) => {}
+            Command::Propose(Leadership { shard, .. }, entry) => self.propose(shard, entry),
             Command::Send(to, lane, bytes) => {
                 self.handed_bytes.entry(to).or_default()[lane as usize] += bytes.len() as u64;
                 let outcome = self.cluster.send(to, lane, bytes);
@@ -212,20 +198,11 @@ impl Consensus {
         }
     }
 
-    /// Appends the batches that need wait no longer.
-    fn release(&mut self, shard: ShardId) {
-        while let Some(fenced) = &mut self.shards[usize::from(shard.0)].fenced
-            && let Some(batch) = fenced.pop(&self.cluster, shard, self.clock.instant())
-        {
-            self.append(shard, batch);
-        }
-    }
-
     /// The handle has checked the entry's size, so a refusal means that `NotLeading` is on its way.
-    fn append(&mut self, shard: ShardId, entry: Bytes) {
+    fn propose(&mut self, shard: ShardId, entry: Bytes) {
         if let Err(error) = self.cluster.propose(shard, entry) {
             tracing::info!(shard = shard.0, %error, "a proposal was not taken");
-            self.shards[usize::from(shard.0)].fenced = None;
+            self.shards[usize::from(shard.0)].is_open = false;
         }
     }
 
@@ -235,9 +212,9 @@ impl Consensus {
                 Event::Leading(shard) => {
                     let state = &mut self.shards[usize::from(shard.0)];
                     state.leaderships += 1;
-                    state.fenced = Some(Fenced::default());
+                    state.is_open = true;
                 }
-                Event::NotLeading(shard) => self.shards[usize::from(shard.0)].fenced = None,
+                Event::NotLeading(shard) => self.shards[usize::from(shard.0)].is_open = false,
                 Event::NodesChanged => self.node_lists += 1,
                 _ => {}
             }

@@ -11,6 +11,7 @@ use rustix::fs::{Access, access};
 use rustix::io::Errno;
 use rustls::pki_types::UnixTime;
 
+use super::VMCLOCK;
 use super::devices::Site;
 use super::error::RelayError;
 use super::space::is_too_full_to_start;
@@ -27,6 +28,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const LISTENING: &str = "listening";
 /// How far below the log's directory its files lie.
 const LOG_DEPTH: u32 = 3;
+const HYPERVISOR_VENDORS: [&str; 7] =
+    ["Amazon EC2", "Google", "KVM", "Microsoft", "QEMU", "VMware", "Xen"];
 
 pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it stops while \
     this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
@@ -34,6 +37,9 @@ pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it 
 
 const ONLY_NODE: &str = "a cluster of one has no node to spare. After a reboot, it stays stopped \
     until you run `hawser admin resume`";
+
+const NO_VMCLOCK: &str = "this is a virtual machine without /dev/vmclock0, so the relay cannot be sure \
+    to notice if it is resumed from a snapshot. Boot from a snapshot's disk, and never resume its memory";
 
 /// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
 /// configuration, or else warnings of what is allowed but is probably a mistake.
@@ -123,7 +129,22 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if running.is_some_and(|it| it.restart_would_stop_cluster) {
         warnings.push(NO_SPARE_NODE.into());
     }
+    let cpuinfo = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let vendor = std::fs::read_to_string("/sys/class/dmi/id/sys_vendor").unwrap_or_default();
+    // A cluster that resumes unaided takes any snapshot for the latest already.
+    if timing.waits_for_operator() && is_virtual(&cpuinfo, &vendor) && !Path::new(VMCLOCK).exists()
+    {
+        warnings.push(NO_VMCLOCK.into());
+    }
     Ok(warnings)
+}
+
+/// An x86 processor has a flag that says so. On others, only the firmware's vendor may.
+fn is_virtual(cpuinfo: &str, vendor: &str) -> bool {
+    match cpuinfo.lines().find(|it| it.starts_with("flags")) {
+        Some(flags) => flags.split_whitespace().any(|it| it == "hypervisor"),
+        None => HYPERVISOR_VENDORS.iter().any(|it| vendor.starts_with(it)),
+    }
 }
 
 /// Notes this relay's ports, once it holds the log's lock. It starts even if there is no room for that.
@@ -237,4 +258,17 @@ fn covers(wide: SocketAddr, narrow: SocketAddr) -> bool {
     let (ip, other) = (wide.ip().to_canonical(), narrow.ip().to_canonical());
     let takes = ip == other || ip.is_unspecified() && (ip.is_ipv6() || other.is_ipv4());
     takes && wide.port() == narrow.port()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_virtual_machine_is_known_by_its_processor_or_else_by_its_firmware() {
+        assert!(is_virtual("processor\t: 0\nflags\t\t: fpu hypervisor sse\n", ""));
+        assert!(!is_virtual("flags\t\t: fpu sse\n", "Amazon EC2\n"), "a rented machine of metal");
+        assert!(is_virtual("Features\t: fp asimd\n", "QEMU\n"));
+        assert!(!is_virtual("Features\t: fp asimd\n", "Ampere\n"));
+    }
 }

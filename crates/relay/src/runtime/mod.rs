@@ -58,6 +58,9 @@ use crate::gateway::Gateway;
 use crate::node::Node;
 use crate::push::{Vapid, VapidKey};
 
+/// The device by which a hypervisor tells a machine that it has been resumed from a snapshot.
+const VMCLOCK: &str = "/dev/vmclock0";
+
 /// A running relay. Dropping it stops it without handing over.
 pub struct Relay {
     threads: Threads,
@@ -111,7 +114,7 @@ impl Relay {
         let site = Site {
             data_dir: config.log_dir(),
             run_dir,
-            vmclock: Some("/dev/vmclock0".into()),
+            vmclock: Some(VMCLOCK.into()),
             listen: listen.peers,
             dial,
             tls: peers_tls,

@@ -288,6 +288,19 @@ fn a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_s
     assert_eq!(world.cluster(NodeId(2)).status().spare_nodes, 0);
 }
 
+/// Bug HE9. The two whole disks are a majority, but not one that could commit anything.
+#[test]
+fn a_cold_start_ends_although_only_an_emptied_node_links_the_others() {
+    let mut world = found(false);
+    [(0, 1), (1, 0)].into_iter().for_each(|(a, b)| world.hardware.cut(NodeId(a), NodeId(b)));
+    ids(0..3).into_iter().for_each(|id| world.cut_power(id));
+    world.hardware.disk(NodeId(2)).restore(Backup::default());
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run(secs(8));
+    ids(0..3).into_iter().for_each(|id| world.cluster(id).resume());
+    world.drain(&ids(2..3), secs(3));
+}
+
 /// Bug LE4. The old disk names ids that have since been replaced, and only its node hears all.
 #[test]
 fn one_old_disk_does_not_ask_for_the_operator_while_cut_links_leave_no_leader() {

@@ -14,6 +14,8 @@ struct Case {
     runs_on: Duration,
     /// Whether the absent nodes still take frames on the connections that it had.
     keeps_connections: bool,
+    /// What happens once it has taken a proposal, and before it hears from any peer.
+    meanwhile: fn(&mut World),
 }
 
 /// Why the largest minority hears nothing of the original after the snapshot.
@@ -35,7 +37,14 @@ fn cases(nodes: u16, is_leader: bool, absences: &[Absence]) -> impl Iterator<Ite
         absence,
         runs_on: if nodes < 5 { ms(300) } else { secs(4) },
         keeps_connections: false,
+        meanwhile: |_| {},
     })
+}
+
+fn propose(world: &mut World, id: NodeId, unique: u64) {
+    let process = world.processes.get_mut(&id).unwrap();
+    process.replicas[0].propose(&mut process.cluster, ShardId(0), unique, 0);
+    world.react(id);
 }
 
 /// The copy is at first alone with the absent nodes.
@@ -79,12 +88,11 @@ fn put_back(case: Case) {
     let now = world.hardware.clock(id);
     world.cluster(id).handle_timeout(now);
     world.react(id);
-    let process = world.processes.get_mut(&id).unwrap();
-    process.replicas[0].propose(&mut process.cluster, ShardId(0), u64::MAX, 0);
-    world.react(id);
+    propose(&mut world, id, u64::MAX);
     for peer in &all {
         world.cluster(id).handle_link(now, *peer, Lane::Log, LinkState::Down);
     }
+    (case.meanwhile)(&mut world);
     world.hardware.heal();
     if case.absence != Absence::None {
         world.partition(&side, true, true);
@@ -113,10 +121,75 @@ fn a_leader_that_is_put_back_keeps_nothing_that_it_logged_before_it_was_found_ou
     [3, 5].into_iter().flat_map(|nodes| cases(nodes, true, &[Absence::None])).for_each(put_back);
 }
 
-/// What is left of bug N44 on an even list.
 #[test]
-#[should_panic = "broken promise"]
 fn an_even_list_outlasts_a_leader_that_is_put_back_before_its_connections_have_closed() {
     let case = cases(6, true, &[Absence::CutOff]).find(|it| it.has_clock_stood).unwrap();
     (0..6).for_each(|seed| put_back(Case { seed, keeps_connections: true, ..case }));
+}
+
+/// The leader's clock shows no leap, and it is alone until `meanwhile` has ended.
+fn put_back_alone(meanwhile: fn(&mut World)) {
+    let all = [4, 6].into_iter().flat_map(|nodes| cases(nodes, true, &[Absence::None]));
+    all.filter(|it| it.has_clock_stood).for_each(|case| put_back(Case { meanwhile, ..case }));
+}
+
+#[test]
+fn an_even_list_outlasts_a_leader_that_is_put_back_and_killed_before_it_is_found_out() {
+    put_back_alone(|world| {
+        world.run(ms(100));
+        world.kill(NodeId(0));
+        world.start(NodeId(0));
+    });
+}
+
+/// Its peers reboot in turn, so that none remembers the original, and it then follows one of them.
+#[test]
+fn an_even_list_outlasts_a_leader_that_is_put_back_and_follows_a_restarted_successor() {
+    let meanwhile = |world: &mut World| {
+        world.snapshots = 0.0;
+        for id in ids(1..6) {
+            world.stop(id);
+            world.start(id);
+            world.drain(&ids(1..6), secs(20));
+        }
+    };
+    let case = cases(6, true, &[Absence::None]).find(|it| it.has_clock_stood).unwrap();
+    put_back(Case { meanwhile, ..case });
+}
+
+/// The original takes one proposal, and runs for so long. Its neighbours are then cut off, and every
+/// other peer restarts with its votes, so none has seen the frames that the copy repeats.
+fn put_back_with_no_sign(nodes: u16, runs_on: Duration) {
+    println!("{nodes} nodes, {runs_on:?}");
+    let (mut twins, id) = (World::twins(runs_on.as_millis() as u64, nodes, 1), NodeId(0));
+    for world in &mut twins {
+        (world.load, world.snapshots) = (None, 0.0);
+        world.run(ms(400));
+        assert_eq!(world.leader(0), Some(id));
+    }
+    let [mut world, mut snapshot] = twins;
+    propose(&mut world, id, u64::MAX - 1);
+    world.run(runs_on);
+    world.cut_power(id);
+    let (near, far): (Vec<_>, Vec<_>) = ids(1..nodes).into_iter().partition(|it| it.0 % 3 == 0);
+    world.partition(&near, true, true);
+    far.iter().for_each(|it| world.kill(*it));
+
+    world.hardware.disk(id).restore(snapshot.hardware.disk(id).backup());
+    ids(0..nodes).into_iter().for_each(|it| world.start(it));
+    world.processes.extend(snapshot.processes.remove_entry(&id));
+    propose(&mut world, id, u64::MAX);
+    world.run(secs(2));
+    world.hardware.heal();
+    world.load = Some(ms(20));
+    world.run(secs(3));
+    world.start(id);
+    world.drain(&ids(0..nodes), secs(20));
+}
+
+#[test]
+fn an_even_list_outlasts_a_leader_that_is_put_back_with_no_sign_showing() {
+    for nodes in [4, 6] {
+        (0..200).step_by(10).for_each(|time| put_back_with_no_sign(nodes, ms(time)));
+    }
 }
