@@ -44,6 +44,12 @@ impl Membership {
         !self.outgoing.is_empty()
     }
 
+    /// Whether the voters, or the outgoing ones, are an even number, so that any two of their
+    /// majorities share two.
+    pub(crate) fn is_even(&self) -> bool {
+        [&self.voters, &self.outgoing].iter().any(|it| !it.is_empty() && it.len() % 2 == 0)
+    }
+
     pub(crate) fn contains(&self, id: ReplicaId) -> bool {
         self.voters.contains(&id) || self.outgoing.contains(&id)
     }

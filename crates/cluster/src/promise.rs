@@ -37,8 +37,8 @@ pub(crate) struct Question {
     pub(crate) checksums: Vec<u32>,
 }
 
-/// A voter's answer.
-#[derive(Clone, Copy, Debug)]
+/// A voter's answer. To a question that has no checksums, it has only the round.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Answer {
     /// Zero if the question did not show that the leader's proposals extend `prefix`.
     pub(crate) round: u64,
@@ -80,13 +80,20 @@ impl Question {
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
-        let numbers = [self.round, self.logged, self.skipped, self.checksums.len() as u64];
-        numbers.into_iter().for_each(|it| out.varint(it));
-        self.checksums.iter().for_each(|it| out.checksum(*it));
+        out.varint(self.round << 1 | u64::from(!self.checksums.is_empty()));
+        if !self.checksums.is_empty() {
+            let numbers = [self.logged, self.skipped, self.checksums.len() as u64];
+            numbers.into_iter().for_each(|it| out.varint(it));
+            self.checksums.iter().for_each(|it| out.checksum(*it));
+        }
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (round, logged, skipped) = (input.varint()?, input.varint()?, input.varint()?);
+        let (round, has_more) = input.varint().map(|it| (it >> 1, it & 1 != 0))?;
+        if !has_more {
+            return Ok(Self { round, ..Self::default() });
+        }
+        let (logged, skipped) = (input.varint()?, input.varint()?);
         if logged.max(skipped) > u64::MAX / 4 {
             return Err(Malformed("index"));
         }
@@ -96,12 +103,19 @@ impl Question {
 
 impl Answer {
     pub(crate) fn encode(&self, out: &mut Writer) {
-        [self.round, self.logged, self.prefix.index].into_iter().for_each(|it| out.varint(it));
-        out.checksum(self.prefix.checksum);
+        out.varint(self.round << 1 | u64::from(self.prefix.index > 0));
+        if self.prefix.index > 0 {
+            [self.logged, self.prefix.index].into_iter().for_each(|it| out.varint(it));
+            out.checksum(self.prefix.checksum);
+        }
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (round, logged) = (input.varint()?, input.varint()?);
+        let (round, has_more) = input.varint().map(|it| (it >> 1, it & 1 != 0))?;
+        if !has_more {
+            return Ok(Self { round, ..Self::default() });
+        }
+        let logged = input.varint()?;
         let prefix = Prefix { index: input.varint()?, checksum: input.checksum()? };
         Ok(Self { round, prefix, logged })
     }

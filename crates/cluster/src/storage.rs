@@ -122,6 +122,8 @@ pub(crate) struct ShardWrite {
     pub(crate) clear: bool,
     /// Replace the log from the first of these on.
     pub(crate) entries: Vec<Entry>,
+    /// Drop the entries after this one.
+    pub(crate) cut: Option<u64>,
     /// Drop the entries up to and including this one.
     pub(crate) trim: Option<u64>,
     /// Recover from this snapshot, which is already durable.

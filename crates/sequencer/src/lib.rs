@@ -55,7 +55,7 @@ pub use layout::{Layout, Route, ShardId};
 pub use message_run::{LoggedMessage, MessageRun};
 pub use node_counts::NodeCounts;
 pub use origin::{Now, Origin};
-pub use output::{Output, Published, Ticket};
+pub use output::{Fence, Output, Published, Ticket};
 pub use packed_batch::{PackedBatch, UnpackedBatch};
 pub use push::{Push, PushOutcome};
 pub use range_read::RangeRead;

@@ -13,12 +13,21 @@ use crate::layout::ShardId;
 use crate::origin::Origin;
 use crate::trees::Tree;
 
+/// What an entry must wait for, so that a deposed leader writes no message after its successor's removal.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fence {
+    /// Nothing.
+    #[default]
+    None,
+    /// It is a message, so a majority must confirm that this leader had no successor when it came.
+    Confirmation,
+}
+
 /// Something for the node to do. Outputs must be acted on in order.
 #[expect(missing_docs, reason = "each variant explains its fields")]
 pub enum Output {
-    /// Append this entry to the log of a shard that this node leads, once a majority has confirmed
-    /// that it still does. Otherwise a message could be written after a successor's removal.
-    Propose { shard: ShardId, entry: Bytes },
+    /// Append this entry to the log of a shard that this node leads.
+    Propose { shard: ShardId, entry: Bytes, fence: Fence },
     /// Keep this in history, durably. Every node is told the same.
     Append {
         shard: ShardId,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_cluster::sim::Hardware;
 use hawser_cluster::{Completeness, Config, Event, Lane, NodeId, ShardId, Timing};
 use hawser_relay::Now;
-use hawser_relay::consensus::{Consensus, Handle};
+use hawser_relay::consensus::{Consensus, Fence, Handle};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -106,6 +106,7 @@ fn entries(events: impl IntoIterator<Item = Event>) -> Vec<Bytes> {
 fn a_proposal_is_void_in_a_later_leadership_of_the_same_node() {
     let mut rig = Rig::new();
     let first = rig.handle().leadership(SHARD).unwrap();
+    rig.handle().propose_fenced(SHARD, "stale".into(), Fence::None).unwrap();
     rig.handle().propose(SHARD, "stale".into()).unwrap();
     let now = rig.hardware.now();
     let mut late = Some(rig.handle().take_commands(now));
@@ -128,14 +129,13 @@ fn a_proposal_is_void_in_a_later_leadership_of_the_same_node() {
 
 #[test]
 fn a_message_that_reaches_consensus_after_its_leader_was_cut_off_reaches_no_log() {
-    for (is_cut_off, appended) in [(false, 2), (true, 0)] {
+    for (fence, appended) in [(Fence::None, 2), (Fence::Confirmation, 0)] {
         let mut rig = Rig::new();
         let before = rig.last_index();
-        if is_cut_off {
-            rig.isolate();
-        }
-        rig.handle().propose(SHARD, "first".into()).unwrap();
-        rig.handle().propose(SHARD, "second".into()).unwrap();
+        rig.isolate();
+        // What follows it in the same leadership must not pass it.
+        rig.handle().propose_fenced(SHARD, "first".into(), fence).unwrap();
+        rig.handle().propose_fenced(SHARD, "second".into(), Fence::None).unwrap();
         rig.run(3000);
         assert_eq!(rig.last_index() - before, appended);
     }

@@ -19,7 +19,7 @@ use crate::storage::DiskError;
 use crate::wire::{Item, NodeHeartbeat};
 
 /// A write that takes this long has failed.
-const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A snapshot that takes as long makes the disk slow. It has failed once the log, which cannot be
 /// trimmed meanwhile, has also grown by this much.
 const MOST_GROWTH_BYTES: usize = 16 << 20;

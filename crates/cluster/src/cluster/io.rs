@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use super::beat::DISK_TIMEOUT;
 use super::{Cluster, Frame};
 use crate::codec::{Malformed, Reader};
 use crate::context::Context;
@@ -56,6 +57,8 @@ impl Cluster {
                 self.context.events.push_back(Event::PeerChanged { node, live: false });
             }
             self.shards.iter_mut().for_each(|shard| shard.lose_link(node, &mut self.context));
+        } else if lane == Lane::Log && state != LinkState::Down && was_down {
+            self.shards.iter_mut().for_each(|shard| shard.gain_link(node, &mut self.context));
         }
     }
 
@@ -136,6 +139,7 @@ impl Cluster {
         }
         match done {
             Done::SnapshotWaits => {}
+            Done::Written if context.failure.is_some() => self.writing_since = None,
             _ if context.failure.is_some() => {}
             Done::Written => {
                 let since = self.writing_since.take().unwrap_or(context.awake);
@@ -250,7 +254,7 @@ impl Cluster {
         self.set_time(now);
         self.advance();
         if self.context.failure.is_some() {
-            return None;
+            return self.take_last_write().map(Job::Write);
         }
         if self.write_due().is_some_and(|due| due <= now) {
             let shards = self.shards.iter_mut().zip((0..).map(ShardId));
@@ -277,6 +281,25 @@ impl Cluster {
             Job::LoadSnapshot { .. } => read_times.begin(Queue::Snapshots, *awake),
             _ => {}
         })
+    }
+
+    /// Whether a node that was resumed has yet to cut off the entries that it could have made twice.
+    pub(super) fn awaits_last_write(&self) -> bool {
+        self.context.failure == Some(DiskError::Resumed)
+            && match self.writing_since {
+                Some(since) => self.context.awake < since + DISK_TIMEOUT,
+                None => self.shards.iter().any(|it| it.start_of_own_tail().is_some()),
+            }
+    }
+
+    fn take_last_write(&mut self) -> Option<Write> {
+        if self.writing_since.is_some() || !self.awaits_last_write() {
+            return None;
+        }
+        self.writing_since = Some(self.context.awake);
+        let shards = self.shards.iter_mut().zip((0..).map(ShardId));
+        let parts = shards.filter_map(|(it, id)| Some((id, it.take_last_write()?))).collect();
+        Some(Write { parts, votes: Votes::default() })
     }
 
     /// Every shard's promise, if any is new. They must be put beside the restart marker before the

@@ -164,13 +164,19 @@ impl Cluster {
 
     /// Proposes an entry to a shard that this node leads, and returns its index.
     ///
-    /// No log gets the entry until a quorum has confirmed it, so it is older than the election of any
-    /// successor. The log gets a prefix of what is proposed, in order.
+    /// The log gets a prefix of what is proposed, in order. With an even number of voters each entry
+    /// first waits a round trip, for a quorum to confirm it.
     ///
     /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
     /// goes on failing until the next [`Event::Leading`] has been polled.
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
-        self.shards[usize::from(shard.0)].propose(data, &mut self.context)
+        self.shards[usize::from(shard.0)].propose(data, false, &mut self.context)
+    }
+
+    /// The same, but the entry always waits for a quorum. So if any log gets it, it is older than the
+    /// election of any successor.
+    pub fn propose_fenced(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
+        self.shards[usize::from(shard.0)].propose(data, true, &mut self.context)
     }
 
     /// Begins to ask a shard's voters whether this node still leads it, which takes a round trip.
@@ -495,7 +501,7 @@ impl Cluster {
 
     /// Why this node has taken itself out, if it has. It then sends and applies nothing more.
     pub fn failure(&self) -> Option<&DiskError> {
-        self.context.failure.as_ref()
+        self.context.failure.as_ref().filter(|_| !self.awaits_last_write())
     }
 
     /// How the cluster looks from here.
@@ -525,6 +531,12 @@ impl Cluster {
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
             cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
         }
+    }
+
+    /// Where a shard's log ends here, for a simulator that times entries from when they are logged.
+    #[cfg(feature = "sim")]
+    pub fn last_index(&self, shard: ShardId) -> u64 {
+        self.shards[usize::from(shard.0)].status().last_index
     }
 
     /// A planted bug, to show that a checker can fail: has a node that has just started go by the

@@ -210,8 +210,9 @@ impl Driver {
         if beats {
             self.send(cluster, now);
         }
-        self.halt_if_resumed(cluster);
-        let Some(failure) = cluster.failure() else { return Ok(()) };
+        // If the hypervisor tells, nothing has been written since the snapshot, or needs cutting off.
+        let told = self.halt_if_resumed(cluster).then_some(&DiskError::Resumed);
+        let Some(failure) = cluster.failure().or(told) else { return Ok(()) };
         self.disk.abandon();
         Err(failure.clone().into())
     }

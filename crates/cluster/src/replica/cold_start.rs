@@ -399,10 +399,13 @@ impl Replica {
             BTreeSet::from_iter(nodes.iter().map(voter))
         };
         // The voters are the nodes of one list, the newest that can do without unsound ones.
+        // A pledge that came by a detour is no help in committing anything.
+        let is_linked =
+            |id: &&ReplicaId| context.is_live(id.node()) || context.was_heard_lately(id.node());
         let lists = [&listed, &incoming, &outgoing, &with_self];
         let voters = lists.into_iter().map(|nodes| voters_on(nodes, &sound)).find(|voters| {
             voters.contains(&self.id())
-                && voters.intersection(&sound).count() >= majority(voters.len())
+                && voters.intersection(&sound).filter(is_linked).count() >= majority(voters.len())
         });
         let voters = voters.unwrap_or_else(|| voters_on(&with_self, &pledged));
         // Neither a founding nor the first start after an upgrade from format 6 is suspected.

@@ -160,14 +160,18 @@ impl Replica {
         if (asked.to, asked.term) != (id, term) || self.promise.term > term {
             return;
         }
-        let before = self.promise;
-        if before.term < term {
-            self.promise = Promise::none(id, term);
+        let mut answer = Answer { round: question.round, ..Answer::default() };
+        if !question.checksums.is_empty() {
+            if self.promise.term < term {
+                self.promise = Promise::none(id, term);
+            }
+            if !self.promise.extend(question) {
+                answer.round = 0;
+            }
+            context.has_new_promise = true;
+            answer.prefix = self.promise.prefix;
+            answer.logged = if self.end().term == term { self.end().index } else { 0 };
         }
-        let round = if self.promise.extend(question) { question.round } else { 0 };
-        context.has_new_promise |= self.promise != before;
-        let logged = if self.end().term == term { self.end().index } else { 0 };
-        let answer = Answer { round, prefix: self.promise.prefix, logged };
         let envelope = Envelope { from: id, to: asked.from, term };
         self.send_express(asked.from, ShardItem::Confirmed(envelope, answer), context);
     }
@@ -191,6 +195,7 @@ impl Replica {
                 it.asked_index = 0;
             }
         }
+        self.review_new_links();
         self.log_confirmed(context);
     }
 

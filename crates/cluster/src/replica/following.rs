@@ -83,7 +83,9 @@ impl Replica {
 
     pub(super) fn answer_for_payload(&mut self, to: NodeId, id: PayloadId, context: &mut Context) {
         self.advance(context);
-        if let Some((feed, raft)) = self.feed_from(id.leader) {
+        if !self.withholds_entries_from(to)
+            && let Some((feed, raft)) = self.feed_from(id.leader)
+        {
             feed.answer(to, id.index, raft, context);
         }
     }
@@ -205,7 +207,10 @@ impl Replica {
             (request.first..request.last.min(matched) + 1, request.max_bytes as usize);
         let asker = Asker { node: to, leader, number: request.number, end: range.end };
         let needs_snapshot = range.start <= self.log().base();
-        if range.is_empty() || needs_snapshot && self.snapshots.is_damaged {
+        if range.is_empty()
+            || self.withholds_entries_from(to)
+            || needs_snapshot && self.snapshots.is_damaged
+        {
             self.send_answer(asker, FetchAnswer::Refusal, context);
         } else if needs_snapshot {
             self.send_snapshot(to, leader, request, context);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use super::confirmation::Rounds;
+use super::confirmation::{Round, Rounds};
 use super::dissemination::Dissemination;
 use super::replication::{Follower, LAG_BEATS};
 use super::reservations::Reservations;
@@ -43,6 +43,8 @@ pub(super) struct Leadership {
     pub(super) elected: Duration,
     pub(super) rounds: Rounds,
     pub(super) reservations: Reservations,
+    /// The nodes that have connected anew, and get no entries until these rounds are confirmed.
+    pub(super) new_links: BTreeMap<NodeId, Round>,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
@@ -79,6 +81,7 @@ impl Replica {
     pub(crate) fn propose(
         &mut self,
         data: Bytes,
+        is_fenced: bool,
         context: &mut Context,
     ) -> Result<u64, ProposeError> {
         let phase = self.leadership.as_mut().map(|leadership| &mut leadership.phase);
@@ -90,7 +93,7 @@ impl Replica {
             1..=MAX_ENTRY_BYTES => *uncommitted_bytes += data.len(),
             _ => return Err(ProposeError::TooLarge),
         }
-        Ok(self.reserve(Entry { data, ..Entry::default() }, context))
+        Ok(self.reserve(Entry { data, ..Entry::default() }, is_fenced, context))
     }
 
     pub(crate) fn uncommitted_bytes(&self) -> usize {
@@ -131,7 +134,8 @@ impl Replica {
         let (term, phase) = (self.node.term(), Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
         let elected = context.awake;
-        let (rounds, reservations, followers, dissemination) = Default::default();
+        self.led_term = Some(term);
+        let (rounds, reservations, new_links, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
         self.leadership = Some(Leadership {
             term,
@@ -139,6 +143,7 @@ impl Replica {
             elected,
             rounds,
             reservations,
+            new_links,
             followers,
             dissemination,
             ends,
@@ -176,14 +181,6 @@ impl Replica {
         self.node.step_down();
         self.dirty = true;
         self.observe_role(context);
-    }
-
-    /// This node has not run for so long that every peer has given it up. Its machine may have been
-    /// [put back](crate::rewind), and an election gives those peers time to show that.
-    pub(crate) fn handle_long_pause(&mut self, context: &mut Context) {
-        if self.leadership.is_some() && !self.membership.has_quorum(|id| id == self.id()) {
-            self.step_down(context);
-        }
     }
 
     /// A leader's heartbeat.

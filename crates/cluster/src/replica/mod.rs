@@ -12,7 +12,8 @@
 //!   and who leads;
 //! - `dissemination`: how large entries reach a region through one of its nodes;
 //! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
-//! - `reservations`, `confirmation`: how a quorum confirms a leader and each entry, before it is logged;
+//! - `reservations`, `confirmation`: how a quorum confirms a leader and its entries, before they are logged;
+//! - `equivocation`: what else keeps a leader that is put back with its memory from forking its term;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
@@ -26,6 +27,7 @@ mod detour;
 mod dissemination;
 mod divergence;
 mod election;
+mod equivocation;
 mod feed;
 mod following;
 mod health;
@@ -100,6 +102,8 @@ pub(crate) struct Replica {
     ballot: Option<Ballot>,
     dissents: Dissents,
     leadership: Option<Leadership>,
+    /// The last term in which this process has led.
+    led_term: Option<u64>,
     pub(crate) promise: Promise,
     /// How many `Leading` events the application has yet to poll.
     unpolled_leadings: usize,
@@ -154,6 +158,7 @@ impl Replica {
             ballot: None,
             dissents: Dissents::default(),
             leadership: None,
+            led_term: None,
             promise: promise.filter(|it| it.by == id).unwrap_or(Promise::none(id, 0)),
             unpolled_leadings: 0,
             leader: None,

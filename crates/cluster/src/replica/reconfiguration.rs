@@ -87,7 +87,7 @@ impl Replica {
             || next.last_cold_start != current.last_cold_start;
         // A leader on its way out leaves the last step to its successor.
         if differs && next.contains(self.id()) {
-            self.reserve(next.to_entry(), context);
+            self.reserve(next.to_entry(), false, context);
         }
     }
 

@@ -214,7 +214,9 @@ impl Replica {
             || word.is_some_and(|it| it.catching_up)
             || follower.lacks_much(&self.node, leadership.ends[LAG_BEATS - 1]);
         // An answer also shows that this leader's term is durable.
-        let is_listening = follower.answered && follower.is_present(context);
+        let is_listening = follower.answered
+            && follower.is_present(context)
+            && !leadership.new_links.contains_key(&node);
         if (follower.is_far_behind || was_far_behind) && is_listening {
             let append = self.node.skip_to_end(follower.id);
             context.send(node, self.shard, ShardItem::AbridgedAppend(append, Vec::new()));
@@ -224,6 +226,7 @@ impl Replica {
     pub(super) fn want_frames(&self, context: &mut Context) {
         let commit = self.node.committed();
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        let followers = followers.filter(|(node, _)| !self.withholds_entries_from(**node));
         for (node, follower) in followers.filter(|(_, it)| !it.is_far_behind) {
             let due = match follower.told_end < commit {
                 true => context.now,
@@ -238,6 +241,9 @@ impl Replica {
 
     /// Queues what `node` should have from this shard in the frame that is about to go.
     pub(crate) fn fill(&mut self, node: NodeId, context: &mut Context) {
+        if self.withholds_entries_from(node) {
+            return;
+        }
         let commit = self.node.committed();
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&node));
         let Some(follower) = follower.filter(|it| !it.is_far_behind) else { return };

@@ -1,10 +1,13 @@
 //! Entries that have their indexes, and wait in their leader's memory until a quorum has confirmed them.
 //!
-//! No log gets an entry before that, which gives two guarantees:
+//! No log gets such an entry before that, which gives two guarantees:
 //!
 //! - The entry is older than any successor's election. So a leader that has been deposed, and does
 //!   not know it, writes no message that was made after its successor's removal of a member.
 //! - On an even list, no other entry has its index and term: see [`crate::promise`].
+//!
+//! So a fenced entry always waits, and on an even list every entry does. On an odd list two quorums may
+//! share only the leader, so the others would gain nothing, and wait only for those ahead of them.
 //!
 //! Voters have made promises about reservations, so those last as long as the term is led. Only the
 //! entries that begin a term, which are Raft's empty one and a cold start's membership, need none.
@@ -37,6 +40,7 @@ struct Reservation {
     entry: Entry,
     /// The prefix that ends with it.
     prefix: Prefix,
+    needs_quorum: bool,
     came: Instant,
 }
 
@@ -64,14 +68,22 @@ impl Replica {
         self.node.last_index() + reserved as u64
     }
 
-    /// Gives an entry the next index, which it returns, and has it confirmed. This replica must lead.
-    pub(super) fn reserve(&mut self, entry: Entry, context: &mut Context) -> u64 {
+    /// Gives an entry the next index, which it returns. This replica must lead.
+    pub(super) fn reserve(&mut self, entry: Entry, is_fenced: bool, context: &mut Context) -> u64 {
+        let needs_quorum = is_fenced || self.membership.is_even();
         let index = self.reserved_end();
         let reservations = &mut self.leadership.as_mut().expect("it leads").reservations;
         let prefix = Prefix { index, checksum: reservations.checksum }.then(&entry);
         reservations.checksum = prefix.checksum;
-        reservations.waiting.push_back(Reservation { entry, prefix, came: context.now });
-        self.begin_round(context);
+        reservations.waiting.push_back(Reservation {
+            entry,
+            prefix,
+            needs_quorum,
+            came: context.now,
+        });
+        if needs_quorum {
+            self.begin_round(context);
+        }
         self.log_confirmed(context);
         prefix.index
     }
@@ -80,9 +92,11 @@ impl Replica {
     /// in bursts, and if the entries left so too, the link would idle in between.
     pub(crate) fn reservation_due(&self, context: &Context) -> Option<Instant> {
         let Leadership { reservations, phase, .. } = self.leadership.as_ref()?;
-        let &Reservation { prefix, came, .. } = reservations.waiting.front()?;
+        let &Reservation { prefix, needs_quorum, came, .. } = reservations.waiting.front()?;
         // An heir whose log is shorter than others' would lose its election.
-        if matches!(phase, Phase::Transferring(_)) || !self.is_entry_confirmed(prefix.index) {
+        if matches!(phase, Phase::Transferring(_))
+            || needs_quorum && !self.is_entry_confirmed(prefix.index)
+        {
             return None;
         }
         let last = reservations.last.filter(|_| context.egress.is_paced(came));
@@ -93,7 +107,7 @@ impl Replica {
     /// large payload is sent ahead.
     pub(crate) fn log_confirmed(&mut self, context: &mut Context) {
         while self.reservation_due(context).is_some_and(|due| due <= context.now)
-            && let Some(Leadership { reservations, followers, dissemination, .. }) =
+            && let Some(Leadership { reservations, followers, dissemination, new_links, .. }) =
                 &mut self.leadership
             && let Some(Reservation { entry, came, .. }) = reservations.waiting.pop_front()
         {
@@ -104,6 +118,7 @@ impl Replica {
             self.dirty = true;
             let keeps_up = |node, context: &Context| {
                 followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
+                    && !new_links.contains_key(&node)
             };
             if let Some(data) = payload {
                 dissemination.send(self.shard, id, &data, keeps_up, context);

@@ -119,9 +119,6 @@ fn a_leader_that_kept_its_vote_through_an_upgrade_logs_its_membership_in_the_pre
     shard.observe_role(&mut context);
     shard.set_phase(Phase::Open { uncommitted_bytes: 0 }, &mut context);
     shard.change_voters(None, &mut context);
-    let prefix = shard.leadership.as_ref().map(|it| it.reservations.checksums(0)[0]);
-    let prefix = Prefix { index: shard.reserved_end(), checksum: prefix.unwrap() };
-    shard.note_confirmation(envelope(), Answer { round: 1, prefix, logged: 0 }, &mut context);
     shard.advance(&mut context);
     assert!(shard.log().membership_at(shard.end().index).last_cold_start.is_some());
 }
@@ -154,7 +151,7 @@ fn a_leader_halts_if_a_voter_knows_of_a_proposal_that_it_has_not_made() {
         shard.node.raft().become_leader();
         shard.observe_role(&mut context);
         let entry = |is_own| Entry { data: vec![u8::from(is_own)].into(), ..Entry::default() };
-        shard.reserve(entry(true), &mut context);
+        shard.reserve(entry(true), true, &mut context);
         let prefix = Prefix { index, ..Prefix::default().then(&entry(is_own)) };
         shard.note_confirmation(envelope(), Answer { round: 1, prefix, logged }, &mut context);
         assert_eq!((shard.end().index, context.failure), outcome);

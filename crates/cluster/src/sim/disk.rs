@@ -272,6 +272,9 @@ impl ShardImage {
             }
             self.entries.insert(entry.index, entry);
         }
+        if let Some(index) = write.cut {
+            self.entries.split_off(&(index + 1));
+        }
         self.snapshot = write.snapshot.or(self.snapshot.take());
         if let Some(index) = write.trim {
             assert!(index <= self.snapshot_index(), "no snapshot covers what is trimmed");

@@ -3,6 +3,7 @@
 //! Messages arrive at random nodes, which send them to their shards' leaders. Those propose what they
 //! have on a shared pulse. The `replication` example uses this too.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
@@ -45,7 +46,7 @@ pub(crate) struct Figures {
     pub(crate) packets_per_s: [f64; 2],
     /// The share of its time for which a node's interface was busy: the mean, and the most.
     pub(crate) interface_busy: [f64; 2],
-    /// From proposing to applying, less the distance, where neither node has the fault: the median,
+    /// From logging to applying, less the distance, where neither node has the fault: the median,
     /// p99 and the most.
     pub(crate) excess: [Duration; 3],
 }
@@ -58,7 +59,9 @@ pub(crate) struct Relays {
     clusters: Vec<Cluster>,
     /// For each node and shard, the bytes that are waiting for the pulse.
     batches: Vec<Vec<usize>>,
-    started: Instant,
+    /// For each node, the entries that it has proposed and not yet logged.
+    reserved: Vec<Vec<(ShardId, u64)>>,
+    logged: BTreeMap<(ShardId, u64), Instant>,
     log_bytes: usize,
     faulty: &'static [u16],
     excess: Vec<Duration>,
@@ -93,7 +96,8 @@ impl Relays {
         };
         let clusters = nodes.iter().map(boot).collect();
         let (batches, started) = (vec![vec![0; shards]; nodes.len()], hardware.now());
-        let (log_bytes, faulty, excess) = Default::default();
+        let reserved = vec![Vec::new(); nodes.len()];
+        let (logged, log_bytes, faulty, excess) = Default::default();
         let mut relays = Self {
             load,
             hardware,
@@ -101,7 +105,8 @@ impl Relays {
             regions,
             clusters,
             batches,
-            started,
+            reserved,
+            logged,
             log_bytes,
             faulty,
             excess,
@@ -199,7 +204,7 @@ impl Relays {
         }
     }
 
-    /// An entry says who proposed it and when, and how long it is.
+    /// An entry says who proposed it, and how long it is.
     fn propose(&mut self, node: usize) {
         if self.hardware.is_frozen(NodeId(node as u16)) {
             return;
@@ -208,11 +213,11 @@ impl Relays {
         for (len, shard) in self.batches[node].iter_mut().zip(0..).filter(|(len, _)| **len > 0) {
             let mut entry = Vec::with_capacity(*len);
             entry.put_u16(node as u16);
-            entry.put_u64((self.hardware.now() - self.started).as_micros() as u64);
             entry.put_u32(*len as u32);
             entry.resize(*len, 0);
             self.log_bytes += std::mem::take(len);
-            let _ = self.clusters[node].propose(ShardId(shard), entry.into());
+            let index = self.clusters[node].propose(ShardId(shard), entry.into());
+            self.reserved[node].extend(index.map(|index| (ShardId(shard), index)));
         }
         self.react(node);
     }
@@ -231,7 +236,7 @@ impl Relays {
                     self.batches[node][usize::from(bytes.clone().get_u16())] += bytes.len();
                 }
                 Event::Applied { shard, index, data } => {
-                    self.time(node, data);
+                    self.time(node, (shard, index), data);
                     // This keeps the simulated disks small.
                     if index % 32 == 0 {
                         self.clusters[node].save_snapshot(shard, index, Bytes::new());
@@ -241,17 +246,20 @@ impl Relays {
             }
         }
         self.hardware.collect(&mut self.clusters[node]);
+        let is_logged = |it: &mut (ShardId, u64)| it.1 <= self.clusters[node].last_index(it.0);
+        let logged = self.reserved[node].extract_if(.., is_logged);
+        self.logged.extend(logged.map(|it| (it, self.hardware.now())));
     }
 
-    fn time(&mut self, node: usize, entry: Bytes) {
+    fn time(&mut self, node: usize, place: (ShardId, u64), entry: Bytes) {
         let mut header = &entry[..];
-        let (leader, proposed) = (header.get_u16(), Duration::from_micros(header.get_u64()));
+        let leader = header.get_u16();
         assert_eq!(header.get_u32() as usize, entry.len());
         if !self.faulty.contains(&leader) && !self.faulty.contains(&(node as u16)) {
             let home = self.regions[usize::from(leader)];
             let mut delays = Vec::from_iter(self.regions.iter().map(|other| delay(home, *other)));
             let floor = delays[node] + 2 * *delays.select_nth_unstable(self.regions.len() / 2).1;
-            self.excess.push((self.hardware.now() - self.started - proposed).saturating_sub(floor));
+            self.excess.push((self.hardware.now() - self.logged[&place]).saturating_sub(floor));
         }
     }
 }

@@ -11,6 +11,8 @@ use hawser_cluster::{
 };
 use hawser_sequencer::Now;
 
+use hawser_sequencer::Fence;
+
 /// A batch that can take in a later one.
 pub trait Merge: Sized {
     /// Adds the next batch to this one.
@@ -196,7 +198,7 @@ impl Merge for Commands {
 
 /// One that rests on something that the node believed names that, and is void if it no longer holds.
 pub(super) enum Command {
-    Propose(Leadership, Bytes),
+    Propose(Leadership, Bytes, Fence),
     Send(NodeId, Lane, Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.

@@ -13,6 +13,7 @@ use hawser_sequencer::Now;
 use super::exchange::{
     Command, Commands, Figures, Health, Leadership, Progress, Report, View, weight,
 };
+use hawser_sequencer::Fence;
 
 /// A view that is older than this, by either of the machine's clocks, may predate a leap of time.
 const TIME_TIMEOUT: Duration = Duration::from_secs(1);
@@ -145,9 +146,19 @@ impl Handle {
         self.has_news |= self.view.shards[usize::from(shard.0)].lacks_credit;
     }
 
-    /// Has an entry [proposed](hawser_cluster::Cluster::propose), unless the leadership has ended by
-    /// then. Of those that one leadership proposes, the log gets a prefix.
+    /// Has an entry appended, unless the leadership has ended by then. Of those that one leadership
+    /// proposes, the log gets a prefix.
     pub fn propose(&mut self, shard: ShardId, entry: Bytes) -> Result<(), ProposeError> {
+        self.propose_fenced(shard, entry, Fence::None)
+    }
+
+    /// The same, once its fence allows.
+    pub fn propose_fenced(
+        &mut self,
+        shard: ShardId,
+        entry: Bytes,
+        fence: Fence,
+    ) -> Result<(), ProposeError> {
         let leadership = self.leadership(shard).ok_or(ProposeError::NotLeading)?;
         let uncommitted_bytes = match entry.len() {
             0 => return Err(ProposeError::Empty),
@@ -155,7 +166,7 @@ impl Handle {
             _ => return Err(ProposeError::TooLarge),
         };
         self.shards[usize::from(shard.0)].uncommitted_bytes = Some(uncommitted_bytes);
-        self.commands.push(Command::Propose(leadership, entry));
+        self.commands.push(Command::Propose(leadership, entry, fence));
         Ok(())
     }
 

@@ -9,7 +9,7 @@
 //!
 //! - A proposal names the [`Leadership`] for which it was gated, and is void in any other. That is the
 //!   only refusal, so what a leadership appends is always a prefix of what the node proposed.
-//! - A majority confirms the leadership here, before each entry is logged.
+//! - A majority confirms the leadership here, before each batch of messages is logged.
 //! - A change of the votes names the list of nodes that was judged safe.
 //! - This half reads the clocks itself, so a slow node does not change the agreed time.
 //!
@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{Cluster, Event, Lane, NodeId, Round, ShardId, Stall};
+pub use hawser_sequencer::Fence;
 use hawser_sequencer::Now;
 
 use self::exchange::{Command, Health, LinkView, Peers, ShardView, View};
@@ -180,8 +181,10 @@ impl Consensus {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Propose(leadership, _) if !self.is_open(leadership) => {}
-            Command::Propose(Leadership { shard, .. }, entry) => self.propose(shard, entry),
+            Command::Propose(leadership, ..) if !self.is_open(leadership) => {}
+            Command::Propose(Leadership { shard, .. }, entry, fence) => {
+                self.propose(shard, entry, fence)
+            }
             Command::Send(to, lane, bytes) => {
                 self.handed_bytes.entry(to).or_default()[lane as usize] += bytes.len() as u64;
                 let outcome = self.cluster.send(to, lane, bytes);
@@ -199,8 +202,12 @@ impl Consensus {
     }
 
     /// The handle has checked the entry's size, so a refusal means that `NotLeading` is on its way.
-    fn propose(&mut self, shard: ShardId, entry: Bytes) {
-        if let Err(error) = self.cluster.propose(shard, entry) {
+    fn propose(&mut self, shard: ShardId, entry: Bytes, fence: Fence) {
+        let outcome = match fence {
+            Fence::None => self.cluster.propose(shard, entry),
+            Fence::Confirmation => self.cluster.propose_fenced(shard, entry),
+        };
+        if let Err(error) = outcome {
             tracing::info!(shard = shard.0, %error, "a proposal was not taken");
             self.shards[usize::from(shard.0)].is_open = false;
         }

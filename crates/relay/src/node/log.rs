@@ -13,7 +13,7 @@ use hawser_archive::{Archive, Fault, NewRecord};
 use hawser_cluster::{NodeId, ShardId};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
-use hawser_sequencer::{ApplyError, MessageRun, Output, Published, Stream};
+use hawser_sequencer::{ApplyError, Fence, MessageRun, Output, Published, Stream};
 
 use super::batch_timer::Batch;
 use super::datagram::Datagram;
@@ -147,7 +147,7 @@ impl Node {
     pub(super) fn drain_sequencer(&mut self) {
         while let Some(output) = self.sequencer.poll() {
             match output {
-                Output::Propose { shard, entry } => self.sequence(shard, &entry),
+                Output::Propose { shard, entry, fence } => self.sequence(shard, &entry, fence),
                 Output::Append { shard, stream, number, time_ms, bytes, is_key_history } => {
                     let append =
                         if is_key_history { Archive::append_long_term } else { Archive::append };
@@ -221,7 +221,7 @@ impl Node {
     }
 
     /// Keeps the sequencer's entry for the next pulse.
-    fn sequence(&mut self, shard: u16, entry: &[u8]) {
+    fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
         if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
@@ -231,6 +231,7 @@ impl Node {
                 state.batched_at = Some(self.now.instant);
             }
             state.batch.push(SEQUENCER, entry);
+            state.fence = state.fence.max(fence);
         }
     }
 
@@ -250,7 +251,8 @@ impl Node {
             return;
         }
         state.appended_at.push_back(self.now.instant);
-        if let Err(error) = self.cluster.propose(ShardId(shard), state.batch.take()) {
+        let (batch, fence) = (state.batch.take(), std::mem::take(&mut state.fence));
+        if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fence) {
             tracing::info!(shard, %error, "a proposal was not taken");
             (state.leading, state.interrupted) = (false, true);
             self.sequencer.resign(shard);

@@ -60,7 +60,7 @@ use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
 use crate::clock::LocalClock;
-use crate::consensus::Handle;
+use crate::consensus::{Fence, Handle};
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
 pub use hawser_sequencer::{Push, PushOutcome};
@@ -77,6 +77,7 @@ struct Shard {
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
+    fence: Fence,
     /// When the batch's first entry came, and when each batch that is yet to be applied was appended.
     batched_at: Option<Instant>,
     appended_at: VecDeque<Instant>,
@@ -435,7 +436,7 @@ impl Node {
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
                 let state = &mut self.shards[usize::from(shard)];
-                (state.leading, state.interrupted, state.batch) = Default::default();
+                (state.leading, state.interrupted, state.batch, state.fence) = Default::default();
                 self.sequencer.resign(shard);
                 self.name_coordinator(shard);
             }

@@ -66,7 +66,7 @@ use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::message_run::MessageRun;
 use crate::origin::{Now, Origin};
-use crate::output::{Output, Purpose, Ticket};
+use crate::output::{Fence, Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
 use crate::state::{Applied, Snapshot, State, stranger};
@@ -545,6 +545,10 @@ impl Sequencer {
 
     /// Appends to a shard's log, if this node still leads it.
     fn propose(&mut self, shard: ShardId, action: Action) {
+        self.propose_behind(Fence::None, shard, action);
+    }
+
+    fn propose_behind(&mut self, fence: Fence, shard: ShardId, action: Action) {
         let time_ms = self.log_time_ms(shard);
         if let Ok(leadership) = self.leadership(shard) {
             leadership.time_ms = time_ms;
@@ -552,7 +556,7 @@ impl Sequencer {
             let delayed_ms = leadership.delayed_ms.take().max(in_flight);
             leadership.proposed += 1;
             let entry = format::encode(&LogEntry { time_ms, delayed_ms, action });
-            self.out.push_back(Output::Propose { shard, entry });
+            self.out.push_back(Output::Propose { shard, entry, fence });
         }
     }
 

@@ -13,6 +13,7 @@ use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, Purpose, name
 use super::Sequencer;
 use crate::entry::{Action, Alert, Transition};
 use crate::origin::Origin;
+use crate::output::Fence;
 use crate::owner::{Candidate, Owner};
 use crate::scheduler::CommitScheduler;
 use crate::state::stranger;
@@ -177,6 +178,10 @@ impl Sequencer {
         let shard = self.state.layout.group_shard(group);
         let time_ms = self.log_time_ms(shard);
         let time_tag = self.time_tag(shard, time_ms);
+        let fence = match &body {
+            Body::Message(_) => Fence::Confirmation,
+            _ => Fence::None,
+        };
         let tip = &mut self.scheduler(group)?.tip;
         let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };
         let encoded = record.encode_to_vec();
@@ -193,7 +198,7 @@ impl Sequencer {
             }
             (None, transition) => Action::Record(encoded.into(), transition),
         };
-        self.propose(shard, action);
+        self.propose_behind(fence, shard, action);
         Ok(())
     }
 }
