@@ -176,6 +176,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
 - [An account changes in one step](decisions/accounts-change-in-one-step.md)
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
+- [A leap of the clocks waits for the operator](decisions/a-leap-waits-for-the-operator.md)
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
@@ -300,7 +301,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md) (not reached)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md) (not reached)
-- [EE5: A stranger's group stands in for one that no device of hers has seen](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
@@ -339,7 +339,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
 - [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
-- [SE3: After most clocks were ahead, the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
@@ -421,6 +420,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
 - [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
+- [EE5: A name picked a stranger's group](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md)
+- [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
+- [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE6: A blocked person's second addition erased an earlier request](bugs/ee6-a-second-addition-erased-a-request.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
@@ -928,6 +930,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
 - [SE1: A timed-out `resume` cancelled no invitation, and a revoked phone returned](bugs/se1-a-timed-out-resume-cancelled-nothing.md)
 - [SE2: A repeated `resume` did not sign the number of nodes](bugs/se2-a-repeated-resume-signed-no-count.md)
+- [SE3: After most clocks were ahead, messages expired and the cluster's time stayed ahead](bugs/se3-the-clusters-time-stayed-ahead.md)
 - [SE4: With today's `federation.toml`, `resume --not-members` never ended a cold start](bugs/se4-not-members-did-not-end-the-wait.md)
 - [SE5: After a restore, a recovered phone was told that its program is too old](bugs/se5-a-recovered-phone-was-called-too-old.md)
 - [SE6: A restore of `414cbc76`'s backups let a revoked laptop back in](bugs/se6-b1-remained-for-earlier-backups.md)
@@ -1015,6 +1018,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WA2: One damaged entry undid an edit in silence](bugs/wa2-one-damaged-entry-can-undo-an-edit.md)
 - [WA3: A slow double tap on a sheet's last row sends the draft beneath it](bugs/wa3-a-slow-double-tap-on-a-sheets.md)
 - [WA4: A storage limit deleted the last copy of a file, and kept older messages](bugs/wa4-a-storage-limit-deletes-the-last-copy.md)
+- [WF9: Small faults in writing and reading messages](bugs/wf9-small-faults-in-writing-and-reading.md)
+- [WF14: A browser's translator was given the messages](bugs/wf14-a-translator-was-given-the-messages.md)
+- [WF15: Long, transparent and moving pictures were spoilt](bugs/wf15-pictures-were-spoilt.md)
 - [WK1: The limit wiped a whole chat](bugs/wk1-the-limit-wiped-a-whole-chat.md)
 - [WK2: Failed files used up the limit](bugs/wk2-failed-files-used-up-the-limit.md)
 - [WK3: A browser deleted newer messages first](bugs/wk3-a-browser-deleted-newer-messages-first.md)

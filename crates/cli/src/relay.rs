@@ -4,10 +4,11 @@ mod logging;
 pub(crate) mod resets;
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
 use hawser_relay::{Config, Relay, RelayError, divergence};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -33,34 +34,42 @@ pub(crate) struct Args {
     // journal/bugs/r19-the-check-skipped-the-directory-key.md.
     #[arg(long)]
     check: bool,
+    /// Follow any leap of most nodes' clocks without `hawser admin confirm-time`. Only for tests
+    // This lets a test skip days with no operator. It is off because one bad time server could then
+    // expire every message. See journal/decisions/a-leap-waits-for-the-operator.md.
+    #[arg(long, env = "HAWSER_FOLLOW_CLOCK_LEAPS", value_parser = BoolishValueParser::new())]
+    follow_clock_leaps: bool,
 }
 
 pub(crate) fn run(args: Args, json: bool) -> Result<()> {
-    let config = Config::load(&args.config)?;
+    let mut config = Config::load(&args.config)?;
+    config.follows_clock_leaps = args.follow_clock_leaps;
     if args.check {
         let (node, warnings) = (&config.file.name, hawser_relay::check(&config)?);
         warnings.iter().filter(|_| !json).for_each(|warning| eprintln!("Warning: {warning}."));
         let text = format!("{node} can start with {}.", args.config.display());
         return say(json, serde_json::json!({ "node": node, "warnings": warnings }), text);
     }
+    // Once an upgrade has replaced the file, the kernel no longer gives this path.
+    let program = std::env::current_exe()?;
     logging::start(&config.file.log)?;
     let outcome = serve(&config);
     let error = outcome.as_ref().err().and_then(|error| error.downcast_ref());
     if error.is_some_and(divergence::has_diverged) {
-        return start_afresh(&config);
+        return start_afresh(&program, &config);
     }
     logging::finish(outcome.is_err().into());
     outcome
 }
 
 /// Replaces this process with a relay that has an empty disk. It returns only if that fails.
-fn start_afresh(config: &Config) -> Result<()> {
+fn start_afresh(program: &Path, config: &Config) -> Result<()> {
     let moved = divergence::set_data_aside(config).inspect(|place| {
         tracing::error!(moved_to = %place.display(), "rejoining with an empty log and archive");
     });
     logging::finish(1);
     moved.context("this node's history is not the cluster's, so empty its `data_dir`")?;
-    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    let error = Command::new(program).args(std::env::args_os().skip(1)).exec();
     Err(error).context("cannot start the relay again")
 }
 
