@@ -14,7 +14,7 @@ it has lost its majority, it does not know of its successor's removal.
 **A first fix** was a leader lease of 500 ms, which a successor waited out before any removal. It trusted the old leader's clocks. If neither counted a pause, as in a suspended virtual machine, the leader woke with its lease seemingly in force.
 
 **Fix.** A batch with a message waits in memory until [a majority has confirmed](../decisions/a-majority-confirms-each-batch.md) that its leader had no successor when it came
-([`confirmation.rs`](../../crates/cluster/src/replica/confirmation.rs), [`fenced.rs`](../../crates/relay/src/consensus/fenced.rs)). So every message on a disk was made before any successor was elected. An operator's suspension is confirmed in the same way.
+([`confirmation.rs`](../../crates/cluster/src/replica/confirmation.rs), [`reservations.rs`](../../crates/cluster/src/replica/reservations.rs)). So every message on a disk was made before any successor was elected. An operator's suspension is confirmed in the same way.
 
 **Cost.** One more round trip to a majority in every message. The peers' protocol is version 15. A removal no longer waits after a change of leader.
 

@@ -14,7 +14,7 @@ Found by: the simulator, in the test of [N44](n44-a-relay-resumed-with-its-memor
 - It sends no entry on a new connection until a quorum has confirmed it afresh.
 - When a peer shows that the machine was resumed, it cuts off the uncommitted entries that it made as leader, and only then exits. If it was only suspended, that is as if it had never synced them.
 
-N44 has the cases that these miss.
+N44 has the cases that these miss. On an even list [a quorum now confirms every entry](../decisions/a-quorum-confirms-every-entry.md), so they matter only on an odd one.
 
 **Not chosen.** To cut those entries off at every step-down would need no sign from a peer. But it would shorten a running Raft node's log in every ordinary failover, which the library does not provide for.
 

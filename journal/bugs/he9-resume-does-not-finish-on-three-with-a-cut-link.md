@@ -10,7 +10,10 @@ Found by: the independent test of the fixes to relays at `ea4ca490`.
 
 **Fix.** A shard that goes on without a node no longer counts against that node's word that it votes.
 
+**With an empty disk on the third node** there was a second cause. A cold start gave votes only to the two whole disks, which are a majority but had no link, so ballots were repeated for half a minute.
+It now counts only the pledgers that its candidate hears directly, and gives the others their votes if those are too few.
+
 **Not chosen.** `status` could have ignored the figure wherever every shard has a leader. That would have left the metric wrong and `resume` waiting, and would call a cluster sound for a moment after it has lost its majority.
 
-**Tests.** `a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_stopped` fails without the fix.
+**Tests.** `a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_stopped` and `a_cold_start_ends_although_only_an_emptied_node_links_the_others` fail without the fixes.
 [`he9_three_relays_do_not_resume_with_a_link_cut.py`](../../audit/bugs/restores/he9_three_relays_do_not_resume_with_a_link_cut.py) has real relays.

@@ -4,7 +4,7 @@ Bug: N44
 
 Found by: the simulator, during the fix of R21; by whom is not recorded.
 
-Open: If a relay's machine is resumed from a snapshot with its memory and has no `/dev/vmclock0`, acknowledged messages can be lost and a group can fork, above all with an odd number of relays while the largest minority is down; boot from the snapshot's disk instead.
+Open: If a relay's machine is resumed from a snapshot with its memory and has no `/dev/vmclock0`, acknowledged messages can be lost and a group can fork, but only with an odd number of relays, several such machines, or a snapshot from a cold start; boot from the snapshot's disk instead.
 
 **How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back
 with the disk and the memory that it had before them. It then elects the third node, which lacks them.
@@ -75,10 +75,15 @@ What is left is word from outside the machine, which the relay takes where there
 A follower was safe (`an_even_list_outlasts_a_follower_that_is_put_back_with_its_memory`). **A leader was not,** since it needs no quorum to fork its own term. That is [FE1](fe1-a-resumed-leader-forked-its-own-term.md), and with its fix
 `an_even_list_outlasts_a_leader_that_is_put_back_with_its_memory` passes.
 
-**What is left** on an even list is two machines that are put back, or a leader whose clock shows no leap of 4.8 s, and one of these. Only the first has a test, and the others are by reasoning.
+FE1's rules missed a leader whose clock showed no leap, in three cases. On an even list [a quorum now confirms each entry's content before it is logged](../decisions/a-quorum-confirms-every-entry.md), which ends them. Each test failed before that.
 
-- A peer that has not heard it since the snapshot still has the old connection, which closes after 2.4 s of silence. `an_even_list_outlasts_a_leader_that_is_put_back_before_its_connections_have_closed` is expected to fail.
-- No sign shows: the original ran for under two seconds after the snapshot, and no peer that it reaches has kept running since.
-- It is killed, its disk is full, or it follows a leader that has restarted, between logging an entry and being found out.
+| Case | Test: `an_even_list_outlasts_a_leader_that_is_put_back_` and |
+|---|---|
+| A peer that has not heard it since the snapshot still has the old connection. | `before_its_connections_have_closed` |
+| No sign shows: the original ran for a moment, and every peer that the copy reaches has restarted. | `with_no_sign_showing` |
+| Before it is found out, it is killed or follows a leader that has restarted. | `and_killed_before_it_is_found_out`, `and_follows_a_restarted_successor` |
 
-On an odd list the proof's case is left too. A quorum's confirmation of each entry's content before it is logged would end those three, at a round trip for every entry. That was not built.
+**What is left** is the proof's case on an odd list, whose expected failure is named above, and two machines that are put back. By reasoning, so is a snapshot of a cold start's candidate during its ballot:
+that term's first membership is logged unconfirmed, and the copy's could differ from the original's. A list is odd for as long as its voters are, as after one of forty is declared dead.
+
+`relay --check` warns on a virtual machine that lacks the device, unless the cluster is set to resume unaided.

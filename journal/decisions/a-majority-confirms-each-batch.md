@@ -9,6 +9,8 @@
 | Seal each entry with a key of which every node has a share | The one survivor of an entry's majority could not read it. |
 | Ask a majority after the batch has come, as Raft's ReadIndex does | Chosen. It reads no clock, so the lease and a new leader's wait of 650 ms before a removal are gone. |
 
+That round now [covers the batch's content too, and on an even list every entry](a-quorum-confirms-every-entry.md).
+
 **Cost.** Every message takes one more round trip to a majority, which is 70 ms or more for Harborline. Each batch adds a small frame each way between its leader and half of the nodes.
 
 **On a full link** the questions queue behind earlier batches, so the answers come in bursts. Batches that left in those bursts let the link idle in between.

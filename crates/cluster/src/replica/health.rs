@@ -59,11 +59,14 @@ impl Freshness {
 }
 
 impl Replica {
-    /// Whether this replica has its node's only vote, and was level with a leader after `since`.
+    /// Whether this replica has its node's only vote, and was level with a leader after `since`. A new
+    /// node's does not count while the voters are joint, as the old ones cannot yet be lost.
     pub(crate) fn is_current(&self, since: Option<Instant>) -> bool {
         let id = self.id();
         let sole = self.membership.replicas().all(|other| other == id || other.node() != id.node());
-        sole && self.membership.voters.contains(&id) && self.freshness.as_of > since
+        let votes =
+            self.membership.voters.contains(&id) && self.membership.established().contains(&id);
+        sole && votes && self.freshness.as_of > since
     }
 
     /// Whether it has applied all that was committed at some moment after `since`.
