@@ -62,6 +62,9 @@ fn put_back(case: Case) {
         // The disk's jobs are not copied, so none may be in flight.
         world.load = None;
         world.run(ms(400));
+        while world.cluster(NodeId(0)).uncommitted_bytes(ShardId(0)) > 0 {
+            world.run(ms(100));
+        }
         assert_eq!(world.leader(0), Some(NodeId(0)));
     }
     let [mut world, mut snapshot] = twins;
