@@ -35,6 +35,8 @@ pub enum Wait {
     /// A majority of the nodes has yet to say that no member is revoked. They are asked on joining,
     /// and then once a day.
     MemberCheck,
+    /// Members have new devices, which this one is adding so that they can read it.
+    Seating,
     /// The next admin has yet to be named, which decides whether this device may post.
     Succession,
     /// The device was restored, or may have been, so it changes its key before it uses any.
@@ -72,6 +74,7 @@ impl Wait {
             Self::NoKeys => ("no_keys", "for this group's keys"),
             Self::Backlog => ("backlog", "until this device has caught up"),
             Self::MemberCheck => ("member_check", "until the relays say that no member is revoked"),
+            Self::Seating => ("seating", "until members' new devices are added"),
             Self::Succession => ("succession", "until the next admin is named"),
             Self::KeyUpdate => ("key_update", "until this device has changed its key"),
             Self::Upload => ("upload", "for a file to upload"),
