@@ -111,6 +111,10 @@ impl Replica {
         self.leadership.as_ref().map(|leadership| leadership.phase)
     }
 
+    pub(super) fn is_handing_over(&self) -> bool {
+        matches!(self.phase(), Some(Phase::Transferring(_)))
+    }
+
     /// Tells the application if this opens or closes the leader.
     pub(super) fn set_phase(&mut self, phase: Phase, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };

@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 use raft::eraftpb::{Entry, EntryType};
 
 use super::Replica;
-use super::leader::{Leadership, Phase};
 use crate::context::Context;
 use crate::payload::{Leader, PayloadId};
 use crate::promise::Prefix;
@@ -91,12 +90,10 @@ impl Replica {
     /// When the oldest reservation may be logged, if it is confirmed. On a full link the answers come
     /// in bursts, and if the entries left so too, the link would idle in between.
     pub(crate) fn reservation_due(&self, context: &Context) -> Option<Instant> {
-        let Leadership { reservations, phase, .. } = self.leadership.as_ref()?;
+        let reservations = &self.leadership.as_ref()?.reservations;
         let &Reservation { prefix, needs_quorum, came, .. } = reservations.waiting.front()?;
         // An heir whose log is shorter than others' would lose its election.
-        if matches!(phase, Phase::Transferring(_))
-            || needs_quorum && !self.is_entry_confirmed(prefix.index)
-        {
+        if self.is_handing_over() || needs_quorum && !self.is_entry_confirmed(prefix.index) {
             return None;
         }
         let last = reservations.last.filter(|_| context.egress.is_paced(came));
@@ -107,21 +104,21 @@ impl Replica {
     /// large payload is sent ahead.
     pub(crate) fn log_confirmed(&mut self, context: &mut Context) {
         while self.reservation_due(context).is_some_and(|due| due <= context.now)
-            && let Some(Leadership { reservations, followers, dissemination, new_links, .. }) =
-                &mut self.leadership
-            && let Some(Reservation { entry, came, .. }) = reservations.waiting.pop_front()
+            && let Some(leadership) = &mut self.leadership
+            && let Some(Reservation { entry, came, .. }) =
+                leadership.reservations.waiting.pop_front()
         {
-            reservations.last = Some((came, context.now));
+            leadership.reservations.last = Some((came, context.now));
             let payload = (entry.entry_type == EntryType::EntryNormal).then(|| entry.data.clone());
             let leader = Leader { id: self.node.id(), term: self.node.term() };
             let id = PayloadId { leader, index: self.node.append(entry) };
             self.dirty = true;
             let keeps_up = |node, context: &Context| {
-                followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
-                    && !new_links.contains_key(&node)
+                leadership.followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
+                    && !leadership.new_links.contains_key(&node)
             };
             if let Some(data) = payload {
-                dissemination.send(self.shard, id, &data, keeps_up, context);
+                leadership.dissemination.send(self.shard, id, &data, keeps_up, context);
             }
         }
     }
