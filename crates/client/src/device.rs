@@ -6,6 +6,7 @@ mod backlogs;
 mod blocking;
 mod chunks;
 mod commands;
+mod cursors;
 mod files;
 mod frame_queue;
 mod lookups;
@@ -85,6 +86,7 @@ pub struct Device {
     directory: Directory,
     downloads: Downloads,
     inbox: Inbox,
+    next_offers: Option<cursors::NextOffers>,
     isolation: Isolation,
     push: PushReporter,
     /// The groups that the current call has changed.
@@ -206,6 +208,7 @@ impl Device {
             directory: Directory::default(),
             downloads: Downloads::default(),
             inbox: Inbox::default(),
+            next_offers: None,
             isolation: Isolation::default(),
             push: PushReporter::default(),
             stirred: Vec::new(),

@@ -14,6 +14,7 @@ use crate::intents::strict;
 use crate::world::World;
 
 mod abuse;
+mod late_suppliers;
 
 const PAYLOAD: u8 = 1;
 const WANT: u8 = 4;
@@ -59,15 +60,8 @@ impl Impostor {
 
     fn post(&mut self, world: &mut World, purpose: Purpose, kind: u8, body: &impl Serialize) {
         let id = world.id(self.phone);
-        let mut sequence = 0;
-        for record in world.relay.records(self.group) {
-            match record.body {
-                Some(Body::Message(it)) if it.sender == id => sequence = it.sequence,
-                Some(Body::Commit(it)) if it.added.contains(&id) => sequence = 0,
-                _ => {}
-            }
-        }
-        let data = purpose.mark(tagged_data(sequence + 1, 0, id));
+        let sequence = world.relay.host.sequencer.next_sequence(id, self.group).unwrap();
+        let data = purpose.mark(tagged_data(sequence, 0, id));
         let plaintext = [vec![kind], postcard::to_stdvec(body).unwrap()].concat();
         let ciphertext = self.keys.encrypt(&plaintext, &data, Padding::None, &mut world.rng);
         inject(
@@ -88,6 +82,12 @@ impl Impostor {
     }
 
     fn ask_as(&mut self, world: &mut World, model: &Want) -> Vec<u64> {
+        let shares = self.shares(world, model).into_iter();
+        let epochs = shares.map(|(Share::Masked(epoch, _) | Share::Sealed(epoch, _))| epoch);
+        BTreeSet::from_iter(epochs).into_iter().collect()
+    }
+
+    fn shares(&mut self, world: &mut World, model: &Want) -> Vec<Share> {
         let (private, key) = epoch_recovery::key_pair(&mut world.rng);
         // It claims to have the link before each, or it would be given only what follows from a seal.
         for first in [0, 1] {
@@ -97,9 +97,7 @@ impl Impostor {
         let answers = overheard::<Answer>(world, self.group, self.keys.clone(), ANSWER);
         let opened =
             answers.iter().filter_map(|it| epoch_recovery::open_answer(&private, &it.sealed));
-        let shares = opened.flat_map(|it| postcard::from_bytes::<Vec<Share>>(&it).unwrap());
-        let epochs = shares.map(|(Share::Masked(epoch, _) | Share::Sealed(epoch, _))| epoch);
-        BTreeSet::from_iter(epochs).into_iter().collect()
+        opened.flat_map(|it| postcard::from_bytes::<Vec<Share>>(&it).unwrap()).collect()
     }
 }
 
