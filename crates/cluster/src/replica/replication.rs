@@ -12,6 +12,7 @@ use raft::ProgressState;
 
 use super::Replica;
 use super::adapter::{HeartbeatResponseFields, RaftNode};
+use super::confirmation::Confirmations;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -36,8 +37,7 @@ pub(super) struct Follower {
     /// Its own word, since its acknowledgements may be late only for a slow disk or a full way out.
     is_lagging: bool,
     is_far_behind: bool,
-    /// The latest round of confirmation that it has answered.
-    pub(super) round: u64,
+    pub(super) confirmations: Confirmations,
     /// Where the log ended when the follower last caught up, and when that was.
     goal: (u64, Duration),
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
@@ -60,7 +60,7 @@ impl Follower {
             told_end: 0,
             is_lagging: false,
             is_far_behind: false,
-            round: 0,
+            confirmations: Confirmations::default(),
             goal,
             keeping_up: false,
             caught_up: false,

@@ -151,28 +151,18 @@ impl Handle {
         self.has_news |= self.view.shards[usize::from(shard.0)].lacks_credit;
     }
 
-    /// Has an entry appended, unless the leadership has ended by then. It may pass batches that
-    /// [wait for a majority](Self::propose_fenced).
+    /// Has an entry appended, unless the leadership has ended by then. Of those that one leadership
+    /// proposes, the log gets a prefix.
     pub fn propose(&mut self, shard: ShardId, entry: Bytes) -> Result<(), ProposeError> {
-        self.queue_proposal(shard, entry, None)
+        self.propose_fenced(shard, entry, Fence::None)
     }
 
-    /// Has a batch appended once its fence allows. Of those that one leadership proposes in this
-    /// way, the log gets a prefix.
+    /// The same, once its fence allows.
     pub fn propose_fenced(
         &mut self,
         shard: ShardId,
-        batch: Bytes,
-        fence: Fence,
-    ) -> Result<(), ProposeError> {
-        self.queue_proposal(shard, batch, Some(fence))
-    }
-
-    fn queue_proposal(
-        &mut self,
-        shard: ShardId,
         entry: Bytes,
-        fence: Option<Fence>,
+        fence: Fence,
     ) -> Result<(), ProposeError> {
         let leadership = self.leadership(shard).ok_or(ProposeError::NotLeading)?;
         let uncommitted_bytes = match entry.len() {
