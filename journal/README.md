@@ -171,6 +171,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Only the fixes of the unreleased work were kept](decisions/the-unreleased-work.md)
 - [A change of phones loses neither a group nor queued work](decisions/changing-phones.md)
 - [A succession under 0.1.0's rule waits for every member's upgrade](decisions/a-succession-waits-for-every-upgrade.md)
+- [The relays do not defer a succession](decisions/the-relays-do-not-defer.md)
 - [Whatever connects reads every group's overdue records before it ends](decisions/every-connection-pays-the-oldest-debt.md)
 - [Only what can be seen counts, and a double tap acts once](decisions/only-what-is-seen-counts.md)
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
@@ -304,16 +305,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
-- [GE2: A deferred succession can pass over the named successor](bugs/ge2-a-deferred-succession-passes-over-the-heir.md) (tried)
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md) (not reached)
 - [JE2: A device whose fast clock was corrected accuses honest relays](bugs/je2-a-corrected-clock-accuses-the-relays.md) (tried)
 - [JE4: Members who returned after 30 days could not supply delayed messages](bugs/je4-a-late-supplier-wiped-its-escrow.md) (tried)
 - [JE5: A removal that is learnt after 30 days has too early an epoch](bugs/je5-an-old-removal-has-the-wrong-epoch.md) (not reached)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
-- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
@@ -338,7 +336,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
-- [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
@@ -489,6 +486,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
+- [GE2: A deferred succession could pass over the named successor](bugs/ge2-a-deferred-succession-passes-over-the-heir.md)
 - [GE5, GE3: A member forgot a true revocation after a restore](bugs/ge5-a-member-forgot-a-true-revocation.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
@@ -515,6 +513,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [HD1, HD3: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
+- [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md)
 - [HD4: A relay that devices cannot reach stops all evictions](bugs/hd4-an-unreachable-relay-stops-evictions.md)
 - [HE1, HE4, HE6: SE3's fix revived a revoked phone, and dropped edits](bugs/he1-slowing-the-time-broke-three-things.md)
 - [HE2, HE8: A voiding of invitations could have the wrong date](bugs/he2-a-voiding-had-the-wrong-date.md)
@@ -574,6 +573,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K15: Members who connected only briefly never seated a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md)
 - [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
+- [K19: A group that 0.1.0 opened to removals could lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md)
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
@@ -925,6 +925,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SC8: After an even split, shards could keep different histories](bugs/sc8-shards-could-keep-different-histories.md)
 - [SD1: A large addition left its Welcomes with no tree](bugs/sd1-a-large-addition-had-no-lasting-tree.md)
 - [SD2: Deaths that are declared in a cold start stop revocations](bugs/sd2-deaths-in-a-cold-start-stop-revocations.md)
+- [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md)
 - [SD5: After a restore from before growth, the authority's count helps for a day only](bugs/sd5-a-count-helped-for-a-day.md)
 - [SD6: `hawser size` left out held history and key history](bugs/sd6-size-left-out-held-history.md)
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)

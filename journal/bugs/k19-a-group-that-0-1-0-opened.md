@@ -1,10 +1,8 @@
-# A group that 0.1.0 opened to removals can lose its last admin
+# A group that 0.1.0 opened to removals could lose its last admin
 
 Bug: K19
 
 Found by: the review of the project's own records at `414cbc76`.
-
-Open: If a group that 0.1.0 opened to removals loses its last admin while some members run an earlier release, anyone may post there until all have upgraded, and for good if no member that read the change on this release stays.
 
 **How it showed.** A group in which release 0.1.0 let anyone remove, and only admins post, after the upgrade. HAWSER_OLD is the folder of that release's programs.
 
@@ -14,9 +12,9 @@ Open: If a group that 0.1.0 opened to removals loses its last admin while some m
 Members still accept a commit under the old rule, so no verdict on an old log changes, and no mark in the commit is needed. The relay takes no more of those, but for a removal that it had accepted before the upgrade.
 
 That commit stopped devices of earlier releases ([HC5](hc5-k19s-commit-stops-older-devices.md)), so while the group has any, the succession [is deferred](../decisions/a-succession-waits-for-every-upgrade.md).
-Only a member that saw the deferral can end it. The others cannot tell the group from one that was founded without admins, and would have to take a relay's word.
+Anyone could post meanwhile, and for good if no member that saw the deferral stayed. Now [the relays keep the rule on posts](../decisions/the-relays-do-not-defer.md), and any member can ask for the succession with `policy --promote`.
 
 **Cost.** A member and a captured relay together can still use the old rule, until an admin sets it again.
 
 **Tests.** `where_an_earlier_release_let_anyone_remove_the_last_admin_is_spared_and_succeeded`. `where_anyone_may_remove_nobody_becomes_an_admin_by_removing_the_last` now expects that removal to be refused.
-`the_successor_is_named_although_no_upgraded_member_that_saw_the_admin_go_is_left` is expected to fail.
+`the_successor_is_named_although_no_upgraded_member_that_saw_the_admin_go_is_left` was the expected failure, and now has a member ask. `while_the_succession_waits_only_the_heir_posts_where_only_admins_did` covers the posts.

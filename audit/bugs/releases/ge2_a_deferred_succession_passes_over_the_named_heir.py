@@ -1,7 +1,7 @@
 """GE2: a deferred succession goes to somebody other than the successor whom the operator named. Needs HAWSER_OLD and HAWSER_PREVIOUS."""
 import time
 
-from kit import Phone, expect, main, note
+from kit import Phone, expect, main
 from shared.remote import NEW, OLD, PREVIOUS, group_of, start, stop, use, world_on
 
 
@@ -36,7 +36,12 @@ def new_phone(make):
 
 def ousted(make):
     world, group, bo, cy = scene(make)
-    note(bo.run("remove", group, "cy")), bo.online()
+    for words in ("remove", group, "cy"), ("send", group, "from a member"):
+        answer = bo.run(*words)
+        expect("D117", f"a plain member's {words[0]} is refused", answer.code == 3, answer)
+    cy.say(group, "from the heir, on the earlier release")
+    cy.command[0] = NEW
+    bo.online(), cy.must("status")
     check("D117 D222", "two days later a plain member asks to remove her", bo, group)
 
 

@@ -1,8 +1,10 @@
-"""HD2 (Q155, P11): after an upgrade nothing expires for 31 days, so disks of the size that either release advised fill, and messages stop."""
+"""HD2, SD4 (Q155, P11): after an upgrade nothing expires for 31 days, so it refuses disks of the size that either release advised. With the room that it asks for, all goes on."""
 
+import os
+import re
 import time
 
-from kit import expect, main, note
+from kit import call, expect, main, note
 from shared.remote import NEW, OLD, PREVIOUS, reboot, start, stop, use, wait_for_operator, world_on
 
 wait_for_operator()
@@ -22,6 +24,12 @@ def story(make, program, is_upgraded):
     for day in 0, 8, 16, 24, 32, 40, 48, 56, 62:
         world.skip_to(day, rest=2)
         if day == 32 and is_upgraded:
+            for node in world.nodes:
+                check = call([NEW, "relay", "--check", "--config", node.folder / "relay.toml"], os.environ)
+                sizes = re.search(r"about (\d+) MiB more, but the disk has room for (\d+) MiB", check.error)
+                expect("Q155", "the upgrade is refused for want of room", check.code != 0 and sizes, check.error)
+                # A margin for files, of an eighth of the disk, comes on top.
+                world.leave_free(node.data, (64 + 400 // 8 + int(sizes[1]) + 1) << 20)
             stop(*world.nodes), reboot(), use(world, NEW, world.nodes, world.phones), start(*world.nodes)
             world.order("resume", "--keep-invitations"), world.order("wait")
             note(world.status())

@@ -34,6 +34,16 @@ pub fn is_accepted_in(group: &PublicGroup, besides: &[DeviceId]) -> bool {
     group.members().all(|it| is_accepted_by(it) || besides.binary_search(&it.id().into()).is_ok())
 }
 
+/// Who succeeds late: the first of those whom a closure has `named` who has a place, or else the
+/// person of longest standing. It takes O(n).
+pub fn heir(group: &PublicGroup, named: &[AccountId]) -> Option<AccountId> {
+    // The last older leaf may have been the named successor's own, which a recovery has just ended.
+    let roll = Roll::of(group);
+    let seated = roll.successor(named, &[]);
+    let awaited = named.iter().copied().find(|it| roll.contains(*it));
+    seated.filter(|it| named.contains(it)).or(awaited).or(seated)
+}
+
 impl Policy {
     /// The [`CAPABILITY`], if a succession could come to wait for this person's leaves to list it.
     pub fn capability_for(&self, person: AccountId) -> Option<u16> {
@@ -45,6 +55,11 @@ impl Policy {
         self.admins.iter().any(|admin| Roll::of(group).contains(*admin))
     }
 
+    /// Whether it is as a deferral leaves it. A group can also be founded so.
+    pub fn may_await_successor_in(&self, group: &PublicGroup) -> bool {
+        self.remove() == Who::Anyone && !self.has_admin_in(group)
+    }
+
     /// The policy of a [late](Succession::Late) succession, if the group can have one now. The last
     /// admin's `closure` may name the successor. Its signature is not checked. The deferral let
     /// anyone post, and `post` is the rule from before.
@@ -54,17 +69,13 @@ impl Policy {
         closure: Option<&Revocation>,
         post: Who,
     ) -> Option<Self> {
-        if self.remove() != Who::Anyone || self.has_admin_in(group) || !is_accepted_in(group, &[]) {
+        if !self.may_await_successor_in(group) || !is_accepted_in(group, &[]) {
             return None;
         }
         let named = Vec::from_iter(closure.into_iter().flat_map(Revocation::successors));
         let mut next = Self { remove: Who::AnyoneSparingAdmins.into(), ..self.clone() };
         next.set_post(post);
-        // The last older leaf may have been the named successor's own, which a recovery has just ended.
-        let (roll, is_named) = (Roll::of(group), |it: &AccountId| named.contains(it));
-        let seated = roll.successor(&named, &[]);
-        let awaited = named.iter().copied().find(|it| roll.contains(*it));
-        next.admins.push(seated.filter(is_named).or(awaited).or(seated)?);
+        next.admins.push(heir(group, &named)?);
         Some(next)
     }
 }

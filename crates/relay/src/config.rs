@@ -158,6 +158,10 @@ table!(Archive, "The `[archive]` table.":
 
 table!(Disk, "The `[disk]` table.":
     reserve_mib: u32 = 0,
+    // This lets a relay upgrade a disk that lacks room for the history that the upgrade holds. It is
+    // off because files and then messages may wait for weeks. Turn it on if you will add room in time.
+    // See journal/bugs/sd4-an-upgrade-held-no-paused-request.md.
+    upgrade_without_room: bool = false,
 );
 
 table!(Web, "The `[web]` table.":
@@ -236,6 +240,11 @@ impl Config {
     /// The directory for the cluster's logs.
     pub fn log_dir(&self) -> PathBuf {
         self.file.data_dir.join("log")
+    }
+
+    /// The disk's reserve, unless it is left to the default.
+    pub(crate) fn reserve_bytes(&self) -> Option<u64> {
+        Some(u64::from(self.file.disk.reserve_mib) << 20).filter(|it| *it > 0)
     }
 
     pub(crate) fn learned_nodes(&self) -> LearnedNodes {

@@ -79,6 +79,14 @@ pub(crate) fn is_recorded(data_dir: &Path) -> bool {
     data_dir.join(FILE).exists()
 }
 
+/// Whether a directory's history, if it has any, is all from a release that logged no holds.
+pub(crate) fn predates_holds(data_dir: &Path) -> bool {
+    let version = recorded(data_dir).ok().flatten().and_then(|line| {
+        line.split(", ").find_map(|it| it.strip_prefix("sequencer ")?.parse::<u8>().ok())
+    });
+    version.map_or(!is_recorded(data_dir), |it| it <= hawser_sequencer::LAST_FORMAT_WITHOUT_HOLDS)
+}
+
 fn recorded(data_dir: &Path) -> io::Result<Option<String>> {
     let bytes = match fs::read(data_dir.join(FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),

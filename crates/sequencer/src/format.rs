@@ -22,6 +22,8 @@ pub(crate) const V13: u8 = 13;
 pub(crate) const V12: u8 = 12;
 /// The last version whose commits and Welcomes expire along with messages.
 pub(crate) const V11: u8 = 11;
+/// An upgrade from this version or an earlier one holds all history for another period.
+pub const LAST_WITHOUT_HOLDS: u8 = V11;
 /// The version that brought push and the roll.
 pub(crate) const V10: u8 = 10;
 /// The version that release 0.1.0 wrote.

@@ -48,7 +48,9 @@ mod undone;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};
 pub use decree::{Decree, Decrees};
-pub use format::{Unreadable, VERSION as FORMAT_VERSION};
+pub use format::{
+    LAST_WITHOUT_HOLDS as LAST_FORMAT_WITHOUT_HOLDS, Unreadable, VERSION as FORMAT_VERSION,
+};
 pub use history::Stream;
 pub use job::{DirectoryKeys, Done, Job};
 pub use layout::{Layout, Route, ShardId};

@@ -63,6 +63,14 @@ impl FileDisk {
         is_marked(root).map(drop)
     }
 
+    /// The size of a directory's fragments, and the state of its disk. It changes nothing, but visits
+    /// every file. The reserve is the default, unless one is given.
+    pub fn survey(root: &Path, reserve_bytes: Option<u64>) -> Option<(u64, DiskSpace)> {
+        let space = measure(root, reserve_bytes)?;
+        let cache_bytes = bytes_under(&root.join("kept"));
+        Some((bytes_under(&root.join("fragments")), DiskSpace { cache_bytes, ..space }))
+    }
+
     /// Sets [`DiskSpace::reserve_bytes`], in place of the default.
     pub fn set_reserve(&mut self, bytes: u64) {
         self.reserve_bytes = Some(bytes);
@@ -189,19 +197,31 @@ impl Disk for FileDisk {
     }
 
     fn space(&self) -> Option<DiskSpace> {
-        let stats = rustix::fs::statvfs(&self.root).ok().filter(|stats| stats.f_blocks > 0)?;
-        let capacity_bytes = stats.f_blocks * stats.f_frsize;
-        // Inodes may run out first. Their free share then counts as the disk's.
-        let by_inodes =
-            capacity_bytes.checked_div(stats.f_files).map(|bytes| bytes * stats.f_favail);
-        let by_blocks = stats.f_bavail * stats.f_frsize;
-        Some(DiskSpace {
-            capacity_bytes,
-            free_bytes: by_blocks.min(by_inodes.unwrap_or(u64::MAX)),
-            reserve_bytes: self.reserve_bytes.unwrap_or(DiskSpace::default_reserve(capacity_bytes)),
-            ..DiskSpace::default()
-        })
+        measure(&self.root, self.reserve_bytes)
     }
+}
+
+fn measure(root: &Path, reserve_bytes: Option<u64>) -> Option<DiskSpace> {
+    let stats = rustix::fs::statvfs(root).ok().filter(|stats| stats.f_blocks > 0)?;
+    let capacity_bytes = stats.f_blocks * stats.f_frsize;
+    // Inodes may run out first. Their free share then counts as the disk's.
+    let by_inodes = capacity_bytes.checked_div(stats.f_files).map(|bytes| bytes * stats.f_favail);
+    let by_blocks = stats.f_bavail * stats.f_frsize;
+    Some(DiskSpace {
+        capacity_bytes,
+        free_bytes: by_blocks.min(by_inodes.unwrap_or(u64::MAX)),
+        reserve_bytes: reserve_bytes.unwrap_or(DiskSpace::default_reserve(capacity_bytes)),
+        ..DiskSpace::default()
+    })
+}
+
+/// The size of all the files under a folder. One that goes meanwhile counts for nothing.
+fn bytes_under(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(it) if it.is_dir() => bytes_under(&entry.path()),
+        it => it.map_or(0, |it| it.len()),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
 }
 
 /// Whether a directory has a sound marker. One of another version is an error.

@@ -4,6 +4,7 @@
 
 mod people;
 mod requests;
+mod room;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;

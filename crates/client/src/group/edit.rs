@@ -57,6 +57,14 @@ impl Edit {
         Revocation::decode(closure.as_deref()?).ok()
     }
 
+    /// Whether it only asks to give an admin to a group that may have been left without by a deferred
+    /// succession. Any member may. The relays know whether it was, and who may post.
+    pub(super) fn asks_for_successor(&self, roster: &Roster) -> bool {
+        matches!(self, Self::Parts { rules: [None, None, _], promote, demote }
+            if promote.len() == 1 && demote.is_empty())
+            && roster.policy().may_await_successor_in(roster.public())
+    }
+
     /// Whether the group is as requested.
     pub(super) fn holds_in(&self, roster: &Roster) -> bool {
         match self {
@@ -96,6 +104,10 @@ impl Edit {
                     post,
                 );
                 return next.ok_or_else(|| Reason::Forbidden.because("a member would refuse that"));
+            }
+            Self::Parts { rules: [.., post], promote, .. } if self.asks_for_successor(roster) => {
+                let post = post.and_then(|it| Who::try_from(it).ok());
+                return with_successor(roster, promote, post.unwrap_or(Who::Anyone));
             }
             Self::Parts { rules, promote, demote } => (rules, promote, demote),
         };
@@ -186,4 +198,17 @@ fn admins(roster: &Roster) -> BTreeSet<String> {
         .filter(|it| roster.policy().is_admin(it.account))
         .map(|it| it.person)
         .collect()
+}
+
+/// The policy of a late succession with no closure, if that would promote this person.
+fn with_successor(roster: &Roster, person: &HandleSet, post: Who) -> Result<Policy, Denial> {
+    let forbidden = |why| Reason::Forbidden.because(why);
+    let next = roster.policy().with_late_successor(roster.public(), None, post);
+    let next = next.ok_or_else(|| forbidden("every member must be upgraded first".into()))?;
+    match roster.everyone().find(|it| next.is_admin(it.account)).map(|it| it.person) {
+        Some(heir) if !person.contains(&heir) => Err(forbidden(format!(
+            "only {heir}, who has been a member for longest, can succeed the last admin"
+        ))),
+        _ => Ok(next),
+    }
 }

@@ -536,7 +536,7 @@ impl Pending {
             aim if aim.is_rename() && !roster.may_rename(cx.device.id) => {
                 refused("only admins may rename the group")
             }
-            aim if aim.is_for_admins() && !policy.is_admin(me) => {
+            aim if aim.is_for_admins(roster) && !policy.is_admin(me) => {
                 refused("only admins may change the policy")
             }
             Aim::Policy(edit) => match edit.apply(roster, departing) {

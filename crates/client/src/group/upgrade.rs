@@ -1,12 +1,13 @@
 //! What a device does about the state in which an earlier release left a group.
 
-use hawser_protocol::wire::{Message, Revocation, Warrants, Who};
-use hawser_protocol::{DeviceId, succession};
+use hawser_protocol::wire::{Message, Reason, Revocation, Warrants, Who};
+use hawser_protocol::{Denial, DeviceId, succession};
 
 use super::Group;
 use super::edit::{Deferred, Edit};
 use super::intents::Aim;
 use crate::context::Scope;
+use crate::event::Failure;
 use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 
@@ -65,6 +66,17 @@ impl Group {
                 (Aim::Policy(Edit::Successor(deferred)), self.position_of(false, cx));
             self.intents.push(aim, asked, self.outbox.counters.last_id, cx);
         }
+    }
+
+    /// Whether the relays may know of an heir, and of a rule on posts, that the policy does not show.
+    pub(super) fn may_await_successor(&self) -> bool {
+        self.roster().is_some_and(|it| it.policy().may_await_successor_in(it.public()))
+    }
+
+    /// The relays have refused a message by that rule. They would refuse a blank in its place too.
+    pub(super) fn refuse_posts(&mut self, denial: Denial, cx: &mut Scope) {
+        let failure = Failure::Refused(Reason::Forbidden.because(denial.detail));
+        self.outbox.fail_messages(&failure, cx);
     }
 
     /// Whether a deferred succession may be waiting for this device's leaf to show that it has been

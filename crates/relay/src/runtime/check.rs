@@ -13,7 +13,7 @@ use rustls::pki_types::UnixTime;
 
 use super::devices::Site;
 use super::error::RelayError;
-use super::space::is_too_full_to_start;
+use super::space::{check_room_to_upgrade, is_too_full_to_start};
 use super::tls::Certificate;
 use crate::admin::Status;
 use crate::config::Config;
@@ -52,6 +52,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     check_folders(config)?;
     formats::check(&file.data_dir)
         .and_then(|()| FileDisk::check(&archive))
+        .and_then(|()| check_room_to_upgrade(config))
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
     // A start opens none of the archive's fragments, which are too many to look at.
     check_contents(&archive, 1)?;

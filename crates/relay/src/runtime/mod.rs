@@ -118,15 +118,17 @@ impl Relay {
             formats: formats::for_peers(),
         };
         check::check_folders(&config)?;
-        formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
+        formats::check(data_dir)
+            .and_then(|()| space::check_room_to_upgrade(&config))
+            .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
         driver.also_dial(config.learned_nodes().load().iter().map(Into::into));
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
-        if config.file.disk.reserve_mib > 0 {
-            disk.set_reserve(u64::from(config.file.disk.reserve_mib) << 20);
+        if let Some(bytes) = config.reserve_bytes() {
+            disk.set_reserve(bytes);
         }
         for place in Driver::diverged_places(&config.log_dir()) {
             disk.share_with(place.join("archive"));

@@ -8,6 +8,8 @@ use std::time::Duration;
 use hawser_archive::{Disk, DiskSpace, Durability, FileDisk};
 
 use super::shared::{NodeMail, Shared};
+use crate::config::Config;
+use crate::formats;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
@@ -68,4 +70,26 @@ fn try_writes(disk: &FileDisk, trials: &Weak<Trials>) {
 pub(super) fn is_too_full_to_start(data_dir: &Path) -> bool {
     let nearest = data_dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok());
     nearest.is_some_and(|it| it.f_blocks > 0 && it.f_bavail * it.f_frsize < START_BYTES)
+}
+
+/// Refuses a disk that the upgrade's hold would fill. Nothing expires for 31 days, and freeing takes
+/// one more, so at a steady rate 30 days of history grow by 32.
+pub(super) fn check_room_to_upgrade(config: &Config) -> std::io::Result<()> {
+    let data_dir = &config.file.data_dir;
+    if config.file.disk.upgrade_without_room || !formats::predates_holds(data_dir) {
+        return Ok(());
+    }
+    let survey = FileDisk::survey(&data_dir.join("archive"), config.reserve_bytes());
+    let Some((history_bytes, space)) = survey else { return Ok(()) };
+    let (growth_bytes, room_bytes) = (history_bytes * 32 / 30, space.file_room_bytes());
+    if growth_bytes <= room_bytes {
+        return Ok(());
+    }
+    Err(std::io::Error::other(format!(
+        "this upgrade keeps all history for another retention period, which takes about {} MiB more, \
+         but the disk has room for {} MiB. Nothing has been converted. Make room, or set \
+         `disk.upgrade_without_room = true` and accept that files, and then messages, may have to wait",
+        growth_bytes.div_ceil(1 << 20),
+        room_bytes >> 20
+    )))
 }

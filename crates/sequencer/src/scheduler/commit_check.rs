@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::rules::Change;
-use hawser_protocol::succession::Succession;
-use hawser_protocol::wire::{Policy, Reason, Who};
+use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::removals::{Removals, voids_departure};
@@ -14,17 +13,6 @@ use crate::turn_terms::{ForeignAdd, TurnTerms};
 
 /// After so many turns, it may be that no member believes a logged Removal.
 const DOUBTED_TURNS: u32 = 3;
-
-/// The relays' copy of the policy that a commit sets. If the succession is deferred, it has the
-/// successor's rule already. That allows the same while there is no admin, and is all that tells the
-/// group from one that was meant to have none.
-pub(crate) fn logged_policy(change: &Change) -> Option<Policy> {
-    let mut policy = change.policy.clone()?;
-    if change.succession == Some(Succession::Deferred) {
-        policy.set_remove(Who::AnyoneSparingAdmins);
-    }
-    Some(policy)
-}
 
 pub(crate) struct CommitCheck<'a> {
     pub(super) tip: &'a Group,
@@ -96,43 +84,7 @@ impl CommitCheck<'_> {
                 return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));
             }
         }
-        self.check_admins(change)?;
         self.check_roll(change, turn_terms)
-    }
-
-    /// Holds a new commit to the rule that [spares admins](hawser_protocol::wire::Policy::sparing_admins).
-    /// A removal that was accepted under the old rule still stands.
-    fn check_admins(&self, change: &Change) -> Result<(), Denial> {
-        let policy = &self.tip.policy;
-        if policy.remove() != Who::Anyone {
-            return Ok(());
-        }
-        if change.succession == Some(Succession::Omitted) {
-            return Err(Reason::Invalid.because("the last admin needs a successor"));
-        }
-        // After a deferral, `logged_policy` has given the relays another rule.
-        if change.succession == Some(Succession::Late) {
-            return Err(Reason::Forbidden.because("this group awaits no successor"));
-        }
-        let is_admin = |it: &DeviceId| self.state.person(*it).is_some_and(|it| policy.is_admin(it));
-        let is_unasked = |it: &DeviceId| !self.removals.is_going(*it, self.tip);
-        let is_ousted = |it: &AccountId| {
-            policy.is_admin(*it)
-                && change.roll.decisive.iter().any(|(asker, signature)| {
-                    let mut accepted = self.removals.accepted(self.tip);
-                    !is_admin(asker) && accepted.all(|it| it.signature != *signature)
-                })
-        };
-        if !is_admin(&change.committer)
-            && change.removed.iter().any(|it| is_admin(it) && is_unasked(it))
-        {
-            return Err(Reason::Forbidden.because("only admins may remove an admin"));
-        }
-        // Not final: that Removal may name somebody else, and will then be accepted.
-        if change.roll.struck.iter().any(is_ousted) {
-            return Err(Reason::Halted.because("ask for that removal first"));
-        }
-        Ok(())
     }
 
     /// Nobody whose removal has been accepted keeps a place, or gets a new device into it.

@@ -21,6 +21,7 @@ mod reseat_packages;
 mod search;
 mod seatings;
 mod starved_senders;
+pub(crate) mod succession;
 mod suspended_proposals;
 mod tree_search;
 mod turned_away;

@@ -4,8 +4,8 @@
 //! whole one. History expires by shard, and the device may not know all its groups, so a hold covers
 //! every shard. It keeps nothing extra until its device has been away for nearly half a period.
 //!
-//! Earlier releases logged no holds, so an upgrade counts as one. Their devices left records of any
-//! age, so it covers all that was kept, but no more than a device's once the disks are filling.
+//! Releases up to `414cbc76` logged no holds, so an upgrade from one counts as a hold. Their devices
+//! left records of any age, so it covers all that was kept.
 
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ impl Holds {
 
     /// A leader's first entry has this format, and follows an entry of this time.
     pub(super) fn note_leader(&mut self, version: u8, previous_ms: u64) {
-        if version <= format::V11 {
+        if version <= format::LAST_WITHOUT_HOLDS {
             self.set(BEFORE_UPGRADE, Some(ONGOING));
         } else if self.by_device.get(&BEFORE_UPGRADE) == Some(&ONGOING) {
             self.set(BEFORE_UPGRADE, Some(previous_ms));
@@ -73,12 +73,7 @@ impl State {
     }
 
     /// The time from which this shard's history is held, if it is.
-    pub(crate) fn held_from_ms(
-        &self,
-        shard: ShardId,
-        time_ms: u64,
-        short_of_room: bool,
-    ) -> Option<u64> {
+    pub(crate) fn held_from_ms(&self, shard: ShardId, time_ms: u64) -> Option<u64> {
         let setting = &self.shard(shard).retention.setting;
         let cutoff_ms = setting.hold_cutoff_ms(time_ms);
         let oldest_ms = self.shards().filter_map(|it| it.holds.first_from(cutoff_ms)).min();
@@ -87,8 +82,7 @@ impl State {
             .filter_map(|it| Some(it.time_ms.min(*it.holds.by_device.get(&BEFORE_UPGRADE)?)))
             .filter(|it| *it >= cutoff_ms)
             .min();
-        let all_ms = upgraded_ms.filter(|_| !short_of_room).map(|it| setting.cutoff_ms(it));
-        let held_ms = oldest_ms.into_iter().chain(upgraded_ms).min();
-        held_ms.map(|it| setting.held_from_ms(it)).into_iter().chain(all_ms).min()
+        let all_ms = upgraded_ms.map(|it| setting.cutoff_ms(it));
+        oldest_ms.map(|it| setting.held_from_ms(it)).into_iter().chain(all_ms).min()
     }
 }

@@ -128,9 +128,8 @@ fn it_does_so_even_if_they_had_left_it_for_four_weeks() {
     upgrade_and_wait(&[(11, 29.0)], false);
 }
 
-/// What is left of bug SD4. To hold this too would stop all messages, which was bug HD2.
+/// Bug SD4. Messages wait instead, and a relay does not upgrade such a disk unasked.
 #[test]
-#[should_panic(expected = "upgraded on day 29")]
 fn it_holds_those_four_weeks_even_on_disks_that_are_filling() {
     upgrade_and_wait(&[(11, 29.0)], true);
 }

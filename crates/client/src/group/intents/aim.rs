@@ -38,8 +38,11 @@ impl Aim {
         !matches!(self, Self::Policy(Edit::Succession | Edit::Successor(_)))
     }
 
-    pub(super) fn is_for_admins(&self) -> bool {
-        matches!(self, Self::Policy(Edit::Whole(_) | Edit::Parts { .. } | Edit::Succession))
+    pub(super) fn is_for_admins(&self, roster: &crate::roster::Roster) -> bool {
+        match self {
+            Self::Policy(edit @ Edit::Parts { .. }) => !edit.asks_for_successor(roster),
+            _ => matches!(self, Self::Policy(Edit::Whole(_) | Edit::Succession)),
+        }
     }
 
     pub(super) fn is_rename(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Bug HC5: the last admin goes under release 0.1.0's rule that anyone may remove her.
 
-use hawser_client::{Intent, Outcome};
+use hawser_client::{GroupEvent, Intent, Outcome, PolicyEdit};
 use hawser_mls::{CommitRequest, Proposal};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::amendment::Action;
@@ -56,11 +56,15 @@ fn is_taken(
 
 /// Whether a phone can make this person the admin by a commit of its own.
 fn can_appoint(world: &mut World, phone: usize, group: GroupId, person: &str) -> bool {
-    let keys = world.view(phone, group).keys().unwrap().clone();
     let (remove, admins) = (Who::AnyoneSparingAdmins.into(), vec![account(person)]);
-    let policy = Policy { remove, admins, ..Policy::open() };
+    let policy = Policy { remove, admins, post: Who::Admins.into(), ..Policy::open() };
+    let keys = world.view(phone, group).keys().unwrap().clone();
     let extensions = LabelDigests::of(keys.public().extensions()).to_extensions(&policy);
-    let proposals = vec![Proposal::GroupContextExtensions(extensions)];
+    can_commit(world, phone, group, Proposal::GroupContextExtensions(extensions))
+}
+
+fn can_commit(world: &mut World, phone: usize, group: GroupId, proposal: Proposal) -> bool {
+    let (keys, proposals) = (world.view(phone, group).keys().unwrap().clone(), vec![proposal]);
     let (trust, now) = (Trust::from(&world.federation), unix_time(world.now_ms));
     let request = CommitRequest { proposals, ..CommitRequest::default() };
     let built = keys.commit(request, now, &trust, &mut world.rng).unwrap();
@@ -74,11 +78,14 @@ fn off_board_the_admin(world: &mut World, action: Action) {
     world.run(20_000);
 }
 
+fn naming(person: &str) -> Action {
+    Action::CloseWithSuccessors(account(person).to_bytes().to_vec().into())
+}
+
 #[test]
 fn the_successor_is_named_only_once_no_member_would_refuse_that() {
-    let naming = Action::CloseWithSuccessors(account("p2").to_bytes().to_vec().into());
     for (closure, heir) in
-        [(None, "p1"), (Some(Action::Close(Close {})), "p1"), (Some(naming), "p2")]
+        [(None, "p1"), (Some(Action::Close(Close {})), "p1"), (Some(naming("p2")), "p2")]
     {
         for is_upgraded in [true, false] {
             let (mut world, group) = group_with_an_old_member();
@@ -139,13 +146,80 @@ fn nor_give_an_admin_to_a_group_that_was_founded_without() {
     assert!(!can_appoint(&mut world, 0, group, "p0"));
 }
 
-/// What is left of bug K19. The others cannot tell the group from one that was founded without admins.
+fn promoting(person: &str, post: Option<Who>) -> Intent {
+    Intent::EditPolicy(PolicyEdit { promote: people(person), post, ..PolicyEdit::default() })
+}
+
+#[track_caller]
+fn assert_refused(outcome: Outcome) {
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+}
+
+/// Bug K19. The others cannot tell the group from one that was founded without admins, so a user asks.
 #[test]
-#[should_panic(expected = "nobody names the successor")]
 fn the_successor_is_named_although_no_upgraded_member_that_saw_the_admin_go_is_left() {
     let (mut world, group) = group_with_an_old_member();
     off_board_the_admin(&mut world, Action::Close(Close {}));
     let newcomer = replace_those_who_know(&mut world, group);
+    for (person, post) in [("new", Some(Who::Admins)), ("p1", None)] {
+        assert_refused(world.grant(newcomer, group, promoting(person, post)));
+        world.run(60_000);
+    }
+    let outcome = world.grant(newcomer, group, promoting("p1", Some(Who::Admins)));
+    assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
+    assert_eq!(world.view(newcomer, group).admins(), people("p1"));
+}
+
+/// Bug K19.
+#[test]
+fn while_the_succession_waits_only_the_heir_posts_where_only_admins_did() {
+    let (mut world, group) = group_with_an_old_member();
+    off_board_the_admin(&mut world, naming("p2"));
+    world.send(1, group, "from a member");
+    world.send(2, group, "from the heir");
+    world.run(20_000);
+    assert!(world.phones[2].heard(group).is_empty());
+    assert_eq!(world.phones[1].heard(group), ["from the heir"]);
+    let count = |world: &World, test: fn(&&GroupEvent) -> bool| {
+        world.phones[1].events(group).filter(test).count()
+    };
+    assert_eq!(count(&world, |it| matches!(it, GroupEvent::Failed { .. })), 1);
+
+    // If she leaves, her rights pass on.
+    world.grant(2, group, Intent::Leave);
+    world.send(1, group, "from the next");
+    world.run(20_000);
+    assert_eq!(count(&world, |it| matches!(it, GroupEvent::Saved { .. })), 1);
+    world.go_online(3);
     world.run(60_000);
-    assert_eq!(world.view(newcomer, group).admins(), people("p1"), "nobody names the successor");
+    assert_eq!(world.view(3, group).admins(), people("p1"));
+}
+
+/// Bug GE2. The heir is the member for whose upgrade the group waits.
+#[test]
+fn while_the_succession_waits_nobody_removes_the_heir() {
+    let (mut world, group) = group_with_an_old_member();
+    off_board_the_admin(&mut world, naming("p3"));
+    let heir = world.id(3);
+    for intent in [Intent::RemovePeople(people("p3")), Intent::Remove(vec![heir])] {
+        assert_refused(world.grant(1, group, intent));
+    }
+    let keys = world.view(2, group).keys().unwrap().clone();
+    let leaf = keys.public().member_by_id(heir.into()).unwrap().leaf();
+    assert!(!can_commit(&mut world, 2, group, Proposal::Remove(leaf)));
+    world.go_online(3);
+    world.run(60_000);
+    assert_eq!(world.view(1, group).admins(), people("p3"));
+}
+
+/// Bug GE2. A commit that leaves out the closure looks sound to every member.
+#[test]
+fn nor_takes_her_place_when_the_wait_is_over() {
+    let (mut world, group) = group_with_an_old_member();
+    off_board_the_admin(&mut world, naming("p2"));
+    let newcomer = replace_those_who_know(&mut world, group);
+    assert!(!can_appoint(&mut world, newcomer, group, "p1"));
+    world.go_online(2);
+    world.run(60_000);
+    assert_eq!(world.view(2, group).admins(), people("p2"));
 }
