@@ -325,6 +325,21 @@ fn a_head_says_for_a_while_that_the_leader_keeps_asking_for_a_member() {
     }
 }
 
+#[test]
+fn a_head_says_that_a_seat_is_due_until_the_leader_takes_that_back_or_falls_silent() {
+    for (said, later_s, expected) in
+        [(&[true][..], 60, true), (&[true], 80, false), (&[true, false], 0, false)]
+    {
+        let (mut rig, members) = group_of(1);
+        rig.updates.extend(said.iter().map(|are_due| Update::SeatsDue(GROUP, *are_due)));
+        rig.settle();
+        rig.wait(Duration::from_secs(later_s));
+        let id = rig.follow(&members[0], 1, PLENTY);
+        let head = Head { group: GROUP, next: 1, has_seats_due: expected, ..Head::default() };
+        assert_eq!(rig.take(id).last(), Some(&head.into()));
+    }
+}
+
 /// A device that checks every record against its cursors.
 struct Reader {
     identity: Identity,
