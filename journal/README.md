@@ -171,8 +171,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Where anyone may remove, admins are spared, so the last has a successor](decisions/anyone-may-remove-spares-admins.md)
 - [Only the fixes of the unreleased work were kept](decisions/the-unreleased-work.md)
 - [A change of phones loses neither a group nor queued work](decisions/changing-phones.md)
-- [A succession under 0.1.0's rule waits for every member's upgrade](decisions/a-succession-waits-for-every-upgrade.md)
-- [The relays do not defer a succession](decisions/the-relays-do-not-defer.md)
+- [A succession under 0.1.0's rule waits for every member's upgrade](decisions/a-succession-waits-for-every-upgrade.md), replaced by the next
+- [No succession is deferred any more](decisions/no-succession-is-deferred.md)
 - [Whatever connects reads every group's overdue records before it ends](decisions/every-connection-pays-the-oldest-debt.md)
 - [Only what can be seen counts, and a double tap acts once](decisions/only-what-is-seen-counts.md)
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)

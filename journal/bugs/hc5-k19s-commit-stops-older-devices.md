@@ -21,6 +21,6 @@ While any member may run an earlier release, the commit names no successor, as t
 **Cost.** One more commit in each such group. After a deferral the group has no admin, and anyone may post, until each older device has been upgraded and has connected, or has been removed. Any member may remove one.
 Where only admins add, nobody is added meanwhile. One case of [K19](k19-a-group-that-0-1-0-opened.md) is open again, which loses no message.
 
-**Tests.** `the_commit_of_an_admins_departure_does_not_change_who_may_remove`, `nor_does_that_of_the_last_admins_off_boarding_once_she_has_been_upgraded` and
-`a_group_that_an_earlier_release_set_aside_is_read_as_soon_as_the_device_is_upgraded`. `the_successor_is_named_only_once_no_member_would_refuse_that` replaces the expected failure, whose group had no older device.
-[A script](../../audit/bugs/releases/hc5_gd1_an_older_device_outlasts_the_last_admin.py) plays the three cases with the released programs.
+**Since then,** older devices are refused when they connect, and [the deferral is deleted](../decisions/no-succession-is-deferred.md).
+
+**Tests.** `a_group_that_an_earlier_release_set_aside_is_read_as_soon_as_the_device_is_upgraded`. [GE2's script](../../audit/bugs/releases/ge2_a_deferred_succession_passes_over_the_named_heir.py) has a device of `414cbc76` outlast the last admin.

@@ -10,7 +10,7 @@ Found by: the independent test of the operator's tools at `5af2dfa2`.
 
 **Fix.** An upgrade from `414cbc76` or 0.1.0 counts as a hold, dated by that release's last entry. It covers all that was kept then, whatever the room. An upgrade from `f1688e7b` holds nothing more, as its devices log their own holds.
 A relay refuses to convert a disk that the hold would fill, and `relay --check` says so while the old relay still runs. `disk.upgrade_without_room` overrides that.
-A device that goes on running `414cbc76` asks for no hold, and has that release's [M17](m17-a-paused-request-loses-messages.md) until it is upgraded.
+A device that goes on running `414cbc76` would ask for no hold, but it is now refused when it connects.
 
 **Why there is a choice.** Those releases' relays store no cursors, and their devices told them nothing of what they had left. So any record that is kept at the upgrade may be owed to a device that returns 30 days later.
 On disks with room for less than 62 days, the relays must drop some such record, or refuse new messages for up to a month.

@@ -1,7 +1,7 @@
-"""GE2: a deferred succession goes to somebody other than the successor whom the operator named. Needs HAWSER_OLD and HAWSER_PREVIOUS."""
+"""GE2, K19, HC5, GD1: the last admin of a group that 0.1.0 opened to removals goes, while her named heir runs 414cbc76. Needs HAWSER_OLD and HAWSER_PREVIOUS."""
 import time
 
-from kit import Phone, expect, main
+from kit import expect, main
 from shared.remote import NEW, OLD, PREVIOUS, group_of, start, stop, use, world_on
 
 
@@ -13,43 +13,19 @@ def scene(make):
     stop(*world.nodes), use(world, NEW, world.nodes, [bo]), start(*world.nodes)
     world.order("resume", "--keep-invitations"), world.order("wait")
     cy.command[0] = PREVIOUS
+    cy.run("status", timeout=3)
     world.order("offboard", "ana", "--successor", "cy")
     for _ in range(3):
         bo.must("status"), time.sleep(1)
     assert "ana" not in bo.members(group)
-    world.skip_to(2, 1)
-    return world, group, bo, cy
-
-
-def check(promise, what, bo, group):
-    time.sleep(5)
-    admins = bo.must("policy", group)[0]["admins"]
-    expect(promise, f"{what}: cy, who was named, is the admin", admins == ["cy"], f"admins {admins}, members {bo.members(group)}")
-
-
-def new_phone(make):
-    world, group, bo, cy = scene(make)
-    bo.online()
-    Phone(world, "cy2").enrol(world.invite("cy", "--recovery").out.strip())
-    check("D222", "two days later she replaces her old phone", bo, group)
-
-
-def ousted(make):
-    world, group, bo, cy = scene(make)
-    for words in ("remove", group, "cy"), ("send", group, "from a member"):
+    for words in ("send", group, "from a member"), ("remove", group, "cy"):
         answer = bo.run(*words)
         expect("D117", f"a plain member's {words[0]} is refused", answer.code == 3, answer)
-    cy.say(group, "from the heir, on the earlier release")
     cy.command[0] = NEW
-    bo.online(), cy.must("status")
-    check("D117 D222", "two days later a plain member asks to remove her", bo, group)
+    cy.say(group, "from the heir")
+    admins = bo.must("policy", group)[0]["admins"]
+    expect("D222", "cy, who was named, is the admin", admins == ["cy"], admins)
+    expect("P9", "she has upgraded with no alarm, and is read", not cy.troubles(group) and bo.texts(group)[-1:] == ["from the heir"], cy.troubles(group))
 
 
-def control(make):
-    world, group, bo, cy = scene(make)
-    cy.command[0] = NEW
-    bo.online(), cy.must("status")
-    check("control", "she upgrades her phone", bo, group)
-
-
-main(new_phone, ousted, control)
+main(scene)

@@ -138,7 +138,7 @@ impl Identity {
         hawser_mls::Identity {
             signing_key: self.key.clone(),
             credential: self.certificate.to_credential(),
-            extension_types: vec![POLICY_EXTENSION, crate::succession::CAPABILITY],
+            extension_types: vec![POLICY_EXTENSION],
         }
     }
 

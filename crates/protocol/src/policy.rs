@@ -7,7 +7,6 @@ use hawser_mls::{Extensions, PublicGroup};
 use crate::limits::ADMINS;
 use crate::refusal::Denial;
 use crate::roll::Roll;
-use crate::succession;
 use crate::wire::{AccountId, Certificate, DeviceId, Message, Policy, Reason, Who};
 
 /// The type of the group context extension that holds a [`Policy`].
@@ -128,15 +127,7 @@ impl Policy {
         struck: &[AccountId],
         successors: &[AccountId],
     ) -> Option<Self> {
-        // Earlier releases refuse a commit that replaces the rule, so only a succession does that,
-        // and only if no member runs one.
-        let roll = Roll::of(group);
-        let stays = |it: &AccountId| struck.binary_search(it).is_err() && roll.contains(*it);
-        let replaces_rule = self.remove() == Who::Anyone
-            && !(self.admins.is_empty() || self.admins.iter().any(stays))
-            && succession::is_accepted_in(group, removed);
-        let policy = if replaces_rule { &self.sparing_admins() } else { self };
-        policy.without(group, removed, struck, successors, roll)
+        self.sparing_admins().without(group, removed, struck, successors, Roll::of(group))
     }
 
     /// The same, if the admins who remain are those on this roll, and the rule is taken as it is written:

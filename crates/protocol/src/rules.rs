@@ -17,7 +17,7 @@ use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::roll::Roll;
 use crate::statement::Statement;
-use crate::succession::{self, Succession};
+use crate::succession::Succession;
 use crate::trust::Trust;
 use crate::wire::{
     AccountId, Addition, Certificate, DeviceId, GroupId, LabelDigests, Policy, Reason, Removal,
@@ -215,10 +215,8 @@ fn judge_change(
     let sets_policy = commit.extension_change().is_some() && !only_renames;
     let succession = if !sets_policy || chooses_policy || next_policy.has_admin_in(commit.next()) {
         is_late.then_some(Succession::Late)
-    } else if succession::is_accepted_in(group, &removed) {
-        Some(Succession::Omitted)
     } else {
-        (policy.remove() == Who::Anyone).then_some(Succession::Deferred)
+        Some(Succession::Omitted)
     };
 
     let updaters = commit.updated().iter().map(|update| &update.after);

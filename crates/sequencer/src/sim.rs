@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_protocol::wire::Notice;
+use hawser_protocol::wire::{Notice, Who};
 use hawser_protocol::{Authority, DeviceId, GroupId};
 
 pub use self::entries::{Entries, Entry};
+use crate::entry::{Action, LogEntry};
 pub use crate::steps::steps;
 use crate::{DirectoryKeys, Layout, Now, Origin, Output, Published, Sequencer, Snapshot, Stream};
 
@@ -35,6 +36,9 @@ pub struct Host {
     pub keeps_key_history: bool,
     /// The format that committed entries are marked with. Lower it to stand for an earlier release.
     pub version: u8,
+    /// Logs 0.1.0's rule on removals as release `f1688e7b` did for a deferred succession. The next
+    /// leader then takes such a commit.
+    pub marks_deferrals: bool,
     /// The groups in which the nodes have been told that a device is due a seat.
     pub seats_due: BTreeSet<GroupId>,
     page_items: usize,
@@ -69,6 +73,7 @@ impl Host {
             unreadable_trees,
             keeps_key_history: true,
             version: crate::format::VERSION,
+            marks_deferrals: false,
             seats_due: BTreeSet::new(),
             page_items,
             keys,
@@ -89,6 +94,7 @@ impl Host {
     /// Commits the oldest entry, even while stalled. Returns whether there was one.
     pub fn commit_one(&mut self) -> bool {
         let Some(entry) = self.uncommitted.pop_front() else { return false };
+        let entry = if self.marks_deferrals { mark_deferral(&entry) } else { entry };
         let entry = [&[self.version], &entry[1..]].concat();
         self.sequencer.apply(self.now, 0, &entry).expect("a leader proposes only what applies");
         true
@@ -154,4 +160,15 @@ impl Host {
         }
         None
     }
+}
+
+fn mark_deferral(entry: &[u8]) -> Bytes {
+    let mut entry: LogEntry = crate::format::decode(entry).expect("a leader has just encoded it");
+    if let Action::Record(_, Some(transition)) | Action::RollCommit(_, transition, _) =
+        &mut entry.action
+        && let Some(policy) = transition.policy.as_mut().filter(|it| it.remove() == Who::Anyone)
+    {
+        policy.set_remove(Who::AnyoneSparingAdmins);
+    }
+    crate::format::encode(&entry)
 }

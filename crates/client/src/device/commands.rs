@@ -44,10 +44,7 @@ impl Device {
         let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());
         let texts = founding_texts(Label::parse(name), id, &cx.identity);
         let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
-        let needed = policy.capability_for(cx.identity.account());
-        let extension_types =
-            needed.into_iter().chain([hawser_protocol::POLICY_EXTENSION]).collect();
-        let me = hawser_mls::Identity { extension_types, ..cx.identity.mls() };
+        let me = cx.identity.mls();
         let keys =
             hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.rng.rng());
         self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)

@@ -64,9 +64,7 @@ impl Member {
             let additions = agenda.add.values().map(|package| self.keys.propose(add(package), &[]));
             let mut proposals: Vec<Bytes> = additions.map(Bytes::from).collect();
             if agenda.rotate {
-                let needed = self.roster.policy().capability_for(cx.device.identity.account());
-                let (update, secret) =
-                    self.keys.propose_update_supporting(needed, cx.device.rng.rng());
+                let (update, secret) = self.keys.propose_update(None, &[], cx.device.rng.rng());
                 pending_commits.hold_update(secret, cx);
                 proposals.push(update.into());
             }
@@ -191,7 +189,6 @@ impl Member {
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &data,
             skip_invalid_proposals: true,
-            also_supports: self.roster.policy().capability_for(cx.device.identity.account()),
             welcome_extensions: name.add_to_welcome(welcome.clone(), rename, &self.roster, cx),
             ..CommitRequest::default()
         };

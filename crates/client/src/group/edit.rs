@@ -25,7 +25,7 @@ pub(super) enum Edit {
     },
     /// A new name, a new topic, or both.
     Label(Box<LabelTexts>),
-    /// Spares admins where anyone may remove them, so that devices of earlier releases accept a successor.
+    /// Spares admins where anyone may remove them, so that members enforce that too.
     /// The user asked only to leave, and is told nothing of this.
     Succession,
     /// Ends a deferred [succession](hawser_protocol::succession). No user asks for this either.
@@ -58,7 +58,7 @@ impl Edit {
     }
 
     /// Whether it only asks to give an admin to a group that may have been left without by a deferred
-    /// succession. Any member may. The relays know whether it was, and who may post.
+    /// succession. Any member may, and the relays know whether it was.
     pub(super) fn asks_for_successor(&self, roster: &Roster) -> bool {
         matches!(self, Self::Parts { rules: [None, None, _], promote, demote }
             if promote.len() == 1 && demote.is_empty())
@@ -103,7 +103,8 @@ impl Edit {
                     self.closure().as_ref(),
                     post,
                 );
-                return next.ok_or_else(|| Reason::Forbidden.because("a member would refuse that"));
+                return next
+                    .ok_or_else(|| Reason::Forbidden.because("the group awaits no successor"));
             }
             Self::Parts { rules: [.., post], promote, .. } if self.asks_for_successor(roster) => {
                 let post = post.and_then(|it| Who::try_from(it).ok());
@@ -204,7 +205,7 @@ fn admins(roster: &Roster) -> BTreeSet<String> {
 fn with_successor(roster: &Roster, person: &HandleSet, post: Who) -> Result<Policy, Denial> {
     let forbidden = |why| Reason::Forbidden.because(why);
     let next = roster.policy().with_late_successor(roster.public(), None, post);
-    let next = next.ok_or_else(|| forbidden("every member must be upgraded first".into()))?;
+    let next = next.ok_or_else(|| forbidden("the group awaits no successor".into()))?;
     match roster.everyone().find(|it| next.is_admin(it.account)).map(|it| it.person) {
         Some(heir) if !person.contains(&heir) => Err(forbidden(format!(
             "only {heir}, who has been a member for longest, can succeed the last admin"

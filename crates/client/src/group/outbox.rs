@@ -465,7 +465,7 @@ impl Outbox {
     }
 
     /// The same for every pending message that takes the right to post.
-    pub(super) fn fail_messages(&mut self, failure: &Failure, cx: &mut Scope) {
+    fn fail_messages(&mut self, failure: &Failure, cx: &mut Scope) {
         let kept =
             self.pending_messages.pop_front_if(|it| it.content.purpose() != Purpose::Message);
         if kept.is_none() || !self.pending_messages.is_empty() {

@@ -85,7 +85,7 @@ impl Group {
             is_checking_members: self.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
             right: self.right(device),
-            may_lose_right: self.is_restricting_posts(device.id),
+            may_lose_right: self.is_restricting_posts(),
         }
     }
 

@@ -202,11 +202,6 @@ impl Group {
         }
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
-            (Subject::Post, _)
-                if denial.reason == Reason::Invalid && self.may_await_successor() =>
-            {
-                self.refuse_posts(denial, cx);
-            }
             (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
             (Subject::Follow | Subject::Enter | Subject::Create, _) => {
                 self.seat_refused(refusal, denial, cx);

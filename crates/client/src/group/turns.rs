@@ -186,7 +186,6 @@ impl Group {
         let due = due && !self.departing.contains(&cx.device.id);
         let additions = self.claims.additions(&self.intents, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.intents, &self.claims, due);
-        agenda.rotate |= self.holds_up_succession(cx.device.id);
         let is_own = |it: &DeviceId| {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };

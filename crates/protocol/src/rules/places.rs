@@ -31,7 +31,7 @@ pub struct RollChange {
     /// relay takes no more.
     pub is_outdated: bool,
     /// See [`Warrants::successors`]. These are in order of preference.
-    pub successors: Vec<AccountId>,
+    pub(super) successors: Vec<AccountId>,
     /// Whether it is judged as release 0.1.0 did.
     pub(super) may_predate: bool,
 }

@@ -84,6 +84,7 @@ impl CommitCheck<'_> {
                 return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));
             }
         }
+        self.check_succession(change)?;
         self.check_roll(change, turn_terms)
     }
 

@@ -24,7 +24,7 @@ mod seat_gate;
 mod seat_offers;
 mod seatings;
 mod starved_senders;
-pub(crate) mod succession;
+mod succession;
 mod suspended_proposals;
 mod tree_search;
 mod turned_away;

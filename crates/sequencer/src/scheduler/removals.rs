@@ -332,12 +332,12 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
     let asker = person(removal.asker)?;
     let policy = super::succession::policy_for_removals(group);
     if removal.accounts.iter().any(|it| *it == asker || !policy.may_remove(asker, *it)) {
-        return Err(super::succession::forbid(group, policy.removal_rule()));
+        return Err(super::succession::forbid_removal(group));
     }
     // A member that joined late cannot tell which targets came after the request, and checks all.
     for target in removal.targets.iter().filter(|device| group.seat(**device).is_ok()) {
         if !policy.may_remove(asker, person(*target)?) {
-            return Err(super::succession::forbid(group, policy.removal_rule()));
+            return Err(super::succession::forbid_removal(group));
         }
     }
     Ok(())

@@ -1,96 +1,58 @@
 //! Being stricter than members are, in a group that release 0.1.0 opened to removals.
 //!
-//! There members must accept that anyone removes an admin, and that the last one's
-//! [succession](hawser_protocol::succession) is deferred, after which anyone may do anything. The
-//! relays' copy of the policy is not deferred. It lists the heir as an admin at once, and keeps the
-//! rule on posts. No commit changes, so devices of every release read the same log.
+//! Members must accept that anyone removes an admin there, and that the last has no
+//! [successor](hawser_protocol::succession), as logs hold such commits. The relays take no more.
+//!
+//! Where release `f1688e7b` deferred a succession, the relays' copy of the policy spares admins and
+//! lists none. That is all that tells the group from one that was meant to have none.
 
-use hawser_mls::PublicGroup;
 use hawser_protocol::rules::Change;
-use hawser_protocol::succession::{self, Succession};
+use hawser_protocol::succession::Succession;
 use hawser_protocol::wire::{Policy, Reason, Who};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::commit_check::CommitCheck;
 use crate::state::Group;
 
-/// The relays' copy of the policy after a commit that leads to `next`, if that changes it.
-pub(crate) fn logged_policy(tip: &Group, change: &Change, next: &PublicGroup) -> Option<Policy> {
-    let is_struck = |it: &AccountId| change.roll.struck.binary_search(it).is_ok();
-    // An admin who goes with no change of policy is an heir, whom only this copy lists.
-    let is_deferred = match change.policy {
-        Some(_) => change.succession == Some(Succession::Deferred),
-        None => tip.policy.admins.iter().any(is_struck),
-    };
-    if !is_deferred {
-        return change.policy.clone();
-    }
-    let mut policy = tip.policy.clone();
-    policy.admins.retain(|it| !is_struck(it));
-    if !policy.has_admin_in(next) {
-        policy.admins.extend(succession::heir(next, &change.roll.successors));
-    }
-    Some(policy)
+fn is_deferred(policy: &Policy) -> bool {
+    policy.remove() == Who::AnyoneSparingAdmins && policy.admins.is_empty()
 }
 
-/// The policy by which a new removal is judged. Release `f1688e7b` logged a deferral without its
-/// heir, who may then be anybody.
+/// The policy by which a new removal is judged. After a deferral, anybody may be the heir.
 pub(super) fn policy_for_removals(group: &Group) -> Policy {
     let mut policy = group.policy.sparing_admins();
-    if policy.remove() == Who::AnyoneSparingAdmins && policy.admins.is_empty() {
+    if is_deferred(&policy) {
         policy.set_remove(Who::Admins);
     }
     policy
 }
 
-/// Whether the relays may be going by a policy that members do not have.
-fn is_stricter(group: &Group) -> bool {
-    policy_for_removals(group) != group.policy
-}
-
-/// Refuses a request that the relays' copy of the policy forbids. After `Forbidden` a device waits for
-/// the commit that explains it, and holds what is queued behind. None may come here, so it must give up.
-pub(crate) fn forbid(group: &Group, why: &str) -> Denial {
-    if is_stricter(group) { Reason::Invalid } else { Reason::Forbidden }.because(why)
+/// Refuses a removal that this policy forbids. After `Forbidden` a device waits for the commit that
+/// explains it, and holds its messages. After a deferral none may come, so it must give up.
+pub(super) fn forbid_removal(group: &Group) -> Denial {
+    match is_deferred(&group.policy) {
+        true => {
+            Reason::Invalid.because("nobody can be removed until the last admin has a successor")
+        }
+        false => Reason::Forbidden.because(group.policy.sparing_admins().removal_rule()),
+    }
 }
 
 impl CommitCheck<'_> {
-    /// Holds a valid commit, which leads to `next`, to the relays' copy of the policy.
-    pub(crate) fn check_succession(
-        &self,
-        change: &Change,
-        next: &PublicGroup,
-    ) -> Result<(), Denial> {
-        match (change.succession, &change.policy) {
-            (Some(Succession::Omitted), _) if self.tip.policy.remove() == Who::Anyone => {
-                return Err(Reason::Invalid.because("the last admin needs a successor"));
+    pub(super) fn check_succession(&self, change: &Change) -> Result<(), Denial> {
+        let policy = &self.tip.policy;
+        match (policy.remove(), change.succession) {
+            (Who::Anyone, Some(Succession::Omitted)) => {
+                Err(Reason::Invalid.because("the last admin needs a successor"))
             }
-            (Some(Succession::Late), Some(policy)) => self.check_late(change, policy, next)?,
-            _ => {}
-        }
-        // Under any other rule, members check this themselves.
-        if is_stricter(self.tip) { self.check_admins_stay(change) } else { Ok(()) }
-    }
-
-    /// Members would take the person of longest standing in place of a named heir, and any rule on posts.
-    fn check_late(&self, change: &Change, next: &Policy, tree: &PublicGroup) -> Result<(), Denial> {
-        let (policy, forbidden) = (&self.tip.policy, |why| Err(Reason::Forbidden.because(why)));
-        // Release `f1688e7b` marked a deferral only by this rule.
-        if policy.remove() == Who::AnyoneSparingAdmins {
-            return Ok(());
-        }
-        if !policy.has_admin_in(tree) {
-            return forbidden("this group awaits no successor");
-        }
-        // If members cannot be shown her claim, the heir may give way.
-        let is_by_heir = self.state.person(change.committer).is_some_and(|it| policy.is_admin(it));
-        if !is_by_heir && !next.admins.iter().all(|it| policy.is_admin(*it)) {
-            return forbidden("somebody else succeeds the last admin, and only they can give way");
-        }
-        match policy.post() {
-            post if post == next.post() => Ok(()),
-            Who::Admins => forbidden("only admins could post in this group, so ask for that too"),
-            _ => forbidden("anyone could post in this group, and only its admin can change that"),
+            (Who::Anyone, Some(Succession::Late)) => {
+                Err(Reason::Forbidden.because("this group awaits no successor"))
+            }
+            (rule, _) if rule == Who::Anyone || is_deferred(policy) => {
+                self.check_admins_stay(change)
+            }
+            // Under any other rule, members check that themselves.
+            _ => Ok(()),
         }
     }
 
@@ -102,7 +64,7 @@ impl CommitCheck<'_> {
         let is_unasked = |it: &&DeviceId| !self.removals.is_going(**it, self.tip);
         let mut unasked = change.removed.iter().filter(is_unasked);
         if unasked.any(|it| !policy.may_remove(person(change.committer), person(*it))) {
-            return Err(Reason::Forbidden.because(policy.removal_rule()));
+            return Err(forbid_removal(self.tip));
         }
         let is_ousted = |it: &AccountId| {
             change.roll.decisive.iter().any(|(asker, signature)| {

@@ -16,13 +16,10 @@ use crate::origin::Origin;
 use crate::output::Fence;
 use crate::owner::{Candidate, Owner};
 use crate::scheduler::CommitScheduler;
-use crate::scheduler::succession::forbid;
 use crate::state::stranger;
 
 /// How many posts are prefetched together.
 const PREFETCHED: usize = 32;
-
-const ONLY_ADMINS: &str = "only admins may post in this group";
 
 impl Sequencer {
     /// Says that these devices' posts to these groups are about to be handled. It changes nothing,
@@ -65,7 +62,7 @@ impl Sequencer {
         let group = self.state.group(group).ok_or_else(stranger)?;
         group.seat(device).ok().filter(|_| !group.is_departing(device)).ok_or_else(stranger)?;
         let person = self.owner(device)?;
-        let forbidden = || forbid(group, ONLY_ADMINS);
+        let forbidden = || Reason::Forbidden.because("only admins may post in this group");
         group.policy.may_post(person).then_some(person).ok_or_else(forbidden)
     }
 
@@ -123,9 +120,8 @@ impl Sequencer {
             && Purpose::of(&post.ciphertext) == Purpose::Message
         {
             let person = self.owner(sender)?;
-            let tip = &self.scheduler(group)?.tip;
-            if !tip.policy.may_post(person) {
-                return Err(forbid(tip, ONLY_ADMINS));
+            if !self.scheduler(group)?.tip.policy.may_post(person) {
+                return Err(Reason::Forbidden.because("only admins may post in this group"));
             }
         }
         if Purpose::of(&post.ciphertext) == Purpose::Message {

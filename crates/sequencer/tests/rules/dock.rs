@@ -34,22 +34,13 @@ impl Dock {
     }
 
     pub(crate) fn new(members: usize, who: Who) -> Self {
-        let who = who.into();
-        Self::found(members, |founder| Policy {
-            add: who,
-            remove: who,
-            post: who,
-            admins: vec![founder],
-        })
-    }
-
-    pub(crate) fn found(members: usize, policy: impl FnOnce(AccountId) -> Policy) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(u64::MAX);
         let authority = Authority::new(SigningKey::generate(&mut rng));
         let mut dock = Self { node: Node::new(&authority), phones: vec![], authority, rng };
         (0..members).for_each(|_| _ = dock.enrol());
 
-        let extensions = policy(dock.phones[0].identity.account()).to_extensions();
+        let (who, admins) = (who.into(), vec![dock.phones[0].identity.account()]);
+        let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
         let Phone { identity, trust, rng, .. } = &mut dock.phones[0];
         let group =
             Group::create(&GROUP.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();

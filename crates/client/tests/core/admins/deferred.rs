@@ -1,36 +1,57 @@
-//! Bug HC5: the last admin goes under release 0.1.0's rule that anyone may remove her.
+//! Bugs K19 and GE2: the last admin goes under release 0.1.0's rule that anyone may remove her.
 
-use hawser_client::{GroupEvent, Intent, Outcome, PolicyEdit};
+use hawser_client::{Intent, Outcome, PolicyEdit};
 use hawser_mls::{CommitRequest, Proposal};
+use hawser_protocol::roll::Roll;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{Close, Commit, LabelDigests, Policy, Who};
-use hawser_protocol::{GroupId, POLICY_EXTENSION, Trust};
+use hawser_protocol::wire::record::Body;
+use hawser_protocol::wire::{Close, Commit, LabelDigests, Message, Policy, Warrants, Who};
+use hawser_protocol::{GroupId, Trust};
 
 use super::people;
 use crate::epoch_recovery::inject;
 use crate::world::{World, account};
 
-/// Phone 0 is the only admin, and phone 1 the member of longest standing. The last of the four is
-/// switched off with the leaf of an earlier release, which it replaces when it is switched on.
-fn group_with_an_old_member() -> (World, GroupId) {
-    let mut world = World::new(1);
+/// Phone 0 is the only admin, and phone 1 the member of longest standing.
+fn old_group(mut world: World) -> (World, GroupId) {
     let policy = Policy { post: Who::Admins.into(), admins: vec![account("p0")], ..Policy::open() };
     let group = world.form_group(2, policy);
     let later = ["p2", "p3"].map(|person| world.enrol(person));
     world.settle();
     world.grant(0, group, Intent::Add(later.map(|it| world.id(it)).into()));
-    take_old_leaf(&mut world, 3, group);
     (world, group)
 }
 
+/// The same, after phone 3 has committed the admin's closure as that release did. Nobody has read that.
+fn deferred_group(closure: Action) -> (World, GroupId) {
+    let mut world = World::new(1);
+    world.relay.host.marks_deferrals = true;
+    let (mut world, group) = old_group(world);
+    (0..4).for_each(|phone| world.go_offline(phone));
+    world.relay.fail_over();
+    off_board_the_admin(&mut world, closure);
+    let warrants = world.relay.records(group).into_iter().find_map(|it| match it.body? {
+        Body::Departure(departure) => departure.warrants,
+        _ => None,
+    });
+    let keys = world.view(3, group).keys().unwrap().clone();
+    let admin = keys.public().member_by_id(world.id(0).into()).unwrap().leaf();
+    let proposals = vec![Proposal::Remove(admin), setting(&world, 3, group, &Policy::open())];
+    assert!(can_commit(&mut world, 3, group, proposals, &warrants.unwrap()));
+    world.relay.host.marks_deferrals = false;
+    world.relay.fail_over();
+    (world, group)
+}
+
+/// Switches a phone off with a leaf that lacks the capability for which release `f1688e7b` waited.
 fn take_old_leaf(world: &mut World, phone: usize, group: GroupId) {
     let keys = world.view(phone, group).keys().unwrap().clone();
     world.go_offline(phone);
     let me = hawser_mls::Identity {
         signing_key: world.key(phone),
         credential: keys.own_member().credential().to_vec(),
-        extension_types: vec![POLICY_EXTENSION],
+        extension_types: vec![hawser_protocol::POLICY_EXTENSION],
     };
     let (trust, now) = (Trust::from(&world.federation), unix_time(world.now_ms));
     let (info, rng) = (keys.group_info(), &mut world.rng);
@@ -57,16 +78,27 @@ fn is_taken(
 /// Whether a phone can make this person the admin by a commit of its own.
 fn can_appoint(world: &mut World, phone: usize, group: GroupId, person: &str) -> bool {
     let (remove, admins) = (Who::AnyoneSparingAdmins.into(), vec![account(person)]);
-    let policy = Policy { remove, admins, post: Who::Admins.into(), ..Policy::open() };
-    let keys = world.view(phone, group).keys().unwrap().clone();
-    let extensions = LabelDigests::of(keys.public().extensions()).to_extensions(&policy);
-    can_commit(world, phone, group, Proposal::GroupContextExtensions(extensions))
+    let policy = setting(world, phone, group, &Policy { remove, admins, ..Policy::open() });
+    can_commit(world, phone, group, vec![policy], &Warrants::default())
 }
 
-fn can_commit(world: &mut World, phone: usize, group: GroupId, proposal: Proposal) -> bool {
-    let (keys, proposals) = (world.view(phone, group).keys().unwrap().clone(), vec![proposal]);
+fn setting(world: &World, phone: usize, group: GroupId, policy: &Policy) -> Proposal {
+    let digests = LabelDigests::of(world.view(phone, group).keys().unwrap().public().extensions());
+    Proposal::GroupContextExtensions(digests.to_extensions(policy))
+}
+
+fn can_commit(
+    world: &mut World,
+    phone: usize,
+    group: GroupId,
+    proposals: Vec<Proposal>,
+    warrants: &Warrants,
+) -> bool {
+    let keys = world.view(phone, group).keys().unwrap().clone();
     let (trust, now) = (Trust::from(&world.federation), unix_time(world.now_ms));
-    let request = CommitRequest { proposals, ..CommitRequest::default() };
+    let note = Roll::of(keys.public()).note(Vec::new());
+    let authenticated_data = &[warrants.encode_to_vec(), note.encode_to_vec()].concat();
+    let request = CommitRequest { proposals, authenticated_data, ..CommitRequest::default() };
     let built = keys.commit(request, now, &trust, &mut world.rng).unwrap();
     is_taken(world, phone, group, built)
 }
@@ -82,72 +114,51 @@ fn naming(person: &str) -> Action {
     Action::CloseWithSuccessors(account(person).to_bytes().to_vec().into())
 }
 
+fn closures() -> [(Action, &'static str); 2] {
+    [(Action::Close(Close {}), "p1"), (naming("p2"), "p2")]
+}
+
+#[track_caller]
+fn assert_succeeded_by(world: &World, phone: usize, group: GroupId, heir: &str) {
+    assert_eq!(world.view(phone, group).admins(), people(heir));
+    assert_eq!(world.view(phone, group).policy().unwrap().post(), Who::Admins);
+}
+
 #[test]
-fn the_successor_is_named_only_once_no_member_would_refuse_that() {
-    for (closure, heir) in
-        [(None, "p1"), (Some(Action::Close(Close {})), "p1"), (Some(naming("p2")), "p2")]
-    {
-        for is_upgraded in [true, false] {
-            let (mut world, group) = group_with_an_old_member();
-            match closure.clone() {
-                Some(action) => off_board_the_admin(&mut world, action),
-                None => {
-                    let admin = world.id(0);
-                    world.phones[0].device.revoke(admin, world.now_ms);
-                    world.run(20_000);
-                    world.go_offline(0);
-                }
-            }
-            let policy = world.view(1, group).policy().cloned();
-            assert_eq!(policy, Some(Policy::open()), "earlier releases refuse that commit");
-            [1, 2].into_iter().for_each(|phone| world.crash(phone));
-            match is_upgraded {
-                true => {
-                    world.send(3, group, "unauthorised");
-                    world.go_online(3);
-                }
-                false => _ = world.grant(1, group, Intent::Remove(vec![world.id(3)])),
-            }
-            world.run(60_000);
-            for phone in [1, 2].into_iter().chain(is_upgraded.then_some(3)) {
-                assert_eq!(world.view(phone, group).admins(), people(heir));
-                assert_eq!(world.view(phone, group).policy().unwrap().post(), Who::Admins);
-                assert!(world.phones[phone].heard(group).is_empty());
-                assert!(matches!(world.grant(phone, group, Intent::Rotate), Outcome::Done { .. }));
-            }
-        }
+fn the_successor_is_named_at_once_though_a_member_has_an_earlier_releases_leaf() {
+    for (closure, heir) in closures() {
+        let (mut world, group) = old_group(World::new(1));
+        take_old_leaf(&mut world, 1, group);
+        off_board_the_admin(&mut world, closure);
+        assert_succeeded_by(&world, 3, group, heir);
     }
 }
 
 #[test]
-fn no_member_can_choose_a_late_successor() {
-    for (person, is_heir) in [("new", false), ("p1", true)] {
-        let (mut world, group) = group_with_an_old_member();
-        off_board_the_admin(&mut world, Action::Close(Close {}));
-        let newcomer = replace_those_who_know(&mut world, group);
-        assert_eq!(can_appoint(&mut world, newcomer, group, person), is_heir);
+fn the_first_member_to_read_a_deferral_ends_it() {
+    for (closure, heir) in closures() {
+        let (mut world, group) = deferred_group(closure);
+        world.go_online(1);
+        world.run(20_000);
+        assert_succeeded_by(&world, 1, group, heir);
+        world.go_online(2);
+        world.run(20_000);
+        assert_succeeded_by(&world, 2, group, heir);
+        assert!(matches!(world.grant(2, group, Intent::Rotate), Outcome::Done { .. }));
     }
 }
 
-/// Adds a phone, which removes the old member. All who saw the admin go are switched off by then.
-fn replace_those_who_know(world: &mut World, group: GroupId) -> usize {
-    let newcomer = world.enrol("new");
-    world.run(5000);
-    world.grant(1, group, Intent::Add(vec![world.id(newcomer)]));
-    [1, 2].into_iter().for_each(|phone| world.go_offline(phone));
-    world.grant(newcomer, group, Intent::Remove(vec![world.id(3)]));
-    newcomer
-}
-
 #[test]
-fn nor_give_an_admin_to_a_group_that_was_founded_without() {
+fn no_member_can_give_an_admin_to_a_group_that_was_founded_without() {
     let mut world = World::new(1);
     let group = world.form_group(2, Policy::open());
     assert!(!can_appoint(&mut world, 0, group, "p0"));
+    assert_refused(world.grant(0, group, promoting("p0")));
 }
 
-fn promoting(person: &str, post: Option<Who>) -> Intent {
-    Intent::EditPolicy(PolicyEdit { promote: people(person), post, ..PolicyEdit::default() })
+fn promoting(person: &str) -> Intent {
+    let (promote, post) = (people(person), Some(Who::Admins));
+    Intent::EditPolicy(PolicyEdit { promote, post, ..PolicyEdit::default() })
 }
 
 #[track_caller]
@@ -155,71 +166,36 @@ fn assert_refused(outcome: Outcome) {
     assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
 }
 
-/// Bug K19. The others cannot tell the group from one that was founded without admins, so a user asks.
+/// Phone 0 founded the group, and is its member of longest standing. No member has read a deferral, but
+/// the relays have logged one.
+fn deferred_group_that_nobody_remembers() -> (World, GroupId) {
+    let mut world = World::new(1);
+    world.relay.host.marks_deferrals = true;
+    let group = world.form_group(3, Policy::open());
+    world.relay.host.marks_deferrals = false;
+    world.relay.fail_over();
+    world.run(10_000);
+    (world, group)
+}
+
 #[test]
 fn the_successor_is_named_although_no_upgraded_member_that_saw_the_admin_go_is_left() {
-    let (mut world, group) = group_with_an_old_member();
-    off_board_the_admin(&mut world, Action::Close(Close {}));
-    let newcomer = replace_those_who_know(&mut world, group);
-    for (person, post) in [("new", Some(Who::Admins)), ("p1", None)] {
-        assert_refused(world.grant(newcomer, group, promoting(person, post)));
-        world.run(60_000);
-    }
-    let outcome = world.grant(newcomer, group, promoting("p1", Some(Who::Admins)));
-    assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
-    assert_eq!(world.view(newcomer, group).admins(), people("p1"));
+    let (mut world, group) = deferred_group_that_nobody_remembers();
+    assert_refused(world.grant(1, group, promoting("p1")));
+    assert!(matches!(world.grant(1, group, promoting("p0")), Outcome::Done { .. }));
+    assert_succeeded_by(&world, 2, group, "p0");
 }
 
-/// Bug K19.
 #[test]
-fn while_the_succession_waits_only_the_heir_posts_where_only_admins_did() {
-    let (mut world, group) = group_with_an_old_member();
-    off_board_the_admin(&mut world, naming("p2"));
-    world.send(1, group, "from a member");
-    world.send(2, group, "from the heir");
-    world.run(20_000);
-    assert!(world.phones[2].heard(group).is_empty());
-    assert_eq!(world.phones[1].heard(group), ["from the heir"]);
-    let count = |world: &World, test: fn(&&GroupEvent) -> bool| {
-        world.phones[1].events(group).filter(test).count()
-    };
-    assert_eq!(count(&world, |it| matches!(it, GroupEvent::Failed { .. })), 1);
-
-    // If she leaves, her rights pass on.
-    world.grant(2, group, Intent::Leave);
-    world.send(1, group, "from the next");
-    world.run(20_000);
-    assert_eq!(count(&world, |it| matches!(it, GroupEvent::Saved { .. })), 1);
-    world.go_online(3);
-    world.run(60_000);
-    assert_eq!(world.view(3, group).admins(), people("p1"));
-}
-
-/// Bug GE2. The heir is the member for whose upgrade the group waits.
-#[test]
-fn while_the_succession_waits_nobody_removes_the_heir() {
-    let (mut world, group) = group_with_an_old_member();
-    off_board_the_admin(&mut world, naming("p3"));
-    let heir = world.id(3);
-    for intent in [Intent::RemovePeople(people("p3")), Intent::Remove(vec![heir])] {
+fn until_then_no_member_removes_the_heir_or_takes_her_place() {
+    let (mut world, group) = deferred_group_that_nobody_remembers();
+    let heir = world.id(0);
+    for intent in [Intent::RemovePeople(people("p0")), Intent::Remove(vec![heir])] {
         assert_refused(world.grant(1, group, intent));
     }
-    let keys = world.view(2, group).keys().unwrap().clone();
-    let leaf = keys.public().member_by_id(heir.into()).unwrap().leaf();
-    assert!(!can_commit(&mut world, 2, group, Proposal::Remove(leaf)));
-    world.go_online(3);
-    world.run(60_000);
-    assert_eq!(world.view(1, group).admins(), people("p3"));
-}
-
-/// Bug GE2. A commit that leaves out the closure looks sound to every member.
-#[test]
-fn nor_takes_her_place_when_the_wait_is_over() {
-    let (mut world, group) = group_with_an_old_member();
-    off_board_the_admin(&mut world, naming("p2"));
-    let newcomer = replace_those_who_know(&mut world, group);
-    assert!(!can_appoint(&mut world, newcomer, group, "p1"));
-    world.go_online(2);
-    world.run(60_000);
-    assert_eq!(world.view(2, group).admins(), people("p2"));
+    let leaf =
+        world.view(2, group).keys().unwrap().public().member_by_id(heir.into()).unwrap().leaf();
+    assert!(!can_commit(&mut world, 2, group, vec![Proposal::Remove(leaf)], &Warrants::default()));
+    assert!(!can_appoint(&mut world, 2, group, "p2"));
+    assert!(matches!(world.grant(1, group, Intent::Leave), Outcome::Done { .. }));
 }
