@@ -32,7 +32,7 @@ fn deferred_group(closure: Action) -> (World, GroupId) {
     world.relay.fail_over();
     off_board_the_admin(&mut world, closure);
     let warrants = world.relay.records(group).into_iter().find_map(|it| match it.body? {
-        Body::Departure(departure) => departure.warrants,
+        Body::Departure(warrants) => Some(warrants),
         _ => None,
     });
     let keys = world.view(3, group).keys().unwrap().clone();
