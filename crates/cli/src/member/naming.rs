@@ -256,7 +256,11 @@ fn knows_other_names(group: GroupId, me: &Device) -> bool {
         Status::Removed => false,
         status => status == Status::Joining || it.has_missed_rename(),
     };
-    !me.groups().filter(|it| it.id() != group).any(is_nameless) && !me.lacks_a_group()
+    let awaited = me.awaited_groups();
+    !me.groups().filter(|it| it.id() != group).any(is_nameless)
+        && awaited.groups.is_empty()
+        && !awaited.more
+        && !me.lacks_a_group()
 }
 
 fn may_be_going(group: &GroupView, device: &Device) -> bool {

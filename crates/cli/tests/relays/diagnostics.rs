@@ -160,3 +160,13 @@ fn the_unit_keeps_the_relays_memory_off_the_disk_and_outlasts_an_early_reload() 
         assert!(unit.contains(&setting), "{setting}");
     }
 }
+
+#[test]
+fn the_program_and_its_relays_give_the_changelogs_latest_version() {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let latest =
+        changelog.lines().find_map(|it| it.strip_prefix("## ")?.split(' ').next()).unwrap();
+    let fleet = Fleet::start(1, "");
+    assert_eq!(fleet.hawser(&["--version"]).stdout, format!("hawser {latest}\n").as_bytes());
+    assert_eq!(fleet.status(0)["version"], latest);
+}

@@ -177,6 +177,8 @@ fn a_name_picks_no_group_that_a_new_phone_has_only_inherited() {
     eventually("his seat", || {
         new.command(&["show", "Crew"]).output().unwrap().status.success().then_some(())
     });
-    new.fails(&["send", "Crew", "secret"], 2, &format!("use its id: {group}"));
+    for command in [&["accept", "Crew"][..], &["send", "Crew", "secret"]] {
+        new.fails(command, 2, &format!("use its id: {group}"));
+    }
     assert!(said(&mal.timeline(&group)).is_empty());
 }
