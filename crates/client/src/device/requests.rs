@@ -153,6 +153,9 @@ impl Device {
         self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
+        if self.groups[&id].has_later_present_seat() {
+            return;
+        }
         let since = self.groups[&id].place_since(self.account());
         let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
         let bytes = match &self.groups[&id].consent {

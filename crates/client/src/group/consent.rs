@@ -124,15 +124,20 @@ impl Group {
     /// Whether this offer begins something that the user has not consented to yet.
     pub(crate) fn needs_consent_for(&self, seat: &Seat) -> bool {
         let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
-        let is_first = self.seats.is_empty() && seat.record >= self.feed.cursor;
-        is_outside
-            && is_first
+        let is_first = is_outside && self.seats.is_empty();
+        !self.knows_seat(seat.record)
             && match self.consent {
-                Consent::Given | Consent::Implied(_) => !self.has_operations(),
-                // The relays know who gave a seat only while it lasts.
+                Consent::Given | Consent::Implied(_) => is_first && !self.has_operations(),
+                // A request is from whoever gave the present seat, however much of earlier ones is
+                // unread. The relays know who that was only while it lasts.
                 Consent::Pending(_) => !seat.ended,
-                Consent::Withdrawn { .. } => true,
+                Consent::Withdrawn { .. } => is_first,
             }
+    }
+
+    /// Whether the seat that has been entered is an old one, and the user's present one is on offer.
+    pub(crate) fn has_later_present_seat(&self) -> bool {
+        self.seats.range(self.feed.cursor..).next().is_some() && self.is_offer_present
     }
 
     /// Takes the consent for a new seat. A request that stays one keeps what it has used of the quota.

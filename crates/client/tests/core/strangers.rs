@@ -12,6 +12,7 @@ use crate::world::{DAY_MS, World};
 
 mod answers;
 mod blocking;
+mod carriers;
 mod chunks;
 mod declining;
 mod forgeries;

@@ -167,3 +167,37 @@ fn a_declined_request_does_not_stay_in_her_list_as_unanswered() {
     world.run(10_000);
     assert!(!world.phones[laptop].device.lacks_a_group());
 }
+
+/// The pest's own seat for her is paused, so she cannot read as far as its end.
+#[test]
+fn declining_from_a_person_spares_anothers_addition_behind_his_paused_request() {
+    for (adder, is_joined, sleeps) in
+        [FRIEND, PEST + 1].into_iter().flat_map(|it| [0, 1, 2, 3].map(|n| (it, n < 2, n % 2 == 1)))
+    {
+        let (mut world, _) = scene(2);
+        let heavy = add_to_new(&mut world, PEST, 1)[0];
+        super::overdue::overfill(&mut world, heavy);
+        world.settle();
+        if sleeps {
+            world.go_offline(VICTIM);
+        }
+        let group = if is_joined { heavy } else { add_to_new(&mut world, PEST, 1)[0] };
+        world.grant(PEST, group, Intent::Add(vec![world.id(adder)]));
+        world.grant(PEST, group, Intent::Remove(vec![world.id(VICTIM)]));
+        world.settle();
+        accept(&mut world, adder, group);
+        world.grant(adder, group, Intent::Add(vec![world.id(VICTIM)]));
+        world.go_online(VICTIM);
+        world.run(10_000);
+        world.phones[VICTIM].device.decline_from(account("stranger0"), world.now_ms).unwrap();
+        world.run(10_000);
+        world.send(adder, group, "shift at six");
+        world.run(10_000);
+        let case = format!("adder {adder}, joined {is_joined}, sleeps {sleeps}");
+        assert!(world.view(adder, group).member(world.id(VICTIM)).is_some(), "{case}");
+        if adder != FRIEND {
+            accept(&mut world, VICTIM, group);
+        }
+        assert_eq!(world.phones[VICTIM].heard(group).pop().unwrap(), "shift at six", "{case}");
+    }
+}

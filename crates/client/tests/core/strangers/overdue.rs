@@ -22,7 +22,7 @@ fn visit(world: &mut World, times: usize, days_apart: u64) {
 }
 
 /// The stranger sends more than his share. Returns what he sent.
-fn overfill(world: &mut World, group: GroupId) -> Vec<String> {
+pub(super) fn overfill(world: &mut World, group: GroupId) -> Vec<String> {
     let texts = Vec::from_iter((0..15).map(|at| format!("{at:05}").repeat(2000)));
     for text in &texts {
         world.send(2, group, text);

@@ -1,0 +1,35 @@
+//! An addition that another member commits is still its asker's.
+
+use hawser_client::Intent;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Policy;
+
+use super::blocking::{PEST, create};
+use super::{FRIEND, VICTIM, accept, scene};
+use crate::additions::ask_and_vanish;
+use crate::world::{World, account};
+
+/// The pest's group, which this other phone has accepted.
+fn shared_with(world: &mut World, carrier: usize) -> GroupId {
+    let group = create(world, PEST, Policy::open());
+    world.grant(PEST, group, Intent::Add(vec![world.id(carrier)]));
+    world.settle();
+    accept(world, carrier, group);
+    group
+}
+
+#[test]
+fn a_request_is_its_askers_whether_a_contact_or_a_stranger_carried_it() {
+    for carrier in [FRIEND, PEST + 1] {
+        let (mut world, _) = scene(2);
+        let group = shared_with(&mut world, carrier);
+        ask_and_vanish(&mut world, PEST, group, VICTIM);
+        world.run(10_000);
+        let adder = world.view(VICTIM, group).request().map(|it| it.adder.device);
+        assert_eq!(adder, Some(world.id(PEST)));
+
+        world.phones[VICTIM].device.decline_from(account("stranger0"), world.now_ms).unwrap();
+        world.run(10_000);
+        assert!(world.view(carrier, group).member(world.id(VICTIM)).is_none());
+    }
+}
