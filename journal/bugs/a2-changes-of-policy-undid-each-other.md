@@ -10,7 +10,7 @@ had been queued for days made a demoted admin an admin again.
 **Cause.** The apps copied the whole policy, altered the copy and queued it. The device committed it whatever the policy had become.
 
 **Fix.** The apps queue a `PolicyEdit`: the rules to set, and whom to promote and demote. It is applied to the current policy in each epoch
-([`edit.rs`](../../crates/client/src/group/edit.rs)). It is refused whole if a later commit has moved one of those things the other way, if it
+([`edit.rs`](../../crates/device/src/group/changes/edit.rs)). It is refused whole if a later commit has moved one of those things the other way, if it
 promotes somebody who has gone or is going, or if it would leave no admin. `Wish::SetPolicy` is now a compare-and-swap: it is refused if the policy
 changes otherwise first. [A3](a3-a-queued-addition-undid-a-removal.md) says how "later" is judged.
 

@@ -10,7 +10,7 @@ back. After a gap or a restore one request took effect twice, and an addition th
 **Cause.** A wish had no time. The device read past the removal, and then looked only at the roster.
 
 **Fix.** Each wish is saved with the time at which it was made, and, with the exceptions below for removals, undoes no change that the log dates after it
-([`records.rs`](../../crates/client/src/group/intents/records.rs)).
+([`records.rs`](../../crates/device/src/group/changes/intents/records.rs)).
 
 - A later removal or departure bars that device from an addition, and bars the person if it was their last device and not a revocation. A signed
   Addition is taken back before the refusal is reported. Other members act on no Addition that is older than a removal from the same account.
@@ -20,7 +20,7 @@ back. After a gap or a restore one request took effect twice, and an addition th
 - The device's own earlier requests do not count as later changes.
 - A restored device [does not repeat a removal](n39-a-restored-device-repeated-a-removal.md) that the log shows its original to have sent.
 
-The time is an interval ([`asked.rs`](../../crates/client/src/group/asked.rs)), from the device's idea of the relays' clock when it asked and when it
+The time is an interval ([`asked.rs`](../../crates/device/src/group/changes/asked.rs)), from the device's idea of the relays' clock when it asked and when it
 reads the record. In doubt the removal wins. Either refusal is reported, and asking again works.
 
 A clock that was ahead and has been put right makes a wish seem later than it was. So an addition or a change of policy goes by the clock only if the device was connected, or connects within a minute, and

@@ -8,7 +8,7 @@ Found by: the independent review of `48cb672` (the web app).
 
 **Cause.** Each start decrypted the whole timeline and folded it into a `Conversation`, which keeps every text. Each overview then scanned all unread text for mentions.
 
-**Fix.** The browser no longer stores entries. [`History`](../../crates/client/src/history.rs) stores each conversation as it now reads, in segments of 128 to 256 KiB, or of one long message more.
+**Fix.** The browser no longer stores entries. [`History`](../../crates/chat/src/history.rs) stores each conversation as it now reads, in segments of 128 to 256 KiB, or of one long message more.
 Each segment is a small `Conversation`, so the rules for edits, deletions and expiry are still in one place. A start reads only a summary of each segment: its positions, its records, its unread
 count and its next expiry. The summaries say which segment an edit, a deletion, an expiry or a screen needs, and the worker reads it then. Between turns, 4 MiB of segments stay in memory.
 

@@ -14,7 +14,7 @@ If the later of two invitations is used first, a group that has seen it does not
 That is safe now that [the nodes attest](../decisions/a-majority-attests-device-lists.md) each device that is added. `enrol` says what it waits for.
 
 That did not help once the later device was lost. Not every member may seat a serial that the roll calls spent, but one that may add anybody can, under every release's rules. So the relay now offers the device to such members.
-A captured relay could offer one that had been removed, which looks the same on the roll. So each member [remembers](../../crates/client/src/group/ousted.rs) the valid devices that were removed while their owners stayed,
+A captured relay could offer one that had been removed, which looks the same on the roll. So each member [remembers](../../crates/device/src/group/checks/ousted.rs) the valid devices that were removed while their owners stayed,
 and seats only one that enrolled since it began to.
 
 **Cost.** A few bytes for each group on each device, and at most 5 KB. Where only admins add, the device waits for an admin's that was in the group, and on this release, when it enrolled. If there is none, an admin adds her by hand.

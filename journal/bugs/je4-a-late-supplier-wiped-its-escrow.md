@@ -13,7 +13,7 @@ But a spoilt Welcome's epoch needs a seal, and so does one in which the supplier
 have expired, a victim and a thief show the supplier the same commits and the same request.
 
 **Fix.** Nobody is owed anything until it rejoins or is reseated, and that commit is kept for two years. The leader now writes into its record the epoch after each such device's last message, which the gate knows.
-A supplier that has skipped records keeps its seals, and at that commit drops those which the unseen messages would have made needless ([`skipped.rs`](../../crates/client/src/group/escrow/skipped.rs)).
+A supplier that has skipped records keeps its seals, and at that commit drops those which the unseen messages would have made needless ([`skipped.rs`](../../crates/device/src/group/recovery/escrow/skipped.rs)).
 If the record does not say, as in an earlier release's log, it drops all of that device's.
 
 That also closed a leak. Seals were dropped only if a commit was among the expired records. If none was, the thief of a phone got an epoch in which it had written.
@@ -25,7 +25,7 @@ Heeding the word always would let a captured leader deny a victim its messages w
 It [trusts the relay's word](../../SECURITY.md#delayed-messages-and-forward-secrecy), as it already trusts the relay to hide no message.
 
 **Tests.** `a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_commits_epoch`, `a_member_that_returns_after_thirty_days_still_supplies_a_spoilt_welcomes_epoch`, and the thieves in
-[`late_suppliers.rs`](../../crates/client/tests/core/escrow/late_suppliers.rs).
+[`late_suppliers.rs`](../../crates/device/tests/core/escrow/late_suppliers.rs).
 
 ## What is left
 

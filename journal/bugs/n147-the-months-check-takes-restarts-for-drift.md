@@ -13,7 +13,7 @@ At `a224c38`, `make month` kept every promise and failed with "p99 latency has r
 
 ## The cause
 
-When a region's relays are killed, its devices connect abroad. Each tries its own region again after 22.5 to 37.5 s (`ABROAD_MS` in `client/src/connection.rs`). By reading, one that reconnects within 30 s of the fault still shuns
+When a region's relays are killed, its devices connect abroad. Each tries its own region again after 22.5 to 37.5 s (`ABROAD_MS` in `device/src/connection.rs`). By reading, one that reconnects within 30 s of the fault still shuns
 its own relays, and so begins that wait again. These timers are not accelerated. A day takes 20 s and a region is struck every 30 to 60 s, so from day 3 on there are devices abroad on every day.
 
 The shards' leaders were home about 9 s after a kill, when the region's relays had almost none of their 900 devices. They had about half after 35 s, and nine in ten after 55 s.

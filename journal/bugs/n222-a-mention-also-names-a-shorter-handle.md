@@ -4,7 +4,7 @@ Bug: N222
 
 Found by: [an independent trial](../runs/reading-and-lists-were-tried-as-a-user.md).
 
-Fixed by [having the sender settle it](../../crates/client/src/mentions.rs): the longest of the members' handles wins.
+Fixed by [having the sender settle it](../../crates/device/src/base/mentions.rs): the longest of the members' handles wins.
 
 **How it showed.** With both in a group, `search --mentions` on `李明`'s device listed `@李明华 来`.
 

@@ -4,7 +4,7 @@ Bug: N240
 
 Found by: an independent check of [wishes' positions](../decisions/wishes-have-positions.md), whose authors had listed it as a cost.
 
-The fix is in [`asked.rs`](../../crates/client/src/group/asked.rs).
+The fix is in [`asked.rs`](../../crates/device/src/group/changes/asked.rs).
 
 **Cause.** Such an intent takes its position from the first relay to answer. It could do so on any later link, unless the device had dialled every relay in vain. A sleeping device dials none.
 So it woke an hour later, and removed somebody a second time.

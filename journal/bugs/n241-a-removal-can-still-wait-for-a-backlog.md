@@ -13,13 +13,13 @@ Open: On a link that is very slow or full, a removal can take half a minute or m
 - An answer identifies at most 1,024 newcomers. The search for the rest backed off from 250 ms to 8 s as if it had failed, and its last answer marked those found earlier as absent.
   `remove --from` would then have said that the group has no such members. An answer now settles only the people whom it was asked about, and the next query goes at once.
 
-**The window follows the link.** The answer that identifies a newcomer came behind 1 MiB of records, which is 8 s at 1 Mbit/s. While a device has a backlog, its [credit](../../crates/client/src/device/window.rs) is now
+**The window follows the link.** The answer that identifies a newcomer came behind 1 MiB of records, which is 8 s at 1 Mbit/s. While a device has a backlog, its [credit](../../crates/device/src/device/window.rs) is now
 what it has lately received in 750 ms, and pages of commits are limited likewise. It starts at 32 KiB, or at 2 KiB if a removal is waiting, and can triple in each round trip. With no backlog it opens fully,
 as otherwise every large commit would put its members behind. Time in which the relay had no credit, because the device's disk was busy, is not counted.
 
 On a simulated link of 256 kbit/s the window settled at 23 KB, and 27 KB arrived in each 0.88 s, which is 96% of the link. By arithmetic a fast link pays four round trips to reach 1 MiB, and each connection sends one more Credit.
 
-**The name comes from the commits alone.** A new name is encrypted under the epoch in which it was set. When the command line meets a name that it does not know, [a copy of each group's keys](../../crates/client/src/group/lookahead.rs)
+**The name comes from the commits alone.** A new name is encrypted under the epoch in which it was set. When the command line meets a name that it does not know, [a copy of each group's keys](../../crates/device/src/group/log/lookahead.rs)
 follows the commits as they are fetched. That is only on request, as it applies each commit twice. In one run of `backlogs.py removals`, in a debug build on a busy machine, every line held.
 The removal by a new name, 100,000 messages behind, was in force within 2 s.
 

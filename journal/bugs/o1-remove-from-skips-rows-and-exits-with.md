@@ -10,4 +10,4 @@ Found by: the independent test of what lies outside the product at `414cbc76`.
 
 **Fix.** A file is refused, with the row, if a row that adjoins the headings from above could be a person's, or if a cell of several lines could hide rows. The command line says which rows it took for a title.
 
-**Test.** The refused files among the tests in [`people_list.rs`](../../crates/client/src/people_list.rs).
+**Test.** The refused files among the tests in [`people_list.rs`](../../crates/chat/src/people_list.rs).

@@ -11,4 +11,4 @@ We first guessed, wrongly, that the wait had ended after its 5 s without progres
 
 **Fix.** The age is judged by the later of the log's clock and the device's. A backlog also stays overdue while its group is being followed again.
 
-**Test.** That one, and those in `crates/client/tests/core/visits.rs`.
+**Test.** That one, and those in `crates/device/tests/core/visits.rs`.

@@ -11,7 +11,7 @@ Open: Once its message is saved, `send` stays for any other group's backlog that
 **Cause.** V14's fix has a command stay for other groups' old messages, which would otherwise expire.
 
 **Fix.** [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that this justifies some wait, but not one after an hour. A command now reads other groups' backlogs for 2 s.
-It then asks for the [hold](../../crates/client/src/inbox/hold.rs) that paused requests use, and ends once the relays have logged that and the group's commits show that it need not rejoin. The device may still stay away for a whole retention period.
+It then asks for the [hold](../../crates/device/src/consent/inbox/retention_lease.rs) that paused requests use, and ends once the relays have logged that and the group's commits show that it need not rejoin. The device may still stay away for a whole retention period.
 With relays that keep no holds, it stays as before.
 
 **Cost.** More devices make holds, and one that then stays away has the relays keep history for up to 16 days longer. The commits of such a backlog are applied twice.

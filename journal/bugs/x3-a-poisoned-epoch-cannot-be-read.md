@@ -15,9 +15,9 @@ reseated, and nothing gave them to it afterwards.
 The victim keeps the ciphertexts. Any member that was there later hands it those epochs' secrets, which that member has kept in a form that it cannot open itself.
 Rejoins and reseats are as they were. [The protocol](../../docs/protocol.md#delayed-messages) has the rules.
 
-1. **Escrow** ([`escrow.rs`](../../crates/client/src/group/escrow.rs)). An epoch's *link* is an exporter value, which is gone once the next epoch is entered. A member keeps each epoch's secret
+1. **Escrow** ([`escrow.rs`](../../crates/device/src/group/recovery/escrow.rs)). An epoch's *link* is an exporter value, which is gone once the next epoch is entered. A member keeps each epoch's secret
    masked by the previous link, and sealed to the leaf of each device that the commit added. If it has no previous link, it seals the secret to every other leaf.
-2. **Holding** ([`delayed.rs`](../../crates/client/src/group/delayed.rs)). A victim keeps its last link and leaf key, each missed epoch's context and confirmation tag, and each ciphertext.
+2. **Holding** ([`delayed.rs`](../../crates/device/src/group/recovery/delayed.rs)). A victim keeps its last link and leaf key, each missed epoch's context and confirmation tag, and each ciphertext.
    A sender's later messages wait behind that sender's unread ones, and behind nobody else's.
 3. **Asking.** Once it has keys again, it posts a Want. A member that has something to give waits a random time, and posts an Answer unless another has.
 4. **Reading.** The victim checks each secret against the epoch's confirmation tag, and each message against its sender's signature. Then it wipes the old keys.
@@ -47,8 +47,8 @@ A mask ignores the commit secret, so a chain of masks runs through every key cha
 ## What an independent attack on the code changed
 
 It found no way to an epoch of which the attacker was no member, by reading or in 300 random histories of poison, removals, additions and restores.
-Each finding has a test in [`abuse.rs`](../../crates/client/tests/core/escrow/abuse.rs) or
-[`timelines.rs`](../../crates/client/tests/core/timelines.rs) that failed before.
+Each finding has a test in [`abuse.rs`](../../crates/device/tests/core/escrow/abuse.rs) or
+[`timelines.rs`](../../crates/device/tests/core/timelines.rs) that failed before.
 
 | Finding | Now |
 |---|---|
@@ -103,7 +103,7 @@ The hostile simulator, with every ciphertext left, found that one which waited b
 (`what_was_left_behind_a_message_that_nobody_supplies_is_fetched_before_it_expires`).
 
 That still lost what expired on the relays first, and all beyond 128 MiB of places and plaintexts. So every app's device now [pages held messages out to its store](../decisions/held-messages-are-paged.md), with no limit.
-Leaving them remains for a driver that reads no pages, and for what an earlier release left. [`paging.rs`](../../crates/client/tests/core/epoch_recovery/paging.rs) has the tests, of which
+Leaving them remains for a driver that reads no pages, and for what an earlier release left. [`paging.rs`](../../crates/device/tests/core/epoch_recovery/paging.rs) has the tests, of which
 `any_amount_can_wait_behind_a_delayed_message` and `a_gap_of_any_size_is_filled_however_late_the_answer_comes` were expected failures.
 
 ## A victim that is removed
@@ -113,7 +113,7 @@ That failed whenever the committer was a victim too, the gap was long or many we
 
 Now the device asks afterwards. Its request and the answers are GapNotes: records that are not under the group's keys, of which the relays serve it only its own.
 A first design sealed the answer to the device's leaf. That would have let the thief of any removed phone ask for what the phone had erased, so removal would have been weaker.
-An answer is instead sealed to the gap's *anchor* ([`removed.rs`](../../crates/client/src/group/escrow/removed.rs)): the link of the epoch before, every key that the device then held in the tree, and its leaf in the gap.
+An answer is instead sealed to the gap's *anchor* ([`removed.rs`](../../crates/device/src/group/recovery/escrow/removed.rs)): the link of the epoch before, every key that the device then held in the tree, and its leaf in the gap.
 Whoever has all those could have followed sound commits through the same epochs, so an answer gives nobody more than the log would have without poison. The link and the leaf alone would not do, as a removed member has the one and a later thief the other.
 Members keep no old trees, so the victim proves its path against the old tree hash.
 
@@ -121,7 +121,7 @@ Members keep no old trees, so the victim proves its path against the old tree ha
 A removed device can add 16 requests of 64 KiB to the log and then one an hour, and learns who answers. If nobody does, it shows its messages as delayed for 60 days, where it gave them up at once.
 If it is added again meanwhile, those senders' later messages wait behind them. A gap that began before the upgrade has no anchor, so it is lost if an upgraded member removes its victim before it asks. The device's and the sequencer's formats changed.
 
-**Tests.** [`parting.rs`](../../crates/client/tests/core/epoch_recovery/parting.rs) tests delivery, and [`thieves.rs`](../../crates/client/tests/core/epoch_recovery/thieves.rs) plays the attacks.
+**Tests.** [`parting.rs`](../../crates/device/tests/core/epoch_recovery/parting.rs) tests delivery, and [`thieves.rs`](../../crates/device/tests/core/epoch_recovery/thieves.rs) plays the attacks.
 `a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member` and `a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` were expected failures.
 
 ## A removed victim of a Welcome
@@ -156,7 +156,7 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 
 ## A supplier that came after the gap began
 
-A later member has only the asker's word for which keys it held before the gap. So each Welcome now [hands over](../../crates/client/src/group/escrow/inherited.rs) the public side of the anchors that its committer has seen:
+A later member has only the asker's word for which keys it held before the gap. So each Welcome now [hands over](../../crates/device/src/group/recovery/escrow/inherited.rs) the public side of the anchors that its committer has seen:
 the link's key and the tree hash, for its last 128 epochs in escrow. The newcomer checks the victim's path against those, and seals its answer to the whole anchor.
 
 The newcomer cannot check that list. An adder could forge a tree in which a stolen phone's leaf key is the only key that it lacks, be removed, and then open the epochs after its own removal. That would weaken removal.
@@ -210,8 +210,8 @@ overtakes one is kept with it, and applied again when it comes.
 
 ## The tests
 
-`a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../../crates/client/tests/core/epoch_recovery.rs) tests delivery, among others by
-`every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/client/tests/core/escrow.rs) plays the attacks.
+`a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../../crates/device/tests/core/epoch_recovery.rs) tests delivery, among others by
+`every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/device/tests/core/escrow.rs) plays the attacks.
 `a_later_member_can_answer_for_the_epochs_after_its_adder_left` is the expected failure.
 
 **Checked independently.** The limits hold, but the last only for today's trees. Two fixes that change the format have not been built.

@@ -32,4 +32,4 @@ could have a reader added ([A25](../bugs/a25-a-captured-relay-can-revive-a-revok
 **What it leaves.** A relay can hold answers back: a nonce and a verdict each last five minutes, and a claimed key package an hour. A device that has heard no honest relay since the cluster grew wants
 a majority of the old number. A removed node's directory key still counts.
 
-**Tests.** `attestations::` in `hawser-client` and `hawser-sequencer`, and `authority::` on real relays.
+**Tests.** `attestations::` in `hawser-device` and `hawser-sequencer`, and `authority::` on real relays.

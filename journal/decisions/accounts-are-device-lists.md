@@ -29,7 +29,7 @@ gives no authority. The relay admits a device, and accepts it in a commit, only 
 A device's id is now the hash of its account and key, so no second certificate can borrow an id. The key is left out of the credential, since
 the leaf has it already, and that pays for the account's id and the term.
 
-`cargo bench -p hawser-client --bench tree`, for a full tree of 8,000:
+`cargo bench -p hawser-device --bench tree`, for a full tree of 8,000:
 
 | Bytes in each handle | Bytes in the tree, at `e5c4575` | Now |
 |---|---|---|

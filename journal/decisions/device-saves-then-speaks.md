@@ -29,7 +29,7 @@ Credit goes through the same gate, so a slow disk slows the relay and memory sta
 
 ## Measured
 
-`cargo bench -p hawser-client --bench cost`: a group of 2,000, one record a frame, on a machine that
+`cargo bench -p hawser-device --bench cost`: a group of 2,000, one record a frame, on a machine that
 was heavily loaded by other work. The time to write is the driver's, and is not included.
 
 | | Delivery | Commit | Bytes written |

@@ -10,7 +10,7 @@
 | One spool for the group, in the log's order | Not built. Each sender that is released would rewrite every page |
 | Page out runs of one sender's messages | **Chosen.** A run is one entry in its sender's queue, so the rules of order, expiry and removal apply to it as they are |
 
-**How it works.** Senders share 64 MiB, with 16 KiB to 2 MiB each. Beyond its share, all but a sender's first message go into [pages](../../crates/client/src/group/delayed/paging.rs), which drivers read on demand as they do those of commits.
+**How it works.** Senders share 64 MiB, with 16 KiB to 2 MiB each. Beyond its share, all but a sender's first message go into [pages](../../crates/device/src/group/recovery/delayed/paging.rs), which drivers read on demand as they do those of commits.
 A page is read when it reaches the front of its queue, and rewritten when an edit or a reaction overtakes one of its messages.
 
 **The cost.**

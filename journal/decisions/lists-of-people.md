@@ -8,7 +8,7 @@ file passed for a finished removal.
 
 ## The rule
 
-[`PeopleList`](../../crates/client/src/people_list.rs) reads the text with the `csv` crate. No handle can hold a comma, semicolon, tab or bar, so whichever of those
+[`PeopleList`](../../crates/chat/src/people_list.rs) reads the text with the `csv` crate. No handle can hold a comma, semicolon, tab or bar, so whichever of those
 is commonest is the delimiter. The handles are in the only column, or in the one that is headed `handle`. Whatever could be misread refuses the
 whole file and names its row. A name that is merely unknown fails by itself, with its row and its cause: misspelt, not enrolled, off-boarded or without a device.
 The relay already sent the lists of accounts that have no device, so the protocol did not change.
@@ -19,7 +19,7 @@ The relay already sent the lists of accounts that have no device, so the protoco
 - **Fall back to Windows-1252.** It cannot be told from the other legacy encodings, and one wrong letter is another person. The row is
   refused, with advice. Such bytes in the other columns do no harm. A byte-order mark selects UTF-16.
 - **Resolve typed names before the change is queued.** That needs a relay, and an addition can be queued offline. So a wish keeps names as they were
-  typed, in a [`HandleSet`](../../crates/client/src/handle_set.rs), which [folds](typed-text-is-folded.md) them and is stored as the old sets were. With folding in the lookup alone, removing `Bram` would not
+  typed, in a [`HandleSet`](../../crates/device/src/base/handle_set.rs), which [folds](typed-text-is-folded.md) them and is stored as the old sets were. With folding in the lookup alone, removing `Bram` would not
   call off a queued addition of `bram`.
 
 ## Traps

@@ -15,7 +15,7 @@ memory and disks look for a secret's own bytes, and so passed.
 - Rekey ChaCha20 at each draw. `rand_chacha` does not wipe its state, so each draw would leave its key on the stack.
 - A chain of SHA-256, with one hash for 32 bytes of output and one to replace the state. The engine's hasher already wipes itself.
 
-**Choice.** The chain, in [`chance.rs`](../../crates/client/src/rng.rs). The native and web drivers also mix in a new seed at every
+**Choice.** The chain, in [`chance.rs`](../../crates/device/src/base/rng.rs). The native and web drivers also mix in a new seed at every
 turn. A rotation draws a few hundred bytes, and an X25519 operation for each 32, so we did not measure the hashes' cost.
 
 **A wrong guess.** After the change, four devices' rotations fell within 1.8 s of a possible 30, and failed a test. We suspected the new

@@ -20,7 +20,7 @@ is, and no Turn goes to a link that lost.
 
 ## Measured
 
-`cargo test -p hawser-client --test core connection:: -- --show-output`, on a virtual clock, with a
+`cargo test -p hawser-device --test core connection:: -- --show-output`, on a virtual clock, with a
 relay that answers at once. Waits are from send to acknowledgement, the worst of 60 seeds over three
 regions. The variants change one constant each: `URGENT_GAP_MS` to 1500, and `MOST_DOUBLINGS` to 0.
 

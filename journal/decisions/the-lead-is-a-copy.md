@@ -1,7 +1,7 @@
 # An unsaved copy of the keys reads and sends ahead of a backlog
 
 **Deleted since.** [K12](../bugs/k12-a-device-that-sends-ahead-of-its.md) turned it off in every app, yet it kept 1,300 lines, hooks in nine more files of a group, and three of the ten functions that decided whether to encrypt.
-Release `414cbc76` had it on, so [its ledger is still read](../../crates/client/src/group/sent_ahead.rs): forgetting that would use keys twice. `sent_ahead.rs` in the client's tests holds it to that.
+Release `414cbc76` had it on, so [its ledger is still read](../../crates/device/src/group/log/sent_ahead.rs): forgetting that would use keys twice. `sent_ahead.rs` in the client's tests holds it to that.
 
 **The problem.** A device decrypted its whole backlog before it showed the newest message or sent one. In a trial of `a4df72f` that took 17 s for 200,000 messages and 173 s for 2,000,000.
 No speed-up of that would do: 2,000,000 records take two minutes to cross a link of 50 Mbit/s. But the newest message needs only the commits before it, and those are about one record in 500.

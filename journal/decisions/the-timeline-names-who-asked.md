@@ -32,4 +32,4 @@ The relay could also have attached carried Additions to the record. But it forge
 About 120 bytes in a commit for each carried addition, and one signature to check for that or for a Removal. A commit that only changes keys costs nothing more.
 A member that has seen an Addition can cite it again, and so have its author named, until that author next changes its key. A carrier that runs an earlier release is named itself.
 
-**Tests.** [`askers.rs`](../../crates/client/tests/core/timelines/askers.rs).
+**Tests.** [`askers.rs`](../../crates/device/tests/core/timelines/askers.rs).

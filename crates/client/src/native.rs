@@ -22,7 +22,7 @@
 //! - **A command that has returned is on disk**, online or not. It will be carried out once, by
 //!   this process or by the next that opens the device.
 //! - **Nothing is sent or shown before it is saved.** Keys, cursors and the
-//!   [timeline](crate::timeline) change in one transaction.
+//!   [timeline](hawser_chat::timeline) change in one transaction.
 //! - **The database is sealed** with a [`Secret`], and a key that has been used cannot be had
 //!   from its files even with that secret.
 //! - **Several processes may open one device.** One at a time runs it, and hands it to any other

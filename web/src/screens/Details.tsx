@@ -71,7 +71,7 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
           </div>
           <div className="card">
             <Switch
-              // crates/client/src/preferences.rs says why muting and disappearing are off,
+              // crates/chat/src/preferences.rs says why muting and disappearing are off,
               // and when to turn them on.
               label="Mute"
               hint="You are still told when you are mentioned"

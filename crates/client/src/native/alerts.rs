@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hawser_chat::conversation::{Conversation, amended_record, mentions};
+use hawser_chat::preferences::{Alert, GroupPreferences};
+use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 
@@ -9,9 +12,6 @@ use super::handle::Handle;
 use super::store::preferences::{self, Mark};
 use super::store::{Amendments, End, Messages, Store};
 use super::{Error, catch_up, reader};
-use crate::conversation::{Conversation, amended_record, mentions};
-use crate::preferences::{Alert, GroupPreferences};
-use crate::timeline::{Entry, Position};
 
 /// Yields alerts in the timeline's order, by each group's preferences at the time. Like a
 /// [`Reader`](super::Reader) it waits for the whole of a backlog, and it tells of each message as

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 
+use hawser_device::{Arrival, Device, FrameQueue, LinkId, VerifyJob};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::links::{Bell, News};
 use super::seal::random;
-use crate::{Arrival, Device, FrameQueue, LinkId, VerifyJob};
 
 /// The device's own thread cannot keep more busy.
 const MOST_THREADS: usize = 3;

@@ -6,12 +6,12 @@ mod overdue;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use hawser_chat::timeline::{Entry, Kind, Position};
+use hawser_device::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
 
 use super::Error;
 use super::store::{Notes, Store};
-use crate::timeline::{Entry, Kind, Position};
-use crate::{Device, GroupView, Status};
 pub(super) use overdue::{OverdueWait, overdue_groups};
 
 /// With a group's id, the note that is 1 while the timeline has only part of its backlog.

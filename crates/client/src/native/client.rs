@@ -4,6 +4,9 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
+use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::timeline::{Entry, Kind, Operation, Position};
+use hawser_device::{Announcement, CommandError, Device, GroupView, Intent, Listing};
 use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy, Reason};
 use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
@@ -16,9 +19,6 @@ use super::store::preferences;
 use super::store::{End, RESTORED, Store};
 use super::wall_clock::wall_ms;
 use super::{Alerts, CatchUp, Error, Mark, Preference, Reader, Secret, State, reader};
-use crate::preferences::GroupPreferences;
-use crate::timeline::{Entry, Kind, Operation, Position};
-use crate::{Announcement, CommandError, Device, GroupView, Intent, Listing};
 
 /// How often the device is inspected for what no event tells of.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -50,7 +50,7 @@ impl Client {
     }
 
     /// The same, for a caller that does or does not [await its
-    /// intents](crate::Config::awaits_intents).
+    /// intents](hawser_device::Config::awaits_intents).
     pub async fn open_for(
         dir: impl AsRef<Path>,
         secret: Secret,
@@ -179,7 +179,7 @@ impl Client {
         queueing.await
     }
 
-    /// Makes an [edit](crate::Label::edit) of a group's name or topic. Only an admin may, if it has any.
+    /// Makes an [edit](hawser_device::Label::edit) of a group's name or topic. Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
         let renaming = self.handle.command(move |session, store| {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use hawser_device::Device;
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::{Invitation, Relay};
 use hawser_protocol::{BadInvitation, BadPasscode, LockedInvitation};
@@ -12,7 +13,6 @@ use super::handle::Handle;
 use super::session::Program;
 use super::store::Store;
 use super::{Client, Error, Secret, State};
-use crate::Device;
 
 /// What to [enrol](super::Client::enrol_for) with.
 #[derive(Debug, Clone)]
@@ -87,7 +87,7 @@ impl Client {
     }
 
     /// The same, for a caller that does or does not [await its
-    /// intents](crate::Config::awaits_intents).
+    /// intents](hawser_device::Config::awaits_intents).
     pub async fn enrol_for(
         dir: impl AsRef<Path>,
         secret: Secret,

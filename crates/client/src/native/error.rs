@@ -4,9 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use hawser_device::{CommandError, FetchError, LoadError};
 use hawser_protocol::{BadCredential, Denial};
-
-use crate::{CommandError, FetchError, LoadError};
 
 /// Why a call to a [`Client`](super::Client) failed. Being offline is never an error.
 #[derive(Debug, Clone, thiserror::Error)]

@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use hawser_chat::timeline::{Operation, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Payload, Text};
 
@@ -14,7 +15,6 @@ use super::session::Question;
 use super::store::preferences;
 use super::wall_clock::wall_ms;
 use super::{Client, Error, Ticket};
-use crate::timeline::{Operation, Position};
 
 /// What [`Client::send_draft`] sends.
 pub struct Draft {
@@ -27,7 +27,7 @@ pub struct Draft {
 }
 
 impl Client {
-    /// Queues a file, as [`Device::send_file`](crate::Device::send_file) does. A `key` makes this
+    /// Queues a file, as [`Device::send_file`](hawser_device::Device::send_file) does. A `key` makes this
     /// safe to repeat, as in [`Self::send_once`]. Progress is in the [state](Self::state).
     pub async fn send_file(
         &self,

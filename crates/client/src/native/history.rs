@@ -2,6 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use hawser_chat::Storage;
+use hawser_chat::conversation::{Body, Clock, Conversation, Item};
+use hawser_chat::preferences::Unread;
+use hawser_chat::timeline::Position;
+use hawser_device::CommandError;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
@@ -10,10 +15,6 @@ use super::clock::BootClock;
 use super::store::{Store, is_damage};
 use super::wall_clock::wall_ms;
 use super::{Client, Error};
-use crate::conversation::{Body, Clock, Conversation, Item};
-use crate::preferences::Unread;
-use crate::timeline::Position;
-use crate::{CommandError, Storage};
 
 /// A search of one group, from its newest message back. It holds about a thousand at a time.
 pub struct Search {
@@ -180,7 +181,7 @@ impl Client {
     }
 
     /// Sets or lifts that limit, and deletes what is over it. A group that loses entries begins with a
-    /// [gap](crate::timeline::Kind::Gap), at the position of the last of them.
+    /// [gap](hawser_chat::timeline::Kind::Gap), at the position of the last of them.
     pub async fn set_storage_limit(&self, limit_bytes: Option<u64>) -> Result<(), Error> {
         if limit_bytes.is_some_and(|it| it < Storage::LEAST_LIMIT_BYTES) {
             return Err(

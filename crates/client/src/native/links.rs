@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use hawser_device::{Action, CommandError, LinkId};
 use hawser_net::quic::TooLarge;
 use hawser_net::{Route, explain};
 use hawser_protocol::limits::FRAME_BYTES;
@@ -26,7 +27,6 @@ use self::transport::{Closer, Opened, Race, Transports};
 use self::websocket::{Broken, WebSocket};
 use super::dial_failures::{Dial, DialFailures};
 use super::tls;
-use crate::{Action, CommandError, LinkId};
 
 /// What a frame is charged besides its length, so that empty ones are bounded too.
 const FRAME_OVERHEAD: usize = 256;

@@ -9,13 +9,13 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use hawser_device::Transfer;
+use hawser_device::internal::{decode, encode};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::store::Store;
 use super::{Error, State};
-use crate::Transfer;
-use crate::store::{decode, encode};
 
 const BEAT: Duration = Duration::from_millis(500);
 /// After so long without a beat, the device counts as offline.

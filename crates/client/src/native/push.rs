@@ -1,10 +1,10 @@
 //! Web Push for a native program, such as one that has an endpoint from UnifiedPush.
 
+use hawser_device::{Device, PushStatus};
 use hawser_protocol::wire::PushSubscription;
 
 use super::store::preferences;
 use super::{CatchUp, Client, Error};
-use crate::{Device, PushStatus};
 
 impl Client {
     /// Waits for a relay, and gives its [`Device::push_key`].

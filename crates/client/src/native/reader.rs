@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
+use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 
 use super::handle::Handle;
 use super::store::{End, Store};
 use super::{Error, catch_up};
-use crate::timeline::{Entry, Position};
 
 pub(super) const PAGE: usize = 256;
 

@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
+use hawser_device::LoadError;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use super::Error;
-use crate::LoadError;
 
 /// Argon2id's second recommended setting in RFC 9106.
 const MEMORY_KIB: u32 = 64 << 10;

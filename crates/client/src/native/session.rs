@@ -6,6 +6,13 @@ mod repeats;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_chat::conversation::Clock;
+use hawser_chat::timeline::{Operations, TimelineWriter};
+use hawser_device::internal::{decode, encode};
+use hawser_device::{
+    CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
+    MessageId, Task, Transfer,
+};
 use hawser_protocol::wire::{Invitation, Payload};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use tokio::runtime::Handle;
@@ -20,13 +27,6 @@ use super::seal::random;
 use super::store::{HORIZON, Notes, OPERATIONS, Store};
 use super::wall_clock::wall_ms;
 use super::{Error, State};
-use crate::conversation::Clock;
-use crate::store::{decode, encode};
-use crate::timeline::{Operations, TimelineWriter};
-use crate::{
-    CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
-    MessageId, Task, Transfer,
-};
 pub(super) use removals::Program;
 
 const REGION: &str = "region";

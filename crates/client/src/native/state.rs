@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use hawser_chat::timeline::Position;
+use hawser_device::{Transfer, Trouble, Wait};
 use hawser_protocol::GroupId;
 
 use super::Error;
 use super::clock::BootClock;
-use crate::timeline::Position;
-use crate::{Transfer, Trouble, Wait};
 
 /// How a [`Client`](super::Client) stands, for a status line or a progress bar.
 #[derive(Debug, Clone, Default)]
@@ -34,15 +34,15 @@ pub struct State {
     pub headway: BTreeMap<GroupId, u64>,
     /// How many groups' backlogs the timeline has only in part, whichever process is fetching them.
     pub partial_backlogs: usize,
-    /// The groups whose next message [waits](crate::GroupView::next_wait), and what for.
+    /// The groups whose next message [waits](hawser_device::GroupView::next_wait), and what for.
     pub waits: BTreeMap<GroupId, Wait>,
-    /// The groups that are in [trouble](crate::GroupView::trouble).
+    /// The groups that are in [trouble](hawser_device::GroupView::trouble).
     pub troubled: BTreeMap<GroupId, Trouble>,
     /// The files that the device is sending or fetching.
     pub transfers: Vec<Transfer>,
-    /// How many [announcements](crate::Device::announcements) the user has yet to see.
+    /// How many [announcements](hawser_device::Device::announcements) the user has yet to see.
     pub announcements: usize,
-    /// See [`Device::clock_skew_ms`](crate::Device::clock_skew_ms).
+    /// See [`Device::clock_skew_ms`](hawser_device::Device::clock_skew_ms).
     pub clock_skew_ms: Option<i64>,
     /// The relays' time, which goes on from their greeting however the wall clock is set.
     pub(super) relay_clock: Option<BootClock>,

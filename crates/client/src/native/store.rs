@@ -21,6 +21,9 @@ use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::time::Duration;
 
+use hawser_chat::conversation::Clock;
+use hawser_chat::timeline::{Entry, Kind, Operation, Position};
+use hawser_device::{Config, Device, LoadError, page_key_prefix};
 use hawser_protocol::GroupId;
 use rusqlite::{Connection, OptionalExtension, Row, Transaction, TransactionBehavior, params};
 use zeroize::Zeroizing;
@@ -30,9 +33,6 @@ use self::timeline::TimelineEditor;
 use super::Error;
 use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
-use crate::conversation::Clock;
-use crate::timeline::{Entry, Kind, Operation, Position};
-use crate::{Config, Device, LoadError, page_key_prefix};
 
 const FILE: &str = "device.db";
 const VERSION: u32 = 5;
@@ -47,7 +47,7 @@ pub(super) const RESTORED: &str = "restored";
 /// The note that holds the first position after the migration, and 0 from the next save on. Until then
 /// a process of release 0.1.0 may still run the device, and append entries that it does not index.
 const UNINDEXED: &str = "unindexed";
-/// The note that holds about how much counts towards the [limit](crate::storage).
+/// The note that holds about how much counts towards the [limit](hawser_chat::Storage).
 const HISTORY_BYTES: &str = "history bytes";
 /// The note that holds the time before which the relays may have dropped a message's file.
 pub(super) const HORIZON: &str = "file horizon";

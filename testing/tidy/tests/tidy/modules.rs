@@ -1,6 +1,7 @@
 //! How each crate is divided.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use petgraph::algo::tarjan_scc;
 use petgraph::graphmap::DiGraphMap;
@@ -50,11 +51,25 @@ fn a_cycle_is_found_through_a_child_and_a_re_export() {
     assert_eq!(cycles(&imports), ["a::inner uses b", "b uses a"]);
 }
 
+#[test]
+fn each_of_the_devices_layers_uses_only_those_before_it() {
+    let layers = "base store trust files context connection directory group account consent device";
+    let rank = |module: &String| {
+        let rank = layers.split(' ').position(|layer| layer == module);
+        rank.unwrap_or_else(|| panic!("{module} is in no layer"))
+    };
+    let uses = Imports::of_crate(Path::new("crates/device")).uses().into_iter();
+    assert_none(uses.filter_map(|(user, used)| {
+        let is_upward = rank(user.first()?) < rank(used.first()?);
+        is_upward.then(|| format!("{} uses {}", user.join("::"), used.join("::")))
+    }));
+}
+
 /// MLS encrypts no message without being told its padding.
 #[test]
 fn a_device_encrypts_a_message_only_by_consuming_a_permit() {
-    let paths = files("crates/client/src", "rs").into_iter();
-    let others = paths.filter(|path| !path.ends_with("send/permit.rs"));
+    let paths = ["device", "chat", "client"].map(|it| files(format!("crates/{it}/src"), "rs"));
+    let others = paths.into_iter().flatten().filter(|path| !path.ends_with("send/permit.rs"));
     let faults = others.filter(|path| {
         let code = read(path);
         code.contains("hawser_mls::Padding") || code.contains("Padding::")

@@ -5,8 +5,9 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use hawser_device::{Device, GroupView, Status};
+
 use super::{is_caught_up, progress};
-use crate::{Device, GroupView, Status};
 
 /// Younger records may be left to the next connection.
 const OVERDUE_MS: u64 = 60 * 60 * 1000;

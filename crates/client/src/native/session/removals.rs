@@ -3,13 +3,13 @@
 //! The device refuses messages until anybody has been told. An app and the command line can share it,
 //! and have different users. So whichever of them asked is refused until it has been told itself.
 
+use hawser_chat::timeline::{Entry, Kind, Operation};
+use hawser_device::{CommandError, Intent, IntentId, Status};
 use hawser_protocol::GroupId;
 
 use super::DeviceSession;
 use crate::native::Error;
 use crate::native::store::Store;
-use crate::timeline::{Entry, Kind, Operation};
-use crate::{CommandError, Intent, IntentId, Status};
 
 /// The kind of program that a process is.
 #[derive(Clone, Copy)]

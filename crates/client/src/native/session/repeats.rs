@@ -2,14 +2,14 @@
 //!
 //! The first message itself is compared. A digest beside the key would outlast erased words.
 
+use hawser_chat::timeline::{Kind, Message, Operation};
+use hawser_device::{CommandError, Device, Failure, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::payload::Kind::Deletion;
 use hawser_protocol::wire::{Payload, Reason};
 
 use crate::native::Error;
 use crate::native::store::Store;
-use crate::timeline::{Kind, Message, Operation};
-use crate::{CommandError, Device, Failure, MessageId};
 
 /// Whether this message still holds its key. One that was lost with its seat was never sent, nor was
 /// any behind it, so it does not. Fails if the device has it, and it is not the same as the repeat.

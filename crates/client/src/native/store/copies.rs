@@ -1,16 +1,16 @@
 //! This device's copies of files. Any process may read and add to them.
 
+use hawser_chat::conversation::Clock;
+use hawser_chat::internal::trimmed_gap;
+use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Attachment;
 use rusqlite::{OptionalExtension, params};
 
 use super::limit::is_disk_full;
 use super::{HORIZON, ROW_BYTES, Store};
-use crate::conversation::Clock;
 use crate::native::Error;
 use crate::native::seal::Seed;
-use crate::storage::trimmed_gap;
-use crate::timeline::{Entry, Position};
 
 impl Store {
     /// The file that the entry at this position describes, unless its time is up.

@@ -6,18 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_chat::conversation::Timer;
+use hawser_chat::timeline::{Entry, Kind, Position};
+use hawser_device::LoadError;
 use hawser_protocol::GroupId;
 use rusqlite::Row;
 
 use super::index::{MessageSlot, Slot};
 use super::timeline::TimelineEditor;
 use super::{DAMAGED, End, PAGE, Store, is_damage, operation, preferences};
-use crate::LoadError;
-use crate::conversation::Timer;
 use crate::native::Error;
 use crate::native::seal::Seed;
 use crate::native::wall_clock::wall_ms;
-use crate::timeline::{Entry, Kind, Position};
 
 impl Store {
     /// The entry in a whole row of the timeline, or the notice that stands for it.

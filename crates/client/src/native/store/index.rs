@@ -6,18 +6,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use hawser_chat::conversation::{Clock, Timer};
+use hawser_chat::preferences::Unread;
+use hawser_chat::timeline::Position;
+use hawser_device::internal::{decode, encode};
 use hawser_protocol::GroupId;
 use rusqlite::{OptionalExtension, Row, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Store, clamp};
-use crate::conversation::{Clock, Timer};
 use crate::native::Error;
 use crate::native::seal::Seed;
-use crate::preferences::Unread;
-use crate::store::{decode, encode};
-use crate::timeline::Position;
 
 const BLOCK_SLOTS: usize = if cfg!(test) { 16 } else { 1024 };
 

@@ -1,4 +1,4 @@
-//! Keeping the history within the user's limit, by the rule of [`crate::storage`].
+//! Keeping the history within the user's limit, by the rule of `hawser-chat`'s `history_limit`.
 //!
 //! The last entry that a group loses is replaced by a gap. So exactly those readers who have yet to
 //! pass it are told, and no position is ever used twice.
@@ -8,14 +8,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use hawser_chat::Storage;
+use hawser_chat::internal::{Age, trimmed_gap};
+use hawser_chat::timeline::{Entry, Kind, Message, Operation, Position};
 use hawser_protocol::GroupId;
 use rusqlite::{ErrorCode, OptionalExtension, params};
 
 use super::timeline::{TimelineEditor, is_spared};
 use super::{HISTORY_BYTES, PAGE, ROW_BYTES, Store};
 use crate::native::Error;
-use crate::storage::{Age, Storage, trimmed_gap};
-use crate::timeline::{Entry, Kind, Message, Operation, Position};
 
 /// The note that holds the limit, or 0.
 const LIMIT_BYTES: &str = "history limit";

@@ -5,15 +5,15 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use hawser_chat::conversation::{Clock, Conversation, Item, Timer};
+use hawser_chat::preferences::Unread;
+use hawser_chat::timeline::{Entry, Kind, Message, Position};
 use hawser_protocol::GroupId;
 use rusqlite::params;
 
 use super::index::{Index, MessageSlot, Slot};
 use super::{Store, is_damage};
-use crate::conversation::{Clock, Conversation, Item, Timer};
 use crate::native::Error;
-use crate::preferences::Unread;
-use crate::timeline::{Entry, Kind, Message, Position};
 
 /// Which of a message's amendments to read with it.
 #[derive(Clone, Copy, PartialEq, Eq)]

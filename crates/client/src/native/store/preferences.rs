@@ -1,11 +1,11 @@
 //! Preferences among the store's notes. Each has its own, so two processes never undo each other's.
 
+use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::timeline::Position;
 use hawser_protocol::{AccountId, GroupId};
 
 use super::Store;
 use crate::native::Error;
-use crate::preferences::GroupPreferences;
-use crate::timeline::Position;
 
 const READ: &str = "bookmark";
 const MUTED: &str = "muted";

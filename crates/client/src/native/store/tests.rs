@@ -10,13 +10,13 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use tempfile::TempDir;
 
+use hawser_chat::conversation::{Conversation, Item, Timer};
+use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::samples::{entry, message, random_kind, text};
+use hawser_device::internal::DeviceRng;
 use hawser_protocol::wire::Payload;
 
 use super::*;
-use crate::conversation::{Conversation, Item, Timer};
-use crate::history::tests::{entry, message, random_kind, text};
-use crate::preferences::GroupPreferences;
-use crate::rng::DeviceRng;
 
 const ME: &str = "ada";
 const GROUPS: [GroupId; 2] = [GroupId::from_bytes([1; 16]), GroupId::from_bytes([2; 16])];
@@ -137,7 +137,7 @@ fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
         let ends = (position == 3).then_some(Operation::Message(1));
         let entry = Entry { ends, ..entry(group, 1000, message("eve", position, payload)) };
         let (seed, sealed) =
-            store.seal.seal(&position.to_be_bytes(), &crate::store::encode(&entry));
+            store.seal.seal(&position.to_be_bytes(), &hawser_device::internal::encode(&entry));
         let row = params![position, group.to_bytes(), ends.map(code), seed, sealed];
         store.db.execute("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)", row).unwrap();
     }

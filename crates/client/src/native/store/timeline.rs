@@ -6,6 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use hawser_chat::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
+use hawser_chat::internal::is_kept;
+use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::timeline::{Entry, Kind, Operation, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, payload};
 use rusqlite::{Row, params};
@@ -13,11 +17,7 @@ use rusqlite::{Row, params};
 use super::index::{BlockId, Index, MessageSlot, Slot};
 use super::messages::{Amendments, Messages};
 use super::{End, PAGE, ROW_BYTES, Store, code, is_damage, preferences};
-use crate::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
 use crate::native::Error;
-use crate::preferences::GroupPreferences;
-use crate::storage::is_kept;
-use crate::timeline::{Entry, Kind, Operation, Position};
 
 /// How many blocks one transaction erases from or marks as shown.
 const BLOCKS_AT_ONCE: usize = 16;

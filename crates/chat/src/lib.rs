@@ -1,0 +1,26 @@
+//! What people see and do in Hawser. It holds no keys of a group, and does no I/O.
+//!
+//! What a person is shown of a device's events is in [`timeline`], and [`conversation`] applies the
+//! edits, reactions and deletions in that. [`preferences`] says what is unread, and what is worth a
+//! notification. [`history`] keeps conversations on a disk, for a driver that cannot hold them in
+//! memory. Programs use all of it through `hawser-client`, which has the same names.
+
+pub mod conversation;
+mod display_names;
+pub mod history;
+mod history_limit;
+pub mod people_list;
+pub mod preferences;
+#[cfg(any(test, feature = "samples"))]
+#[doc(hidden)]
+pub mod samples;
+pub mod timeline;
+
+pub use display_names::DisplayNames;
+pub use history_limit::Storage;
+
+/// What `hawser-client` needs, and no program should. It may change in any release.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::history_limit::{Age, is_kept, trimmed_gap};
+}

@@ -1,0 +1,75 @@
+//! Which relay to dial next.
+//!
+//! The device's own region comes first, then each other region, then its own again; a relay that
+//! failed lately comes after all that did not, and a retired one after all that are in service.
+//! Once all have been tried they come round again in the same order, so none is long passed over.
+//!
+//! The list of those in service may be false and long, so a search that goes on gives every few
+//! dials to a retired relay that it has not tried.
+
+use hawser_protocol::wire::Relay;
+
+use crate::base::rng::DeviceRng;
+
+/// How long a failure counts against a relay.
+const SHUN_MS: u64 = 30_000;
+/// An untried retired relay comes first after this many dials in a row to relays in service.
+const IN_SERVICE_RUN: usize = 4;
+
+/// A device's opinion of the relays.
+#[derive(Debug)]
+pub(super) struct Routes {
+    home: u32,
+    /// Relays that failed, and when.
+    failed: Vec<(usize, u64)>,
+}
+
+impl Routes {
+    pub(super) fn new(home: u32) -> Self {
+        Self { home, failed: Vec::new() }
+    }
+
+    pub(super) fn home(&self) -> u32 {
+        self.home
+    }
+
+    pub(super) fn is_home(&self, relay: &Relay) -> bool {
+        relay.region == self.home && !relay.retired
+    }
+
+    pub(super) fn shun(&mut self, relay: usize, now_ms: u64) {
+        self.failed.retain(|&(other, at_ms)| other != relay && now_ms < at_ms + SHUN_MS);
+        self.failed.push((relay, now_ms));
+    }
+
+    /// The relay has accepted the device, so its earlier failure no longer counts.
+    pub(super) fn clear_failure(&mut self, relay: usize) {
+        self.failed.retain(|&(other, _)| other != relay);
+    }
+
+    pub(super) fn is_shunned(&self, relay: usize, now_ms: u64) -> bool {
+        self.failed.iter().any(|&(other, at_ms)| other == relay && now_ms < at_ms + SHUN_MS)
+    }
+
+    /// The best of `candidates`, given the relays that this search has `tried`.
+    pub(super) fn choose(
+        &self,
+        relays: &[Relay],
+        candidates: impl Iterator<Item = usize>,
+        tried: &[usize],
+        rng: &mut DeviceRng,
+        now_ms: u64,
+    ) -> Option<usize> {
+        let run = tried.iter().rev().take_while(|&&other| !relays[other].retired).count();
+        let wants_retired = run >= IN_SERVICE_RUN;
+        candidates.min_by_key(|&index| {
+            let relay = &relays[index];
+            let in_region = tried.iter().filter(|&&other| relays[other].region == relay.region);
+            // Home gets two tries before the first abroad: one failure is only a node's.
+            let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
+            let last_try = tried.iter().rposition(|&other| other == index);
+            let is_put_back = relay.retired != wants_retired;
+            (last_try, self.is_shunned(index, now_ms), is_put_back, rank, rng.number())
+        })
+    }
+}

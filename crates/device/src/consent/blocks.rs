@@ -1,0 +1,224 @@
+//! The user's answers: the people whom she has blocked, and the groups that she keeps.
+//!
+//! The relays keep one list for all of an account's devices, and merge into it whatever a device adds.
+//! A device goes on offering what their list lacks, which also restores it after a rollback.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_protocol::limits::BLOCKS;
+use hawser_protocol::wire::{Answer, Block, BlockList, Refusal, Standing};
+use hawser_protocol::{AccountId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use crate::base::peer::{Peer, Person};
+use crate::base::retry_timer::RetryTimer;
+use crate::context::Context;
+use crate::store::{Key, LoadError, decode, encode};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Saved {
+    /// The relays' latest list.
+    logged: BlockList,
+    /// What that lacks.
+    pending: BlockList,
+    /// Those whom a later block kept from being unblocked, until the user has been told.
+    still_blocked: Vec<Person>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Blocks {
+    saved: Saved,
+    /// The logged list with what is pending.
+    list: BlockList,
+    /// One entry for each person who is blocked.
+    shown: Vec<Block>,
+    /// The epoch of each answer that has been given since loading, even if it has since made room.
+    noted: BTreeMap<(GroupId, Standing), u64>,
+    /// Whether a change to the relays' list may have been missed.
+    is_behind: bool,
+    is_sent: bool,
+    is_put_off: bool,
+    pub(crate) repeat: RetryTimer,
+}
+
+impl Blocks {
+    pub(crate) fn list(&self) -> &BlockList {
+        &self.list
+    }
+
+    pub(crate) fn shown(&self) -> &[Block] {
+        &self.shown
+    }
+
+    fn refresh_shown(&mut self) {
+        let mut seen = BTreeSet::new();
+        let entries =
+            self.list.entries.iter().filter(|it| it.blocked().is_some_and(|it| seen.insert(it)));
+        self.shown = entries.cloned().collect();
+    }
+
+    /// Whether a block or an unblock is waiting for the relays.
+    pub(crate) fn has_edits(&self) -> bool {
+        !(self.saved.pending.entries.is_empty() && self.saved.pending.lifted.is_empty())
+    }
+
+    /// Answers alone are not waited for while the relays refuse them.
+    pub(crate) fn is_settled(&self) -> bool {
+        !self.has_edits() && (self.saved.pending.is_empty() || self.is_put_off)
+    }
+
+    /// Has the relays' list read again.
+    pub(crate) fn refresh(&mut self) {
+        (self.is_behind, self.is_sent) = (true, false);
+    }
+
+    /// Whether that has been done, or the relays have put it off.
+    pub(crate) fn is_fresh(&self) -> bool {
+        !self.is_behind || self.is_put_off
+    }
+
+    /// Blocks a person. The entry has a new id, so no earlier unblock lifts it.
+    pub(crate) fn add(&mut self, Person { account, person: handle }: Person, cx: &mut Context) {
+        let mut id = cx.log_ms().max(Block::FIRST_ID + 1);
+        while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
+            id += 1;
+        }
+        let earlier = self.list.entries.iter().filter(|it| it.account == account && it.id > 0);
+        let lifted = earlier.map(Block::lift).collect();
+        let entries = vec![Block { account, handle, id, ..Block::default() }];
+        self.edit(&BlockList { entries, lifted, ..BlockList::default() }, cx);
+    }
+
+    /// Lifts the entries about a person that this device has seen.
+    pub(crate) fn lift(&mut self, person: AccountId, cx: &mut Context) {
+        let lifted =
+            self.list.entries.iter().filter(|it| it.account == person).map(Block::lift).collect();
+        self.saved.still_blocked.retain(|it| it.account != person);
+        self.edit(&BlockList { lifted, ..BlockList::default() }, cx);
+    }
+
+    /// Records how a place stands. Unanswered requests make no room for more, or strangers could
+    /// cause changes without end.
+    pub(crate) fn note(&mut self, answer: Answer, cx: &mut Context) {
+        let (standing, epoch) = (answer.standing(), answer.epoch);
+        if self.noted.get(&(answer.group, standing)).is_some_and(|noted| *noted >= epoch)
+            || (standing == Standing::Unanswered && self.list.count(standing) >= standing.limit())
+        {
+            return;
+        }
+        self.noted.insert((answer.group, standing), epoch);
+        if !self.list.news_in(&only(answer.clone())).is_empty() {
+            // A forged keep only lifts the quota from a group, and makes nobody a contact.
+            let is_kept = standing == Standing::Kept;
+            self.edit(&only(if is_kept { answer } else { cx.identity.sign_answer(answer) }), cx);
+        }
+    }
+
+    /// Whose request a place is, if one of the user's devices has shown it as one.
+    pub(crate) fn asker(&self, group: GroupId, since: u64) -> Option<Peer> {
+        let it = self.list.answer(group, since, Standing::Unanswered)?;
+        Some(Peer { device: it.adder, account: it.account, person: it.handle.clone() })
+    }
+
+    pub(crate) fn take_still_blocked(&mut self, cx: &mut Context) -> Vec<Person> {
+        if !self.saved.still_blocked.is_empty() {
+            cx.output.touch(Key::Blocks);
+        }
+        std::mem::take(&mut self.saved.still_blocked)
+    }
+
+    fn edit(&mut self, news: &BlockList, cx: &mut Context) {
+        self.list.merge(news);
+        self.saved.pending.merge(news);
+        self.refresh_shown();
+        cx.output.touch(Key::Blocks);
+    }
+
+    pub(crate) fn rewind(&mut self) {
+        self.is_sent = false;
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        let has_need = self.is_behind || !self.saved.pending.is_empty();
+        if has_need && !std::mem::replace(&mut self.is_sent, true) {
+            // Answers go first, or the block would make requests of groups that were kept.
+            let mut news = self.saved.pending.clone();
+            news.answers.truncate(BLOCKS);
+            news.entries.truncate(BLOCKS - news.answers.len());
+            news.lifted.truncate(BLOCKS - news.answers.len() - news.entries.len());
+            cx.request(news, &mut self.repeat);
+        }
+    }
+
+    pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
+        self.is_put_off = true;
+        cx.put_off(refusal, &mut self.repeat);
+    }
+
+    /// Takes the relays' list, or a change to it. Returns whether it did.
+    pub(crate) fn handle_list(&mut self, list: BlockList, cx: &mut Context) -> bool {
+        let logged = &self.saved.logged;
+        let list = match list.base {
+            _ if !list.fits() => return false,
+            None => list,
+            Some(base) if base == logged.version => {
+                let mut whole = logged.clone();
+                whole.merge(&list);
+                (whole.version, whole.entries) = (list.version, list.entries);
+                whole
+            }
+            Some(_) => {
+                if list.version > logged.version {
+                    self.refresh();
+                }
+                return false;
+            }
+        };
+        self.adopt(list);
+        self.refresh_shown();
+        (self.is_behind, self.is_sent, self.is_put_off) = (false, false, false);
+        self.repeat.reset();
+        cx.output.touch(Key::Blocks);
+        true
+    }
+
+    fn adopt(&mut self, list: BlockList) {
+        let Saved { logged, pending, still_blocked } = &mut self.saved;
+        let was_blocked = |account| self.list.blocks(account);
+        let unblocked = pending.lifted.iter().filter(|it| it.group.is_none());
+        let unblocked =
+            Vec::from_iter(unblocked.map(|it| it.account).filter(|it| !was_blocked(*it)));
+        if logged.version < list.version && list.version < Block::FIRST_ID {
+            // With no ids, nothing tells the block that was meant from a later one.
+            pending.lifted.retain(|it| it.id > 0);
+        }
+        let mut own = list.losses_since(logged);
+        own.merge(pending);
+        self.list = list.clone();
+        self.list.merge(&own);
+        *pending = list.news_in(&self.list);
+        *logged = list;
+        for it in self.list.entries.iter().filter(|it| it.group.is_none()) {
+            let person = Person { account: it.account, person: it.handle.clone() };
+            if unblocked.contains(&it.account) && !still_blocked.contains(&person) {
+                still_blocked.push(person);
+            }
+        }
+    }
+
+    pub(crate) fn save(&self) -> Vec<u8> {
+        encode(&self.saved)
+    }
+
+    pub(crate) fn load(&mut self, bytes: &[u8]) -> Result<(), LoadError> {
+        self.saved = decode(bytes)?;
+        self.list = self.saved.logged.clone();
+        self.list.merge(&self.saved.pending);
+        self.refresh_shown();
+        Ok(())
+    }
+}
+
+fn only(answer: Answer) -> BlockList {
+    BlockList { answers: vec![answer], ..BlockList::default() }
+}

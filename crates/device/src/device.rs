@@ -1,0 +1,571 @@
+//! The device as its driver sees it.
+
+mod account;
+mod awaited;
+mod backlogs;
+mod blocking;
+mod chunks;
+mod commands;
+mod cursors;
+mod declines;
+mod downloads;
+mod files;
+mod frame_queue;
+mod lookups;
+mod notices;
+mod packing;
+mod push;
+mod requests;
+mod saved;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::{Awaited, Federation, Invitation, Retention, request};
+use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
+
+use self::chunks::ChunkReceiver;
+use self::window::ReceiveWindow;
+use crate::account::OwnAccount;
+use crate::account::push::PushReporter;
+use crate::base::event::{Event, Trouble};
+use crate::base::rng::DeviceRng;
+use crate::connection::isolation::Isolation;
+use crate::connection::{Action, Connection, LinkId, Wait};
+use crate::consent::blocks::Blocks;
+use crate::consent::inbox::Inbox;
+use crate::context::config::Config;
+use crate::context::{Context, Scope};
+use crate::device::downloads::Downloads;
+use crate::directory::Directory;
+use crate::directory::shelf::Shelf;
+use crate::files::uploads::Uploads;
+use crate::group::Group;
+use crate::store::Key;
+use crate::store::output::DurableOutput;
+use crate::trust::retention::KnownRetention;
+use crate::trust::revocations::Revocations;
+pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
+
+/// A device that is running is given the time far more often than this.
+const LEAP_MS: u64 = 60 * 60 * 1000;
+
+/// A relay that answers pings, but has ignored this many repeats of one request, is left.
+const SILENCES: u8 = 4;
+
+/// One device: an identity, its groups, and its connection to the relays.
+///
+/// # Driving it
+///
+/// After any call that takes `&mut self`, or after a run of them:
+///
+/// 1. If [`poll_batch`](Self::poll_batch) yields a batch, save it in one transaction and call
+///    [`handle_saved`](Self::handle_saved). Other calls may be made meanwhile, and their changes
+///    go into the next batch. If saving fails, drop the device and [load](Self::load) it again.
+///    With [`Config::reads_pages`], then answer [`poll_read`](Self::poll_read), and begin again.
+/// 2. Carry out every [`poll_action`](Self::poll_action), and take every
+///    [`poll_event`](Self::poll_event). Neither yields what depends on unsaved changes.
+/// 3. Arrange to call [`handle_timeout`](Self::handle_timeout) at
+///    [`poll_timeout`](Self::poll_timeout).
+///
+/// `now_ms` is milliseconds since 1970, and should not jump: read the wall clock once, and add a
+/// monotonic one. It need not be right, as every rule goes by the log's time.
+///
+/// Seeds are all the randomness that the device has. Each must be secret and new, on loading too,
+/// and a device that runs for long must be [given more](Self::reseed). Given the same seeds and
+/// inputs, a device gives the same outputs.
+pub struct Device {
+    cx: Context,
+    federation: Arc<Federation>,
+    connection: Connection,
+    groups: BTreeMap<GroupId, Box<Group>>,
+    awaited: Awaited,
+    shelf: Shelf,
+    account: OwnAccount,
+    blocks: Blocks,
+    declines: declines::Declines,
+    directory: Directory,
+    downloads: Downloads,
+    inbox: Inbox,
+    next_offers: Option<cursors::NextOffers>,
+    isolation: Isolation,
+    push: PushReporter,
+    /// The groups that the current call has changed.
+    stirred: Vec<GroupId>,
+    /// The latest revocation that every group has been advanced for.
+    revocations_seen: u64,
+    /// The groups that need something from the relay, and those in which the user is waiting.
+    unsettled: BTreeSet<GroupId>,
+    operations: BTreeSet<GroupId>,
+    /// Whether the user is waiting to hear from a relay at all.
+    expectant: bool,
+    /// What the last [`Event::RelaysFull`] said.
+    relays_full: bool,
+    /// Whether a frame is partly transferred.
+    mid_frame: bool,
+    /// Whether repeats wait for the next whole frame, whatever their timers say.
+    repeats_held: bool,
+    /// Whether a relay has given its time since the device's last leapt.
+    knows_skew: bool,
+    window: ReceiveWindow,
+    chunks: ChunkReceiver,
+    /// The time in the last Ready, from which packed messages are dated.
+    ready_ms: u64,
+    /// Whether a suspended group, or one that is looking ahead, may be waiting for commits.
+    awaits_commits: bool,
+    /// A Hello spends the invitation, so nothing is dialled until the key is safe.
+    identity_saved: bool,
+    online: bool,
+    rejection: Option<Denial>,
+    /// No later than the earliest deadline.
+    wake_ms: Option<u64>,
+}
+
+impl Device {
+    /// A new device, which the first relay that it reaches will enrol. It starts offline.
+    pub fn enrol(
+        invitation: &Invitation,
+        config: Config,
+        seed: [u8; 32],
+    ) -> Result<Self, BadCredential> {
+        let mut rng = DeviceRng::new(seed);
+        let identity = Identity::enrol(invitation, SigningKey::generate(rng.rng()))?;
+        Ok(Self::born(identity, Arc::new(invitation.federation.clone()), config, rng))
+    }
+
+    /// Like [`Self::enrol`], for an identity that was made elsewhere and has never been used.
+    pub fn new(
+        identity: Identity,
+        federation: Arc<Federation>,
+        config: Config,
+        seed: [u8; 32],
+    ) -> Self {
+        Self::born(identity, federation, config, DeviceRng::new(seed))
+    }
+
+    fn born(
+        identity: Identity,
+        federation: Arc<Federation>,
+        config: Config,
+        rng: DeviceRng,
+    ) -> Self {
+        let mut device = Self::assemble(identity, federation, config, rng);
+        device.cx.output.touch(Key::Format);
+        device.cx.output.touch(Key::Identity);
+        device.identity_saved = device.cx.output.is_saved();
+        device
+    }
+
+    fn assemble(
+        identity: Identity,
+        mut federation: Arc<Federation>,
+        config: Config,
+        rng: DeviceRng,
+    ) -> Self {
+        if federation.node_count.is_none() {
+            Arc::make_mut(&mut federation).fix_node_count();
+        }
+        Self {
+            awaited: Awaited::default(),
+            account: OwnAccount::new(identity.account()),
+            connection: Connection::new(
+                Arc::clone(&federation),
+                config.region,
+                config.idle_ping_ms,
+            ),
+            cx: Context {
+                id: identity.device(),
+                node_count: crate::trust::attested::node_count(
+                    &federation,
+                    &identity.certificate().grant,
+                ),
+                identity,
+                trust: Trust::from(&*federation),
+                output: DurableOutput::new(config.persistent),
+                config,
+                rng,
+                revoked: Revocations::default(),
+                lookups: Default::default(),
+                verdicts: Default::default(),
+                inquiries: Vec::new(),
+                revoking: BTreeSet::new(),
+                retention: KnownRetention::default(),
+                now_ms: 0,
+                skew_ms: 0,
+                clock_trusted_ms: u64::MAX,
+                hello_ms: 0,
+                reach: Default::default(),
+                connected: false,
+                is_relay_silent: false,
+                busy_ms: 0,
+                has_slow_link: false,
+                page_bytes: 0,
+                has_old_backlog: false,
+                uploads: Uploads::default(),
+                rations: BTreeMap::new(),
+                checked: None,
+            },
+            federation,
+            groups: BTreeMap::new(),
+            shelf: Shelf::default(),
+            blocks: Blocks::default(),
+            declines: <_>::default(),
+            directory: Directory::default(),
+            downloads: Downloads::default(),
+            inbox: Inbox::default(),
+            next_offers: None,
+            isolation: Isolation::default(),
+            push: PushReporter::default(),
+            stirred: Vec::new(),
+            revocations_seen: 0,
+            unsettled: BTreeSet::new(),
+            operations: BTreeSet::new(),
+            expectant: false,
+            relays_full: false,
+            mid_frame: false,
+            repeats_held: false,
+            knows_skew: false,
+            window: ReceiveWindow::default(),
+            chunks: ChunkReceiver::default(),
+            ready_ms: 0,
+            awaits_commits: false,
+            identity_saved: true,
+            online: false,
+            rejection: None,
+            wake_ms: None,
+        }
+    }
+
+    /// How long the relays keep records, as the latest of them has said.
+    pub fn retention(&self) -> &Retention {
+        &self.cx.retention.presented
+    }
+
+    /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,
+    /// and no rotation shuts him out. It costs one hash, so call it at every turn.
+    pub fn reseed(&mut self, seed: [u8; 32]) {
+        self.cx.rng.reseed(&seed);
+    }
+
+    /// Changes [`Config::poison`].
+    #[cfg(feature = "dealer")]
+    pub fn set_poison(&mut self, poison: Option<(GroupId, hawser_mls::dealer::Poison)>) {
+        self.cx.config.poison = poison;
+    }
+
+    /// Connects, and stays connected by whatever means until told otherwise.
+    pub fn go_online(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        if !std::mem::replace(&mut self.online, true) && self.identity_saved {
+            self.connection.start();
+        }
+        self.settle();
+    }
+
+    /// Closes every link. Commands still work, and wait for the next connection.
+    pub fn go_offline(&mut self) {
+        self.report_going_offline();
+        self.online = false;
+        self.connection.stop();
+        self.settle();
+    }
+
+    /// The next thing to do on the network.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.connection.poll_action()
+    }
+
+    /// The next thing that has happened.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.output.poll_event()
+    }
+
+    /// When to call [`Self::handle_timeout`], in O(1). Only that call moves this later, so a
+    /// timer rarely needs resetting, and sometimes fires with nothing to do.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.wake_ms
+    }
+
+    /// Does whatever is due. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        self.wake_ms = None;
+        // The answer may be in or behind a long frame, and a repeat would only fetch another.
+        self.repeats_held = self.mid_frame || self.connection.is_probing();
+        self.repeat_requests();
+        if self.inbox.review_ms.take_if(|due_ms| *due_ms <= self.cx.now_ms).is_some() {
+            self.stirred.extend(self.inbox.requests());
+        }
+        self.settle();
+    }
+
+    /// Part of a frame, or of a dial's handshake, has moved on this link. Saying so is optional, and
+    /// keeps a long transfer or a busy relay from looking like silence.
+    pub fn handle_activity(&mut self, link: LinkId, now_ms: u64) {
+        self.set_time(now_ms);
+        if self.connection.is_current(link) {
+            self.mid_frame = true;
+            self.connection.heard(self.cx.now_ms);
+            self.settle();
+        } else {
+            self.connection.dial_answered(link, &mut self.cx.rng, self.cx.now_ms);
+        }
+    }
+
+    /// A dial has failed, or a connection has ended.
+    pub fn handle_closed(&mut self, link: LinkId, now_ms: u64) {
+        self.set_time(now_ms);
+        self.connection.closed(link, &mut self.cx.rng, self.cx.now_ms);
+        self.settle();
+    }
+
+    /// The relay began a frame that is larger than the transport allows, which ended the link.
+    /// A driver that reports only [`Self::handle_closed`] would be sent that frame for ever.
+    pub fn handle_oversized(&mut self, link: LinkId, now_ms: u64) {
+        self.set_time(now_ms);
+        self.abandon_unreadable(link);
+        self.settle();
+    }
+
+    /// Gives up a link for a frame that names no group, and looks for the group that caused it.
+    fn abandon_unreadable(&mut self, link: LinkId) {
+        if self.connection.is_current(link) {
+            let waiting = self.groups.iter().filter(|(_, it)| !it.is_settled() && !it.is_paused());
+            let mut suspects: Vec<GroupId> = waiting.map(|(id, _)| *id).collect();
+            // A group that has done this before is the likeliest, and is failing its retry.
+            if let Some(known) = suspects.iter().find(|id| self.groups[*id].broke_connection()) {
+                suspects = vec![*known];
+            }
+            if let [culprit] = suspects[..] {
+                self.tell(culprit, |group, cx| group.set_aside(Trouble::Undeliverable, cx));
+            } else {
+                suspects.iter().for_each(|id| self.tell(*id, |group, _| group.set_suspected(true)));
+                self.isolation.suspect(suspects);
+            }
+        }
+        self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
+    }
+
+    fn set_time(&mut self, now_ms: u64) {
+        /// How long a relay has to correct the clock of a device that has just been loaded.
+        const GREETING_MS: u64 = 4000;
+        self.knows_skew &= now_ms <= self.cx.now_ms.saturating_add(LEAP_MS);
+        self.cx.now_ms = self.cx.now_ms.max(now_ms);
+        self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
+    }
+
+    /// Forgets the requests that have waited too long, so that they are sent again.
+    fn repeat_requests(&mut self) {
+        let now_ms = self.cx.now_ms;
+        if !self.cx.connected || self.repeats_held {
+            return;
+        }
+        if self.shelf.repeat.expire(now_ms) {
+            self.shelf.rewind();
+        }
+        if self.account.repeat.expire(now_ms) {
+            self.account.rewind();
+        }
+        if self.blocks.repeat.expire(now_ms) {
+            self.blocks.rewind();
+        }
+        if self.inbox.hold.repeat.expire(now_ms) {
+            self.inbox.hold.rewind();
+        }
+        if self.directory.repeat.expire(now_ms) {
+            self.directory.rewind();
+        }
+        if self.push.repeat.expire(now_ms) {
+            self.push.rewind();
+        }
+        let mut ignored = self.repeat_files() >= SILENCES;
+        for group in self.groups.values_mut() {
+            if group.expire(now_ms) >= SILENCES && !self.connection.is_stalled() {
+                group.note_unanswered();
+                ignored |= group.consent.request().is_none();
+            }
+        }
+        if ignored {
+            self.connection.try_elsewhere(&mut self.cx.rng, now_ms);
+        }
+        self.stirred.extend(self.groups.keys());
+    }
+
+    /// Works on a group, which is advanced when the current call ends.
+    fn stir(&mut self, id: GroupId) -> Option<(&mut Group, Scope<'_>)> {
+        let group = self.groups.get_mut(&id)?;
+        if self.stirred.last() != Some(&id) {
+            self.stirred.push(id);
+        }
+        Some((group, self.cx.scope(id)))
+    }
+
+    fn tell(&mut self, id: GroupId, handle: impl FnOnce(&mut Group, &mut Scope)) {
+        if let Some((group, mut cx)) = self.stir(id) {
+            handle(group, &mut cx);
+        }
+    }
+
+    /// Ends every call: sends what has become necessary, and works out when to wake.
+    fn settle(&mut self) {
+        self.notice_disconnection();
+        self.notice_silence();
+        for (device, denial) in self.account.take_refused() {
+            for (id, group) in &mut self.groups {
+                group.revocation_refused(device, &denial, &mut self.cx.scope(*id));
+            }
+        }
+        if self.cx.revoking != *self.account.revoking() {
+            self.cx.revoking = self.account.revoking().clone();
+            self.stirred.extend(self.groups.keys());
+        }
+        if std::mem::replace(&mut self.revocations_seen, self.cx.revoked.latest())
+            != self.cx.revoked.latest()
+        {
+            self.stirred.extend(self.groups.keys());
+        }
+        if std::mem::take(&mut self.cx.verdicts.has_news) {
+            self.stirred.extend(&self.unsettled);
+        }
+        while !self.stirred.is_empty() {
+            self.stirred.sort_unstable();
+            self.stirred.dedup();
+            while let Some(id) = self.stirred.pop() {
+                self.advance_group(id);
+            }
+            self.reconsider_provisional();
+            self.sweep_requests();
+            self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
+        }
+        if self.cx.connected {
+            self.advance_backlogs();
+            while let Some(id) =
+                self.isolation.release(|id| self.unsettled.contains(&id), self.cx.now_ms)
+            {
+                self.groups.entry(id).and_modify(|group| group.set_suspected(false));
+                self.advance_group(id);
+            }
+            self.repeat_by(self.isolation.deadline());
+            self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
+            self.wake_by(self.inbox.review_ms);
+            self.advance_hold();
+            self.advance_declines();
+            self.ask_for_offers();
+            self.check_for_welcomes();
+            // Key packages get it seated, and a device that it replaces could still remove it.
+            if self.account.list().replaced_devices().next().is_none() {
+                self.shelf.advance(self.account.list(), &mut self.cx);
+            }
+            self.advance_account();
+            self.blocks.advance(&mut self.cx);
+            self.repeat_by(self.blocks.repeat.deadline());
+            self.advance_lookups();
+            self.advance_files();
+            self.advance_chunks();
+            self.advance_push();
+            self.repeat_by(self.shelf.repeat.deadline());
+            self.repeat_by(self.account.repeat.deadline());
+            self.wake_by(self.account.renewal_ms(&self.cx));
+            self.repeat_by(self.directory.repeat.deadline());
+            // Credit waits for the disk like any request, so a slow disk slows the relay.
+            let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+            let is_awaited = unsettled.clone().any(|it| it.has_message_behind_backlog());
+            let has_backlog = || unsettled.any(|it| it.may_have_backlog());
+            let full_bytes = self.cx.config.credit_bytes;
+            let bytes = self.window.take_credit(full_bytes, self.awaits_commits, has_backlog);
+            if let Some(credit) = self.window.announce(bytes, is_awaited) {
+                self.cx.output.request(credit.into());
+            }
+        }
+        if self.relays_full && !self.is_waiting_for_room() {
+            self.set_relays_full(false);
+        }
+        self.connection.send(self.cx.output.take_requests().into_iter().inspect(|it| {
+            if let Some(request::Kind::Credit(credit)) = &it.kind {
+                self.window.note_sent(credit.bytes, self.cx.now_ms);
+            }
+        }));
+        self.connection.set_waiting(self.wait(), self.cx.now_ms);
+        self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
+        self.wake_by(self.connection.deadline());
+        self.wake_by(self.connection.silent_ms().filter(|_| !self.cx.is_relay_silent));
+        let reach = &mut self.cx.reach;
+        (reach.link, reach.links_made) = self.connection.link_numbers();
+        reach.challenged_ms = self.connection.challenged_ms;
+    }
+
+    fn advance_group(&mut self, id: GroupId) {
+        self.apply_answers(id);
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        group.advance(&mut self.cx.scope(id));
+        self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
+        let list =
+            |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
+        list(&mut self.unsettled, !group.is_settled());
+        list(&mut self.operations, group.has_operations() && !group.is_paused());
+        self.inbox.note(id, &group.consent);
+        self.awaits_commits |= group.is_feed_suspended();
+        // A stranger's group is no reason to disturb the others.
+        if group.take_need_for_other_relay() && group.consent.request().is_none() {
+            self.connection.try_elsewhere(&mut self.cx.rng, self.cx.now_ms);
+        }
+        let deadline = group.deadline(self.cx.now_ms);
+        self.repeat_by(deadline);
+    }
+
+    fn is_waiting_for_room(&self) -> bool {
+        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        self.shelf.repeat.is_waiting_for_room()
+            || self.cx.uploads.repeat.is_waiting_for_room()
+            || unsettled.any(|group| group.is_waiting_for_room())
+    }
+
+    fn set_relays_full(&mut self, full: bool) {
+        if std::mem::replace(&mut self.relays_full, full) != full {
+            self.cx.output.event(Event::RelaysFull(full));
+        }
+    }
+
+    fn wait(&self) -> Wait {
+        let is_asking = self.directory.is_waiting() || self.account.has_operations();
+        if self.expectant || !self.operations.is_empty() || is_asking {
+            Wait::Operation
+        } else if self.cx.connected
+            && !(self.unsettled.is_empty()
+                && self.downloads.is_empty()
+                && !self.chunks.is_downloading())
+        {
+            Wait::Download
+        } else {
+            Wait::Nothing
+        }
+    }
+
+    fn notice_disconnection(&mut self) {
+        if self.cx.connected && self.connection.relay().is_none() {
+            self.cx.connected = false;
+            self.cx.output.drop_requests();
+            self.cx.output.event(Event::Disconnected);
+        }
+    }
+
+    fn notice_silence(&mut self) {
+        let is_silent = self.connection.silent_ms().is_some_and(|it| it <= self.cx.now_ms);
+        if std::mem::replace(&mut self.cx.is_relay_silent, is_silent) != is_silent
+            && self.cx.connected
+        {
+            self.cx.output.event(Event::Stalled(self.serving_relay().is_none()));
+            self.stirred.extend(&self.unsettled);
+        }
+    }
+
+    fn repeat_by(&mut self, deadline: Option<u64>) {
+        self.wake_by(deadline.filter(|_| self.cx.connected && !self.repeats_held));
+    }
+
+    fn wake_by(&mut self, deadline: Option<u64>) {
+        self.wake_ms = self.wake_ms.into_iter().chain(deadline).min();
+    }
+}

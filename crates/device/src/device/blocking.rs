@@ -1,0 +1,136 @@
+//! Blocking people, and keeping each group's label in step with the user's [answers](crate::consent::blocks).
+//!
+//! The relays refuse a blocked person's additions, so nothing here ends or hides a seat.
+
+use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
+use hawser_protocol::wire::{Answer, Block, BlockList, Reason, Standing};
+use hawser_protocol::{AccountId, GroupId};
+
+use super::Device;
+use super::commands::check_length;
+use crate::base::consent::Consent;
+use crate::base::error::CommandError;
+use crate::base::peer::{Peer, Person};
+
+impl Device {
+    /// Has the relays refuse this person's additions of the user, to any group and on any device. The
+    /// person is told so. It changes no membership: see [`Self::decline_from`] for their requests.
+    pub fn block(
+        &mut self,
+        account: AccountId,
+        handle: &str,
+        now_ms: u64,
+    ) -> Result<(), CommandError> {
+        self.set_time(now_ms);
+        self.check_valid()?;
+        check_length(handle.len(), HANDLE_BYTES)?;
+        if account == self.account() {
+            return Err(Reason::Invalid.because("you cannot block yourself").into());
+        }
+        let others = self.blocks().iter().filter(|it| it.account != account);
+        if others.count() >= BLOCKS {
+            return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
+        }
+        self.blocks.add(Person { account, person: handle.into() }, &mut self.cx);
+        self.stirred.extend(self.groups.keys());
+        self.hurry();
+        Ok(())
+    }
+
+    /// Lets this person add the user again. It does not lift a block that this device has yet to hear
+    /// of: see [`Self::take_still_blocked`].
+    pub fn unblock(&mut self, account: AccountId, now_ms: u64) -> Result<(), CommandError> {
+        self.set_time(now_ms);
+        self.check_valid()?;
+        self.blocks.lift(account, &mut self.cx);
+        self.hurry();
+        Ok(())
+    }
+
+    /// The people whom the user unblocked here, but who stay blocked because of a later block. Each is
+    /// yielded once.
+    pub fn take_still_blocked(&mut self) -> Vec<Person> {
+        self.blocks.take_still_blocked(&mut self.cx)
+    }
+
+    /// The people who are blocked, the oldest first.
+    pub fn blocks(&self) -> &[Block] {
+        self.blocks.shown()
+    }
+
+    pub(super) fn handle_block_list(&mut self, list: BlockList) {
+        if self.blocks.handle_list(list, &mut self.cx) {
+            self.stirred.extend(self.inbox.requests());
+            Vec::from_iter(self.accepted_groups())
+                .into_iter()
+                .for_each(|id| self.adopt_acceptance(id));
+        }
+    }
+
+    /// Whether another of the user's devices has shown a group that this one has never had.
+    pub fn lacks_a_group(&self) -> bool {
+        self.blocks.list().answers.iter().any(|it| {
+            !matches!(it.standing(), Standing::Declined | Standing::Skipped)
+                && !self.groups.contains_key(&it.group)
+        })
+    }
+
+    /// The groups that the list calls accepted, whether or not this device has them.
+    fn accepted_groups(&self) -> impl Iterator<Item = GroupId> {
+        let answers = self.blocks.list().answers.iter();
+        answers.filter(|it| it.standing() == Standing::Accepted).map(|it| it.group)
+    }
+
+    /// Accepts a group if any device that the user has had has signed that she did.
+    fn adopt_acceptance(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get(&id) else { return };
+        if !group.consent.is_open() || !group.has_member(self.id()) {
+            return;
+        }
+        let answer =
+            self.blocks.list().answer(id, group.place_since(self.account()), Standing::Accepted);
+        let mut devices = self.account.list().devices().iter();
+        if answer.is_some_and(|answer| devices.any(|it| answer.is_signed_by(&it.certificate))) {
+            self.make_contacts(id);
+        }
+    }
+
+    /// Makes an ordinary group of a request that another of the user's devices keeps, and tells those
+    /// how the group stands here.
+    pub(super) fn apply_answers(&mut self, id: GroupId) {
+        self.adopt_acceptance(id);
+        let Some(group) = self.groups.get(&id) else { return };
+        let Consent::Pending(pending) = &group.consent else { return self.note_if_kept(id) };
+        let since = group.place_since(self.account());
+        if self.blocks.list().keeps(id, since) {
+            let consent = self.kept_consent();
+            self.tell(id, |group, cx| group.set_consent(consent, cx));
+        } else if pending.paused.is_some() && !group.is_over() && !group.is_between_seats() {
+            // It has been shown, and is to stay a request on a later device.
+            let Peer { device: adder, account, person: handle } = pending.adder.clone();
+            let answer = Answer::new(id, since, Standing::Unanswered);
+            self.blocks.note(Answer { adder, account, handle, ..answer }, &mut self.cx);
+        }
+    }
+
+    fn note_if_kept(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get(&id) else { return };
+        let has_entered = group.has_member(self.id());
+        let is_kept = match &group.consent {
+            // It came before the block, which must not reach the relays without it.
+            Consent::Implied(adder) if self.blocks.list().blocks(adder.account) => {
+                has_entered || group.is_blank()
+            }
+            Consent::Implied(_) => has_entered && !self.inbox.provisional.contains(&id),
+            Consent::Given => has_entered,
+            Consent::Pending(_) | Consent::Withdrawn { .. } => false,
+        };
+        // Without a quota nothing is a request, so only a block needs the exception.
+        if is_kept && (self.cx.config.unaccepted.is_some() || !self.blocks().is_empty()) {
+            let is_accepted = group.consent.is_given() && self.cx.config.unaccepted.is_some();
+            let standing = if is_accepted { Standing::Accepted } else { Standing::Kept };
+            let answer = Answer::new(id, group.place_since(self.account()), standing);
+            self.blocks.note(answer, &mut self.cx);
+        }
+    }
+}

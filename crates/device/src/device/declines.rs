@@ -1,0 +1,206 @@
+//! Declining: the one way in which a request ends at the user's word.
+//!
+//! It is one Removal of all her devices, so the group's log orders it against every addition, and no
+//! other device has anything to decide. Only this one erases what it has read. It has no effect on
+//! a later addition.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::wire::{Answer, Ask, Seat, Standing};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use super::Device;
+use crate::base::consent::Consent;
+use crate::base::error::CommandError;
+use crate::store::Key;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Declines {
+    /// The requests whose seats the relays have yet to show as ended.
+    open: BTreeMap<GroupId, Place>,
+    /// The Removals that wait for the user's answers to be read again, each with its seat's epoch.
+    #[serde(skip)]
+    due: BTreeMap<GroupId, u64>,
+    #[serde(skip)]
+    sweeps: BTreeMap<AccountId, Sweep>,
+    /// Whether the relay is to be asked once more for offers before those end.
+    #[serde(skip)]
+    must_ask: bool,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Place {
+    /// The epoch at which it began, and the latest that the device knew of.
+    since: u64,
+    epoch: u64,
+}
+
+/// An order to decline all of one person's requests.
+#[derive(Debug)]
+struct Sweep {
+    /// When it was given, by the log's time. `None` once it has ended.
+    until_ms: Option<u64>,
+    declined: Vec<GroupId>,
+}
+
+impl Declines {
+    /// An answer that was awaited may have been lost with the last connection.
+    pub(super) fn note_greeted(&mut self) {
+        self.must_ask = true;
+    }
+}
+
+impl Device {
+    /// Leaves a group at once, without reading on or waiting for any other member, as
+    /// [`Intent::Leave`](crate::Intent::Leave) does. What is queued there fails.
+    ///
+    /// For a [request](crate::GroupRequest) it takes all the user's devices out, unless one of them turns
+    /// out to have accepted it, or to have it as an ordinary group. This device forgets the request, which
+    /// makes room for another, and the others show it as ended. What the device has from an earlier
+    /// membership, which was not a request, is kept. Only a [block](Self::block) stops a repeat.
+    pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.command(group, now_ms, |_, _| Ok(()))?;
+        self.withdraw_from(group);
+        self.hurry();
+        Ok(())
+    }
+
+    /// [Declines](Self::decline) every request from this person. A relay offers only a few at a time, so
+    /// that goes on until it holds back none from before now, or the program ends.
+    pub fn decline_from(&mut self, person: AccountId, now_ms: u64) -> Result<(), CommandError> {
+        self.set_time(now_ms);
+        self.check_valid()?;
+        let declined = self.withdraw_from_all(person, u64::MAX);
+        self.declines.sweeps.insert(person, Sweep { until_ms: Some(self.cx.log_ms()), declined });
+        self.declines.must_ask = true;
+        self.hurry();
+        Ok(())
+    }
+
+    /// Whether [`Self::decline_from`] is still at work.
+    pub fn is_declining_from(&self, person: AccountId) -> bool {
+        self.declines.sweeps.get(&person).is_some_and(|it| it.until_ms.is_some())
+    }
+
+    /// The groups that its latest call has declined so far.
+    pub fn declined_from(&self, person: AccountId) -> &[GroupId] {
+        self.declines.sweeps.get(&person).map_or(&[], |it| &it.declined)
+    }
+
+    /// Whether the device has declined a group, and the relay has yet to say that its log has the leave.
+    pub fn is_declining(&self, group: GroupId) -> bool {
+        let consent = self.groups.get(&group).map(|it| &it.consent);
+        matches!(consent, Some(Consent::Withdrawn { confirmed: false, .. }))
+    }
+
+    /// Those groups, unless it is connected and is offered none of their seats: a relay forgets one
+    /// some time after it has ended.
+    pub fn queued_declines(&self) -> impl Iterator<Item = GroupId> {
+        let may_be_seated = !self.cx.connected || self.inbox.backlog.has_unended();
+        self.groups.keys().copied().filter(move |id| may_be_seated && self.is_declining(*id))
+    }
+
+    fn withdraw_from(&mut self, id: GroupId) {
+        let me = self.account();
+        let Some((group, mut cx)) = self.stir(id) else { return };
+        let since = group.consent.request().map(|_| group.place_since(me));
+        if let Some(epoch) = group.withdraw_consent(&mut cx) {
+            self.set_open(id, since.map(|since| Place { since, epoch }));
+            self.queue_removal(id, epoch);
+        }
+        self.inbox.backlog.note_declined(self.cx.now_ms);
+    }
+
+    /// Declines a person's requests that may be from before this time, and returns them.
+    fn withdraw_from_all(&mut self, person: AccountId, until_ms: u64) -> Vec<GroupId> {
+        let is_meant = |id: &GroupId| {
+            let group = &self.groups[id];
+            group.consent.request().is_some_and(|it| it.adder.account == person)
+                && group.offered_ms <= until_ms
+        };
+        let groups = Vec::from_iter(self.inbox.requests().filter(is_meant));
+        groups.iter().for_each(|id| self.withdraw_from(*id));
+        groups
+    }
+
+    fn set_open(&mut self, id: GroupId, place: Option<Place>) {
+        let had_one = self.declines.open.remove(&id).is_some();
+        self.declines.open.extend(place.map(|it| (id, it)));
+        if had_one || place.is_some() {
+            self.cx.output.touch(Key::Declines);
+        }
+    }
+
+    /// Takes an offer of a seat that the user has declined.
+    pub(super) fn review_decline(&mut self, seat: &Seat) {
+        if !seat.ended {
+            return self.queue_removal(seat.group, seat.epoch);
+        }
+        // The list has room for only so many unanswered requests.
+        let (id, list) = (seat.group, self.blocks.list());
+        let is_listed = |it: &&Place| list.answer(id, it.since, Standing::Unanswered).is_some();
+        if let Some(place) = self.declines.open.get(&id).filter(is_listed) {
+            self.blocks.note(Answer::new(id, place.epoch, Standing::Declined), &mut self.cx);
+        }
+        self.set_open(id, None);
+    }
+
+    fn queue_removal(&mut self, id: GroupId, epoch: u64) {
+        // Otherwise the next connection's offer brings it about.
+        if self.cx.connected {
+            self.declines.due.insert(id, epoch);
+            if self.leaving_siblings(id).next().is_some() {
+                self.blocks.refresh();
+            }
+        }
+    }
+
+    /// The user's other devices, if they are to leave with this one. Some may have no seat.
+    fn leaving_siblings(&self, id: GroupId) -> impl Iterator<Item = DeviceId> {
+        let place = self.declines.open.get(&id);
+        let is_unwanted = place.is_some_and(|it| !self.blocks.list().keeps(id, it.since));
+        let devices = self.account.list().valid_devices().map(|it| it.id);
+        devices.filter(move |it| is_unwanted && *it != self.id())
+    }
+
+    /// Declines the requests that have been offered since [`Self::decline_from`], before they are fetched.
+    pub(super) fn sweep_requests(&mut self) {
+        let orders = self.declines.sweeps.iter().filter_map(|(by, it)| Some((*by, it.until_ms?)));
+        for (person, until_ms) in Vec::from_iter(orders) {
+            let found = self.withdraw_from_all(person, until_ms);
+            self.declines.must_ask |= !found.is_empty();
+            self.declines.sweeps.entry(person).and_modify(|it| it.declined.extend(found));
+        }
+    }
+
+    /// Sends the Removals that are due, and ends the sweeps once a whole answer has shown nothing new.
+    pub(super) fn advance_declines(&mut self) {
+        for (group, seated) in std::mem::take(&mut self.declines.due) {
+            let mut targets = Vec::from_iter(self.leaving_siblings(group));
+            if !targets.is_empty() && !self.blocks.is_fresh() {
+                self.declines.due.insert(group, seated);
+            } else if self.is_declining(group) {
+                targets.push(self.id());
+                // The later epoch covers more seats, but a log that has been rolled back may lack it.
+                let latest = self.declines.open.get(&group).map(|it| it.epoch);
+                let epochs = latest.filter(|it| *it > seated).into_iter().chain([seated]);
+                let sign = |epoch| self.cx.identity.removal(group, epoch, targets.clone());
+                let removals = epochs.map(sign).collect();
+                self.cx.output.request(Ask { group, removals, ..Ask::default() }.into());
+            }
+        }
+        let mut sweeps =
+            self.declines.sweeps.values().filter(|it| it.until_ms.is_some()).peekable();
+        if sweeps.peek().is_none()
+            || self.awaits_offers()
+            || sweeps.flat_map(|it| &it.declined).any(|it| self.is_declining(*it))
+        {
+            return;
+        }
+        match std::mem::take(&mut self.declines.must_ask) {
+            true => self.inbox.backlog.await_all(),
+            false => self.declines.sweeps.values_mut().for_each(|it| it.until_ms = None),
+        }
+    }
+}

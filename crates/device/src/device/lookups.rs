@@ -1,0 +1,52 @@
+//! Passing on each Lookup's answer once it has been [attested](crate::trust::attested), and how many nodes that takes.
+
+use std::sync::Arc;
+
+use hawser_protocol::wire::{Attestation, Found, SignedCount};
+
+use super::Device;
+use crate::store::Key;
+
+impl Device {
+    pub(super) fn advance_lookups(&mut self) {
+        let is_wanted = |group, id| self.groups.get(&group).is_some_and(|it| it.is_inquiring(id));
+        self.directory.retain_inquiries(is_wanted);
+        self.directory.advance(&mut self.cx);
+    }
+
+    pub(super) fn handle_found(&mut self, found: Found) {
+        let id = found.id;
+        self.learn_node_count(&found.node_counts);
+        self.cx.lookups.handle_found(found);
+        self.pass_on_answer(id);
+    }
+
+    pub(super) fn handle_attestation(&mut self, attestation: &Attestation) {
+        self.cx.lookups.handle_attestation(attestation, &self.cx.trust);
+        self.pass_on_answer(attestation.id);
+    }
+
+    fn pass_on_answer(&mut self, id: u64) {
+        let quorum = self.cx.node_count.quorum();
+        let Some(found) = self.cx.lookups.take(id, quorum, self.cx.now_ms) else {
+            return;
+        };
+        if let Some(group) = self.directory.end_inquiry(id) {
+            return self.tell(group, |group, cx| group.handle_attested(&found, cx));
+        }
+        match self.asker(id) {
+            _ if self.account.is_asking(id) => self.account.handle_found(&found, &mut self.cx),
+            Some(group) => self.tell(group, |group, cx| group.handle_found(&found, cx)),
+            None => self.directory.handle_found(&found, &mut self.cx),
+        }
+    }
+
+    pub(super) fn learn_node_count(&mut self, counts: &[SignedCount]) {
+        let count = self.cx.node_count.follow(counts, &self.cx.trust);
+        if count != self.cx.node_count {
+            Arc::make_mut(&mut self.federation).node_count = Some(count.clone());
+            self.cx.node_count = count;
+            self.cx.output.touch(Key::Identity);
+        }
+    }
+}

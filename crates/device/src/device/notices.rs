@@ -1,0 +1,402 @@
+//! Frames from the relay, and who each notice is for.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::fields::{BadNotice, notices};
+use hawser_protocol::wire::record::Body;
+use hawser_protocol::wire::{
+    Challenge, Hello, Ready, Reason, Refusal, Relay, Subject, notice::Kind,
+};
+use hawser_protocol::{Denial, GroupId, relays_digest};
+
+use super::Device;
+use super::cursors::Cursors;
+use super::window::ReceiveWindow;
+use crate::base::event::{Event, Trouble};
+use crate::connection::LinkId;
+use crate::connection::Wait;
+use crate::context::Scope;
+use crate::directory::shelf::Shelf;
+use crate::group::Group;
+use crate::store::Key;
+
+/// The most extra time that a relay can ask for.
+const BUSY_MS: u64 = 8192;
+/// A link with a longer round trip than this is slow.
+const SLOW_MS: u64 = 120;
+/// The most that is kept of a relay's words for people, which are stored and shown.
+const DETAIL_BYTES: usize = 500;
+
+impl Device {
+    /// Takes one binary message. Frames on a link that the device has closed are ignored.
+    pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
+        self.set_time(now_ms);
+        let bytes = frame.len();
+        for notice in notices(&frame) {
+            match notice.and_then(|it| self.unpack(link, self.ready_ms, it)) {
+                Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
+                Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
+                    self.set_aside_unusable(id, denial);
+                }
+                Err(_) => {
+                    self.abandon_unreadable(link);
+                    break;
+                }
+            }
+        }
+        if self.connection.is_current(link) {
+            self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
+            self.size_pages();
+            self.connection.heard(self.cx.now_ms);
+            self.expectant &= !self.cx.connected;
+            self.mid_frame = false;
+            if std::mem::take(&mut self.repeats_held) {
+                self.repeat_requests();
+            }
+        }
+        self.settle();
+    }
+
+    fn handle_notice(&mut self, link: LinkId, mut kind: Kind) {
+        if let Kind::Refusal(Refusal { detail, .. }) = &mut kind {
+            detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
+        }
+        let current = self.connection.is_current(link);
+        match kind {
+            Kind::Challenge(challenge) => self.handle_challenge(link, &challenge),
+            Kind::Refusal(refusal)
+                if matches!(refusal.subject(), Subject::Connection | Subject::Hello) =>
+            {
+                self.handle_rebuff(link, &refusal);
+            }
+            Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
+            Kind::Recovery(wanted) if current && !self.cx.connected => {
+                self.connection
+                    .send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
+            }
+            Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
+            Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
+            kind if current && self.cx.connected => {
+                self.chunks.charge(&kind, self.cx.now_ms);
+                let group = followed_group(&kind).and_then(|id| self.groups.get_mut(&id));
+                group.filter(|it| !it.is_paused()).into_iter().for_each(|it| it.charge(&kind));
+                self.dispatch(kind);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn dispatch(&mut self, kind: Kind) {
+        if followed_group(&kind).is_some_and(|id| self.is_paused(id)) {
+            return;
+        }
+        match kind {
+            Kind::Record(record) => {
+                if matches!(record.body, Some(Body::Message(_))) {
+                    self.connection.heard_message(self.cx.now_ms);
+                    self.push.note_message();
+                }
+                self.tell_with_shelf(record.group, |group, shelf, cx| {
+                    group.handle_record(&record, shelf, cx);
+                });
+            }
+            Kind::Gap(gap) => {
+                self.tell_with_shelf(gap.group, |it, shelf, cx| it.handle_gap(&gap, shelf, cx));
+            }
+            Kind::GapAnswer(it) => self.tell(it.group, |group, cx| group.handle_gap_answer(it, cx)),
+            Kind::Range(range) => {
+                self.tell_with_shelf(range.group, |it, shelf, cx| {
+                    it.handle_range(range, shelf, cx)
+                });
+            }
+            Kind::Head(head) => {
+                self.awaits_commits |= head.suspended
+                    || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead());
+                self.tell(head.group, |group, cx| group.handle_head(&head, cx));
+            }
+            Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
+            Kind::Seat(seat) => {
+                self.awaited.groups.retain(|it| it.group != seat.group);
+                self.handle_seat(seat);
+            }
+            Kind::Offered(offered) => self.handle_offered(offered),
+            Kind::Entry(entry) => self.handle_entry(&entry),
+            Kind::Collect(call) => {
+                self.tell(call.group, |group, _| group.handle_collect(call.epoch))
+            }
+            Kind::TreeWanted(wanted) => {
+                self.tell(wanted.group, |group, cx| group.handle_tree_wanted(wanted.epoch, cx));
+            }
+            Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
+            Kind::Seated(it) => self.tell(it.group, |group, _| group.handle_seated(it.epoch)),
+            Kind::Awaited(awaited) => self.handle_awaited(awaited),
+            Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
+            Kind::Claimed(claimed) => {
+                self.account.shares.handle_claimed(claimed.id);
+                if let Some(id) = self.asker(claimed.id) {
+                    self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
+                }
+            }
+            Kind::Hold(hold) => self.inbox.hold.handle_answer(hold, &self.cx),
+            Kind::BlockList(list) => self.handle_block_list(list),
+            Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
+            Kind::Found(found) => self.handle_found(found),
+            Kind::Attestation(attestation) => self.handle_attestation(&attestation),
+            Kind::Revoked(revoked) => {
+                if revoked.device == self.id() && self.is_revoking(revoked.device) {
+                    self.abandon_work(&Reason::Revoked.because("this device has been revoked"));
+                }
+                self.directory.submissions.handle_revoked(revoked.device);
+                self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
+            }
+            Kind::Retention(retention) => self.cx.learn_retention(Some(retention)),
+            Kind::Receipt(receipt) => self.handle_receipt(&receipt),
+            Kind::Slice(slice) => self.handle_slice(&slice),
+            Kind::PushSaved(saved) => self.push.handle_saved(saved, &mut self.cx),
+            Kind::Queued(queued) => self.tell(queued.group, |it, cx| it.handle_queued(&queued, cx)),
+            Kind::Retry(_) => self.retry(),
+            Kind::Stalled(stall) => {
+                self.connection.stalled(stall.dial_every_ms, &mut self.cx.rng, self.cx.now_ms);
+                self.cx.output.event(Event::Stalled(true));
+            }
+            Kind::Resumed(_) => {
+                if self.connection.is_stalled() {
+                    self.groups.values_mut().for_each(|group| group.excuse_silence());
+                }
+                self.connection.resumed();
+                self.cx.output.event(Event::Stalled(false));
+                self.retry();
+            }
+            Kind::Busy(busy) => self.set_busy_ms(busy.delay_ms.into()),
+            Kind::Refusal(refusal) => self.handle_refusal(&refusal),
+            Kind::Relays(listed) => self.learn_relays(&listed.relays),
+            Kind::Pong(_) => {
+                self.connection.heard_pong(self.cx.now_ms);
+                self.chunks.note_ping(self.connection.round_trip_ms());
+                self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+            }
+            Kind::Challenge(_) | Kind::Ready(_) | Kind::Recovery(_) | Kind::Referral(_) => {}
+            Kind::PackedMessage(_) | Kind::Echo(_) | Kind::Chunk(_) => {}
+        }
+    }
+
+    fn set_busy_ms(&mut self, busy_ms: u64) {
+        self.cx.busy_ms = busy_ms.min(BUSY_MS);
+        self.connection.set_busy_ms(self.cx.busy_ms);
+    }
+
+    pub(super) fn set_aside_unusable(&mut self, id: GroupId, denial: Denial) {
+        if !self.is_paused(id) {
+            self.tell(id, |it, cx| it.set_aside(Trouble::Unusable(denial.detail), cx));
+        }
+    }
+
+    fn is_paused(&self, id: GroupId) -> bool {
+        self.groups.get(&id).is_some_and(|group| group.is_paused())
+    }
+
+    fn retry(&mut self) {
+        self.cx.uploads.rewind();
+        self.shelf.rewind();
+        self.account.rewind();
+        self.blocks.rewind();
+        self.inbox.hold.rewind();
+        self.push.handle_retry(&mut self.cx);
+        self.directory.rewind();
+        self.groups.values_mut().for_each(|group| group.rewind());
+        self.stirred.extend(&self.unsettled);
+    }
+
+    /// For notices that may hold a Welcome.
+    pub(super) fn tell_with_shelf(
+        &mut self,
+        id: GroupId,
+        run: impl FnOnce(&mut Group, &mut Shelf, &mut Scope),
+    ) {
+        if let Some(group) = self.groups.get_mut(&id) {
+            run(group, &mut self.shelf, &mut self.cx.scope(id));
+            if self.stirred.last() != Some(&id) {
+                self.stirred.push(id);
+            }
+        }
+    }
+
+    fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
+        let Some(relay) = self.connection.dialling(link) else { return };
+        // A proof for another node's name would let this one pose as the device there.
+        if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
+            return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
+        }
+        self.connection.challenged(link, self.cx.now_ms);
+        self.notice_disconnection();
+        self.set_busy_ms(0);
+        self.cx.hello_ms = self.cx.now_ms;
+        self.shelf.rewind();
+        self.shelf.repeat.reset();
+        self.directory.rewind();
+        self.directory.repeat.reset();
+        self.account.reconnect();
+        self.blocks.rewind();
+        self.blocks.repeat.reset();
+        self.restart_files();
+        let Cursors { followed, accepted, unfollowed } = self.greet_groups();
+        self.awaits_commits = false;
+        let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
+        self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
+        self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+        let hello = Hello {
+            slow: self.cx.has_slow_link,
+            cursors: followed,
+            accepted,
+            unfollowed,
+            relays: relays_digest(&self.federation.relays),
+            home: Some(self.connection.home()),
+            credit: self.window.size_bytes(),
+            chunk_credit: self
+                .chunks
+                .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
+            node_count: Some(self.cx.node_count.clone().into()),
+            block_version: self.blocks.list().version,
+            ..self.cx.identity.hello(challenge)
+        };
+        self.connection.send([self.account.greet(hello, &self.cx).into()]);
+    }
+
+    fn handle_ready(&mut self, ready: Ready) {
+        if self.rejection.take().is_some() {
+            self.cx.output.touch(Key::Rejection);
+        }
+        self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
+        self.cx.connected = true;
+        self.ready_ms = ready.time_ms;
+        self.connection.set_idle_limit(ready.idle_s);
+        self.cx.clock_trusted_ms = 0;
+        self.knows_skew = true;
+        self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
+        if let Some(relay) = self.connection.relay() {
+            self.cx.output.event(Event::Connected { relay });
+        }
+        self.groups.iter_mut().for_each(|(id, it)| it.date_changes(&mut self.cx.scope(*id)));
+        self.cx.learn_retention(ready.retention);
+        self.learn_node_count(&ready.node_counts);
+        self.shelf.handle_shelf(ready.shelf, &mut self.cx);
+        self.handle_awaited(ready.awaited);
+        self.inbox.hold.handle_ready(ready.held_ms);
+        self.push.handle_ready(&ready.push_key);
+        self.push.hosts.clone_from(&ready.push_hosts);
+        self.account.handle_ready(&ready.list, &mut self.cx);
+        ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
+        self.stirred.extend(self.groups.keys());
+    }
+
+    fn learn_relays(&mut self, listed: &[Relay]) {
+        if relays_digest(listed) != relays_digest(&self.federation.relays) {
+            Arc::make_mut(&mut self.federation).learn_relays(listed);
+            self.use_relays();
+            self.cx.output.touch(Key::Identity);
+        }
+    }
+
+    /// Dials this `host:port` too, for a device whose relays have all gone. It may come from anyone,
+    /// as only a relay that the federation has certified is accepted there.
+    pub fn add_fallback_address(&mut self, address: String) {
+        if self.federation.relays.iter().all(|it| it.address != address) {
+            Arc::make_mut(&mut self.federation).relays.push(Relay::fallback(address));
+            self.use_relays();
+        }
+    }
+
+    fn use_relays(&mut self) {
+        let federation = Arc::clone(&self.federation);
+        self.connection.set_federation(federation, &mut self.cx.rng, self.cx.now_ms);
+    }
+
+    /// The relay is closing the link, and says why.
+    fn handle_rebuff(&mut self, link: LinkId, refusal: &Refusal) {
+        let reason = refusal.reason();
+        let of_device = refusal.subject() == Subject::Hello
+            || matches!(reason, Reason::Revoked | Reason::Expired);
+        if reason.is_final() && of_device && self.connection.is_current(link) {
+            self.online = false;
+            self.connection.stop();
+            self.notice_disconnection();
+            self.cx.output.touch(Key::Rejection);
+            let denial = self.rejection.insert(reason.because(&refusal.detail)).clone();
+            if self.ending().is_some() {
+                self.abandon_work(&denial);
+            }
+            self.cx.output.event(Event::Rejected(denial));
+        } else {
+            let is_evicted = reason == Reason::Unavailable
+                && refusal.retry_after_ms > 0
+                && self.connection.is_current(link)
+                && self.wait() == Wait::Nothing;
+            // One node's being cut off is no reason to keep away from the others.
+            let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
+            self.connection.rebuffed(link, wait_ms.into(), &mut self.cx.rng, self.cx.now_ms);
+            if is_evicted {
+                let wait_ms = refusal.retry_after_ms.into();
+                self.connection.evicted(wait_ms, &mut self.cx.rng, self.cx.now_ms);
+            }
+        }
+    }
+
+    fn handle_refusal(&mut self, refusal: &Refusal) {
+        if refusal.reason() == Reason::Full {
+            self.set_relays_full(true);
+        }
+        let group = match refusal.subject() {
+            Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
+            Subject::Push => return self.push.handle_refusal(refusal, &mut self.cx),
+            // It is posted again if it does not appear in the log.
+            Subject::PostGapNote => return,
+            Subject::ReadGapAnswer => {
+                return self.tell(refusal.group, |group, cx| group.handle_refused_gap_read(cx));
+            }
+            Subject::Upload => return self.handle_upload_refusal(refusal),
+            Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
+            Subject::Hold => return self.inbox.hold.handle_refusal(refusal, &mut self.cx),
+            Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),
+            Subject::Amend if self.directory.submissions.handle_refusal(refusal) => return,
+            Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
+            Subject::Lookup if self.account.is_asking(refusal.number) => {
+                return self.account.handle_refusal(refusal, &mut self.cx);
+            }
+            Subject::Claim if self.account.shares.is_asking(refusal.number) => {
+                return self.account.shares.handle_refusal(refusal, &mut self.cx);
+            }
+            Subject::Claim | Subject::Lookup => self.asker(refusal.number),
+            _ => Some(refusal.group),
+        };
+        match group {
+            Some(id) => self.tell(id, |group, cx| group.handle_refusal(refusal, cx)),
+            None => self.directory.handle_refusal(refusal, &mut self.cx),
+        }
+    }
+
+    /// The group that sent the Claim or Lookup with this id.
+    pub(super) fn asker(&self, id: u64) -> Option<GroupId> {
+        let asked =
+            |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
+        self.operations.iter().copied().find(asked)
+    }
+}
+
+/// The group of a notice that is only for a device which is following or entering that group.
+fn followed_group(notice: &Kind) -> Option<GroupId> {
+    match notice {
+        Kind::Record(it) => Some(it.group),
+        Kind::Head(it) => Some(it.group),
+        Kind::Gap(it) => Some(it.group),
+        Kind::Range(it) => Some(it.group),
+        Kind::Entry(it) => Some(it.group),
+        Kind::Collect(it) => Some(it.group),
+        Kind::TreeWanted(it) => Some(it.group),
+        Kind::Turn(it) => Some(it.group),
+        Kind::Refusal(it) if matches!(it.subject(), Subject::Follow | Subject::Enter) => {
+            Some(it.group)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,12 @@
+//! Changes that the user has asked for, from the asking until a commit carries them.
+
+pub(super) mod agenda;
+pub(super) mod asked;
+pub(super) mod claims;
+pub(super) mod edit;
+pub(super) mod intents;
+pub(super) mod name;
+pub(super) mod newcomers;
+pub(super) mod pending_commits;
+pub(super) mod targets;
+pub(super) mod upgrade;

@@ -1,0 +1,511 @@
+//! What the log does to intents: its commits and departures, a gap in it, and the end of the seat.
+
+use std::collections::BTreeSet;
+
+use hawser_protocol::roll::Place;
+use hawser_protocol::wire::{Reason, Warrants};
+use hawser_protocol::{AccountId, Denial, DeviceId};
+
+use super::{IntentKind, Intents, Pending, overtaken};
+use crate::base::absence::add_failure_of;
+use crate::base::event::{Change, MessageId, Peer};
+use crate::base::intent::{IntentId, Outcome};
+use crate::context::Scope;
+use crate::group::changes::edit::Edit;
+use crate::group::changes::targets::Loss;
+use crate::store::Part;
+use crate::trust::roster::{Roster, Verdict};
+
+/// What the going of these members or absentees comes to. `stays` says whether an account has another
+/// device, and `is_struck` whether its place is known to end.
+pub(in crate::group) fn losses(
+    going: impl Iterator<Item = Peer>,
+    stays: impl Fn(&Peer) -> bool,
+    is_struck: impl Fn(&Peer) -> bool,
+    warrants: &Warrants,
+    is_own: bool,
+    me: DeviceId,
+) -> Vec<Loss> {
+    let revoked = warrants.revocations.iter().filter(|it| !it.is_own());
+    let revoked = BTreeSet::from_iter(revoked.map(|it| it.device));
+    let own = warrants.removals.iter().filter(|it| it.asker == me).flat_map(|removal| {
+        removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
+    });
+    let own = BTreeSet::from_iter(own);
+    let (mut people, mut own_people) = (BTreeSet::<&_>::new(), BTreeSet::<&_>::new());
+    for removal in &warrants.removals {
+        people.extend(&removal.accounts);
+        own_people.extend(removal.accounts.iter().filter(|_| removal.asker == me));
+    }
+    let loss = |peer: Peer| Loss {
+        is_last: is_struck(&peer)
+            || ((people.contains(&peer.account) || !revoked.contains(&peer.device))
+                && !stays(&peer)),
+        is_own_doing: is_own
+            || own.contains(&peer.device)
+            || (peer.is_absent() && own_people.contains(&peer.account)),
+        is_replaced: false,
+        peer,
+    };
+    going.map(loss).collect()
+}
+
+impl Intents {
+    /// Notes the places that end with these devices.
+    pub(in crate::group) fn note_last_devices(&mut self, losses: &[Loss], cx: &mut Scope) {
+        let news = losses.iter().filter(|it| it.is_last && self.striking.insert(it.peer.account));
+        news.for_each(|_| cx.touch(Part::Striking));
+    }
+
+    /// Notes the places that a departure is to end, and in which no device stays. Returns those that
+    /// are news. Nothing is checked, as believing it lets nobody in.
+    pub(in crate::group) fn note_strikes(
+        &mut self,
+        warrants: &Warrants,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        cx: &mut Scope,
+    ) -> Vec<Peer> {
+        let asked = warrants
+            .removals
+            .iter()
+            .flat_map(|it| it.accounts.iter().map(|account| (*account, it.epoch)));
+        let closed =
+            warrants.revocations.iter().filter_map(|it| Some((it.closed_account()?, u64::MAX)));
+        let vacancy = |(account, epoch)| {
+            deserted_place(account, roster, departing).filter(|it| it.since <= epoch)
+        };
+        let news =
+            asked.chain(closed).filter_map(vacancy).filter(|it| self.striking.insert(it.account));
+        news.map(Peer::absent).inspect(|_| cx.touch(Part::Striking)).collect()
+    }
+
+    /// A commit that ends no place has shown that the relay counts none of them.
+    pub(in crate::group) fn forget_strikes(
+        &mut self,
+        verdict: &Verdict,
+        departing: &BTreeSet<DeviceId>,
+        cx: &mut Scope,
+    ) {
+        let is_moot = verdict.is_plain() && verdict.change.struck.is_empty();
+        let is_done = |it: &AccountId| deserted_place(*it, &verdict.next, departing).is_none();
+        let done = self.striking.extract_if(.., |it| is_moot || is_done(it));
+        done.for_each(|_| cx.touch(Part::Striking));
+    }
+
+    /// Whether any intent could undo a removal, or repeat one.
+    pub(in crate::group) fn heed_losses(&self) -> bool {
+        let heeds = |it: &Pending| matches!(it.aim, IntentKind::Add(_) | IntentKind::Policy(_));
+        self.pending.iter().any(|intent| heeds(intent) || intent.may_be_in_log())
+    }
+
+    /// Begins each removal or leave that a record shows this device, or another copy of it, to have
+    /// sent. The log then strikes it out, so that it is not made a second time.
+    pub(in crate::group) fn begin_traced(
+        &mut self,
+        losses: &[Loss],
+        roster: &Roster,
+        record: u64,
+        cx: &mut Scope,
+    ) {
+        let is_explained = |loss: &Loss| {
+            self.pending
+                .iter()
+                .any(|intent| matches!(&intent.aim, IntentKind::Remove(it) if it.is_removing(&loss.peer)))
+        };
+        let traces =
+            Vec::from_iter(losses.iter().filter(|it| it.is_own_doing && !is_explained(it)));
+        for intent in &mut self.pending {
+            let is_traced = traces.iter().any(|it| intent.names(&it.peer, cx.device.id));
+            if is_traced && intent.may_be_in_log() && intent.asked.precedes(record) {
+                intent.begin(roster, roster.epoch(), cx);
+            }
+        }
+    }
+
+    /// This record is the first to say that these devices go.
+    pub(in crate::group) fn note_losses(&mut self, losses: &[Loss], record: u64, cx: &mut Scope) {
+        for index in 0..self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let intent = &mut rest[0];
+            intent.draft = None;
+            if !intent.precedes(record, cx) {
+                continue;
+            }
+            let was_asked_first = |loss: &&Loss| {
+                let names = |other: &Pending| matches!(&other.aim, IntentKind::Remove(it) if it.is_removing(&loss.peer));
+                loss.is_own_doing && earlier.iter().any(names)
+            };
+            for loss in losses.iter().filter(|loss| !was_asked_first(loss)) {
+                let is_news = match &mut intent.aim {
+                    IntentKind::Add(entrants) => {
+                        (entrants.names(&loss.peer) && entrants.bar_device(loss.peer.device))
+                            | (loss.is_last
+                                && !loss.is_replaced
+                                && entrants.bar_person(&loss.peer.person))
+                    }
+                    IntentKind::Policy(edit) if edit.is_voided_by(loss) => {
+                        intent.partial_failure.replace(overtaken()).is_none()
+                    }
+                    _ => false,
+                };
+                if is_news {
+                    cx.touch(Part::Intent(intent.id));
+                }
+            }
+            intent.drop_barred(|_, _| false);
+        }
+    }
+
+    /// The removals that this commit serves, each with the newest pending message when it was asked
+    /// for.
+    pub(in crate::group) fn served_by(&self, change: &Change) -> Vec<(IntentId, MessageId)> {
+        let is_served = |intent: &&Pending| match &intent.aim {
+            IntentKind::Remove(leavers) => {
+                change.removed.iter().any(|it| leavers.devices.contains(it))
+            }
+            _ => false,
+        };
+        self.begun().filter(is_served).map(|intent| (intent.id, intent.after)).collect()
+    }
+
+    /// Strikes out what a commit did to `before`, and what it has made out of date.
+    ///
+    /// If the device `has_messages_to_hold` until it has read further, no removal ends here. Its
+    /// target may have been added again in what follows, and those messages must then fail.
+    pub(in crate::group) fn note(
+        &mut self,
+        before: &Roster,
+        verdict: &Verdict,
+        record: u64,
+        has_messages_to_hold: bool,
+        cx: &mut Scope,
+    ) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let (change, after, me) = (&verdict.change, &verdict.next, cx.device.id);
+        let epoch = after.epoch();
+        let gone = Vec::from_iter(change.removed.iter().filter_map(|it| before.peer(*it)));
+        let reserved = Vec::from_iter(change.reserved.iter().cloned().map(Peer::absent));
+        let gone_people = BTreeSet::from_iter(
+            gone.iter().map(|it| &it.person).chain(change.struck.iter().map(|it| &it.person)),
+        );
+        // A commit does not say who asked for an addition, so this is who could have.
+        let targets = if change.added.is_empty() { Vec::new() } else { self.targets_in(before) };
+        let may_be_by_target = |newcomer: &Peer| {
+            targets.iter().any(|it| before.policy().may_add(it.account, newcomer.account))
+        };
+        // From the last to the first, so that each sees the earlier ones as they were.
+        for index in (0..self.pending.len()).rev() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let intent = &mut rest[0];
+            let precedes = intent.precedes(record, cx);
+            let is_own_addition = |peer: &Peer| {
+                earlier.iter().filter_map(Pending::entrants).any(|entrants| entrants.names(peer))
+            };
+            let is_own_edit = |other: &Pending| {
+                matches!(&other.aim, IntentKind::Policy(edit) if edit.holds_in(after))
+                    && other.begun.is_some()
+                    && change.committer == me
+            };
+            let (mut acted, mut is_overtaken, mut is_changed) = (false, false, false);
+            match (&mut intent.aim, intent.begun) {
+                (IntentKind::Add(entrants), Some(_)) => {
+                    acted = strike_out(&mut entrants.devices, &change.added);
+                    is_changed = entrants.barred().next().is_some() || entrants.has_reservations();
+                    acted |= entrants.strike_out_reservations(after, &verdict.reservations);
+                    for person in entrants.drop_blockers() {
+                        add_failure_of(&person, &mut intent.partial_failure, &Denial::blocked());
+                    }
+                    if let Some(denial) = &intent.refusal {
+                        for person in entrants.drop_reservations() {
+                            add_failure_of(&person, &mut intent.partial_failure, denial);
+                        }
+                    }
+                }
+                (IntentKind::Remove(leavers), Some(_)) => {
+                    for peer in change.newcomers.iter().chain(&reserved) {
+                        if leavers.accounts.contains(&peer.account)
+                            || (leavers.names(peer) && is_own_addition(peer))
+                        {
+                            leavers.take(peer);
+                            is_changed = true;
+                        } else if leavers.is_empty() && leavers.would_undo(peer, before) {
+                            is_overtaken = true;
+                        }
+                    }
+                    acted = strike_out(&mut leavers.devices, &change.removed)
+                        || change.struck.iter().any(|it| leavers.accounts.contains(&it.account));
+                    leavers.forget_outsiders(after);
+                }
+                (IntentKind::Remove(_), None) if change.removed.contains(&me) => {
+                    intent.outlasts_seat = !intent.asked.precedes(record + 1);
+                }
+                (IntentKind::Remove(leavers), None) if precedes => {
+                    for peer in
+                        change.newcomers.iter().chain(&reserved).filter(|it| !is_own_addition(it))
+                    {
+                        if leavers.may_have_accomplice || may_be_by_target(peer) {
+                            leavers.may_have_accomplice |= !leavers.names(peer);
+                            is_changed = true;
+                        } else if leavers.would_undo(peer, before) {
+                            leavers.spare(peer);
+                            is_overtaken = true;
+                        }
+                    }
+                }
+                (IntentKind::Leave, begun) if change.removed.contains(&me) => {
+                    acted = begun.is_some();
+                    intent.outlasts_seat = !acted;
+                }
+                (IntentKind::Policy(edit), begun) if edit.is_touched(before, after) => {
+                    acted = begun.is_some() && edit.holds_in(after);
+                    // A whole policy is a copy of the one that the device knew, however old.
+                    is_overtaken = (precedes || matches!(edit, Edit::Whole(_)))
+                        && edit.would_undo(before, after)
+                        // Removing an admin changes the policy too. The lost seat is the reason then.
+                        && !change.removed.contains(&me)
+                        && !earlier.iter().any(is_own_edit);
+                }
+                _ => {}
+            }
+            intent.draft = None;
+            // No member acts on an Addition that is older than a removal from its device's account.
+            // A Reservation is only ever in a commit of this device's, and each ends with its epoch.
+            intent.drop_barred(|device, owner| {
+                let Some(device) = device else { return true };
+                change.removed.binary_search(&device).is_ok()
+                    || owner.is_some_and(|it| gone_people.contains(it))
+            });
+            if acted {
+                intent.done = Some(epoch);
+            }
+            if is_overtaken {
+                intent.partial_failure.get_or_insert_with(overtaken);
+            }
+            if acted || is_overtaken || is_changed {
+                cx.touch(Part::Intent(intent.id));
+            }
+        }
+        let judge = |intent: &mut Pending, earlier: &[Pending]| {
+            let is_over = intent.is_over(earlier);
+            let is_sound_removal =
+                matches!(intent.aim, IntentKind::Remove(_)) && intent.partial_failure.is_none();
+            (is_over && !(is_sound_removal && has_messages_to_hold)).then(|| intent.conclusion())
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// The members whom this device's removals name, of those that have yet to begin.
+    fn targets_in(&self, roster: &Roster) -> Vec<Peer> {
+        let mut targets = Vec::new();
+        for intent in &self.pending {
+            if let (IntentKind::Remove(leavers), None) = (&intent.aim, intent.begun) {
+                targets.extend(roster.peers().filter(|it| leavers.names(it)));
+            }
+        }
+        targets
+    }
+
+    /// The device has entered this epoch with a new key of its own. A commit that it cannot use
+    /// ends no rotation, as a reseat may then give it an old key.
+    pub(in crate::group) fn note_new_key(&mut self, epoch: u64, cx: &mut Scope) {
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            let is_new = intent.begun.is_some_and(|begun| epoch > begun);
+            (matches!(intent.aim, IntentKind::Rotate) && is_new).then_some(Outcome::Done { epoch })
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// The device cannot use its own commit. Trying again might only cut the others off again.
+    pub(in crate::group) fn refuse_rotations(&mut self, cx: &mut Scope) {
+        let denial = Reason::Invalid.because("this device's own key change was faulty");
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            let is_begun = matches!(intent.aim, IntentKind::Rotate) && intent.begun.is_some();
+            is_begun.then(|| Outcome::Refused(denial.clone()))
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// Commits have been missed, so each intent must be judged against the roster again.
+    pub(in crate::group) fn suspend(&mut self, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            (intent.begun, intent.draft) = (None, None);
+            cx.touch(Part::Intent(intent.id));
+        }
+    }
+
+    /// The relay says how far the log reaches. That may include what an intent has been sent for.
+    pub(in crate::group) fn note_head(&mut self, next: u64, cx: &mut Scope) {
+        self.queries.known_end = next;
+        for intent in self.pending.iter_mut().filter(|it| !it.may_be_sent) {
+            if intent.asked.is_live(cx.device) {
+                intent.asked.advance(next, cx.device);
+                cx.touch(Part::Intent(intent.id));
+            }
+            // A Head reaches only to the end of a seat, and a removal goes on to the next.
+            if !intent.aim.takes_access() {
+                intent.asked.fix();
+            }
+        }
+    }
+
+    /// The device will never read the commits after `epoch`, up to the record that led to this
+    /// roster. Any of them may have carried out an intent, and another undone it.
+    pub(in crate::group) fn note_unread(
+        &mut self,
+        epoch: u64,
+        roster: &Roster,
+        record: u64,
+        cx: &mut Scope,
+    ) {
+        for intent in &mut self.pending {
+            let precedes = intent.precedes(record, cx);
+            intent.is_blind |= precedes || matches!(intent.aim, IntentKind::Policy(Edit::Whole(_)));
+            if let IntentKind::Remove(leavers) = &mut intent.aim {
+                if precedes && leavers.spare_later_than(epoch, roster) {
+                    let why =
+                        "somebody whom it names was added in records that have expired unread";
+                    intent.partial_failure.get_or_insert(Reason::Expired.because(why));
+                } else if intent.early.had_targets
+                    && !roster.everyone().any(|it| leavers.is_about(&it))
+                {
+                    intent.done = Some(roster.epoch());
+                }
+            }
+            cx.touch(Part::Intent(intent.id));
+        }
+    }
+
+    /// The seat has ended at a time that is not known, and another has been offered.
+    pub(in crate::group) fn carry_leaves(&mut self) {
+        self.pending
+            .iter_mut()
+            .for_each(|it| it.outlasts_seat = matches!(it.aim, IntentKind::Leave));
+    }
+
+    /// The seat is ending, at this record if that has been read. A rotation suits any later seat. So
+    /// does an addition or an edit that has only just been asked for, when this one was over.
+    pub(in crate::group) fn carry(&mut self, record: Option<u64>, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            cx.touch(Part::Intent(intent.id));
+            match intent.aim {
+                IntentKind::Rotate => {
+                    (intent.outlasts_seat, intent.begun) = (true, None);
+                    intent.may_be_sent &= record.is_none();
+                }
+                IntentKind::Leave | IntentKind::Remove(_) | IntentKind::Policy(Edit::Whole(_)) => {}
+                IntentKind::Add(_) | IntentKind::Policy(_) => {
+                    intent.outlasts_seat = !intent.may_be_sent
+                        && intent.aim.is_users()
+                        && intent.asked.is_on_same_link(cx.device)
+                        && record.is_none_or(|it| !intent.asked.precedes(it));
+                }
+            }
+        }
+    }
+
+    /// Has the messages fail that wait for a removal which fails with the seat that is ending.
+    pub(in crate::group) fn fail_removals_of_seat(&mut self) {
+        let fails = |it: &&Pending| matches!(it.aim, IntentKind::Remove(_)) && !it.outlasts_seat;
+        if let Some(id) = self.pending.iter().find(fails).map(|it| it.id) {
+            self.note_failed_removal(id, Reason::NotAMember);
+        }
+    }
+
+    /// This record gave the device a seat. An earlier leave was not about that one. An addition or an
+    /// edit that has waited for it could undo a change from between the seats, which it cannot read.
+    pub(in crate::group) fn note_seat(&mut self, record: u64, is_first: bool, cx: &mut Scope) {
+        let is_older = |it: &&Pending| {
+            it.precedes(record, cx)
+                && match it.aim {
+                    IntentKind::Leave => true,
+                    IntentKind::Add(_) | IntentKind::Policy(_) => {
+                        !is_first && !it.asked.is_on_same_link(cx.device)
+                    }
+                    IntentKind::Remove(_) | IntentKind::Rotate => false,
+                }
+        };
+        let older = Vec::from_iter(self.pending.iter().filter(is_older).map(|it| it.id));
+        self.end_if(
+            |intent, _| {
+                older.contains(&intent.id).then(|| match intent.aim {
+                    // The relay had said that the device was out, so this seat came after the leave.
+                    IntentKind::Leave if intent.early.is_confirmed() => Outcome::Moot,
+                    IntentKind::Leave => Outcome::Refused(overtaken()),
+                    _ => intent.cut_short(unseated()),
+                })
+            },
+            cx,
+        );
+    }
+
+    /// The relay says that the device has no seat to leave.
+    pub(in crate::group) fn end_leaves(&mut self, cx: &mut Scope) {
+        self.end_if(
+            |intent, _| matches!(intent.aim, IntentKind::Leave).then_some(Outcome::Moot),
+            cx,
+        );
+    }
+
+    /// Every member is departing, so the removals that were asked for have come about.
+    pub(in crate::group) fn note_disbanding(&mut self, epoch: u64, cx: &mut Scope) {
+        let judge = |intent: &mut Pending, _: &[Pending]| {
+            let is_asked = matches!(&intent.aim, IntentKind::Remove(it) if !it.is_empty());
+            (is_asked && intent.begun.is_some()).then_some(Outcome::Done { epoch })
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
+    pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
+        let denial = unseated();
+        let judge = |intent: &mut Pending, _: &[Pending]| match intent.aim {
+            _ if std::mem::take(&mut intent.outlasts_seat) => None,
+            IntentKind::Leave => Some(Outcome::Done { epoch }),
+            _ if blind || intent.is_blind => Some(intent.cut_short(denial.clone())),
+            _ => Some(Outcome::Refused(denial.clone())),
+        };
+        self.end_if(judge, cx);
+        std::mem::take(&mut self.striking).iter().for_each(|_| cx.touch(Part::Striking));
+        self.failed_removal = None;
+    }
+
+    /// The device will read no more, so it will not see the record that would end a leave.
+    pub(in crate::group) fn give_up_leave(&mut self, cx: &mut Scope) {
+        self.end_if(|it, _| matches!(it.aim, IntentKind::Leave).then_some(Outcome::Unknown), cx);
+    }
+}
+
+impl Pending {
+    /// Whether it is a removal or a leave that has yet to begin, and that may have been sent.
+    fn may_be_in_log(&self) -> bool {
+        self.aim.takes_access() && self.may_be_sent && self.begun.is_none()
+    }
+
+    /// Whether a record that has just been read counts as later than the intent. None does while a
+    /// removal waits to hear its position.
+    fn precedes(&self, record: u64, cx: &Scope) -> bool {
+        let is_waiting = self.aim.takes_access() && self.asked.is_live(cx.device);
+        self.begun.is_some() || (self.asked.precedes(record) && !is_waiting)
+    }
+}
+
+fn unseated() -> Denial {
+    Reason::NotAMember.because("this device was out of the group by then")
+}
+
+/// An account's place, if it has no device or all of them are departing.
+fn deserted_place(
+    account: AccountId,
+    roster: &Roster,
+    departing: &BTreeSet<DeviceId>,
+) -> Option<Place> {
+    roster.roll().place(account).filter(|it| it.devices.iter().all(|it| departing.contains(it)))
+}
+
+/// Returns whether any was struck out.
+fn strike_out(targets: &mut BTreeSet<DeviceId>, devices: &[DeviceId]) -> bool {
+    devices.iter().filter(|device| targets.remove(device)).count() > 0
+}

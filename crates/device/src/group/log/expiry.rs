@@ -1,0 +1,379 @@
+//! Reading on past records that have expired.
+//!
+//! If only messages have expired, the device's keys still open all that is kept. So it skips to the
+//! first record that is kept, and reads. The next commit shows whether one is missing, or the current
+//! epoch's Entry does if there is none. Until then the device signs nothing, since its roster may be
+//! stale. Either way it rejoins before it sends, as it has lost count of its own messages.
+//!
+//! The relays keep commits for far longer than the log. The device [fetches](super::prefetch) and
+//! applies those of the expired part first, so it skips only the records between them.
+
+use hawser_protocol::limits::CURRENT_EPOCH;
+use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal, Retention};
+
+use super::lookahead::{LaterSeat, Lookahead};
+use crate::base::consent::Consent;
+use crate::base::event::{GapCause, GroupEvent, RelayMisbehaviour};
+use crate::context::Scope;
+use crate::directory::shelf::Shelf;
+use crate::group::{Group, Membership};
+use crate::store::Part;
+use crate::trust::roster::Roster;
+
+impl Group {
+    /// Asks for the next page of a long backlog's commits, if one is needed.
+    pub(in crate::group) fn fetch_commits(&mut self, cx: &mut Scope) {
+        self.begin_lookahead();
+        self.prefetch.later_seat.iter_mut().for_each(|it| it.advance(cx));
+        if let Some(epoch) = self.roster().map(Roster::epoch) {
+            let has_quota = matches!(self.consent, Consent::Pending(_));
+            self.prefetch.advance(epoch, has_quota, &self.feed, cx);
+        }
+    }
+
+    /// Sends what it takes to be reading the log.
+    pub(in crate::group) fn follow(&mut self, cx: &mut Scope) {
+        if self.prefetch.replays_until.is_some() {
+            // The only answer would be the same Gap.
+            return self.feed.repeat.reset();
+        }
+        if cx.device.now_ms < self.feed.follow_from_ms && !self.has_operations() {
+            return;
+        }
+        self.feed.fetch_again(self.delayed.first_due(), cx);
+        self.feed.advance(cx);
+    }
+
+    /// Has it leave the connection to other groups until this time.
+    pub(crate) fn follow_from(&mut self, time_ms: u64) {
+        self.feed.follow_from_ms = time_ms;
+    }
+
+    /// When it last had all that the log held, by the device's own clock.
+    pub(crate) fn caught_up_ms(&self) -> u64 {
+        self.current_ms
+    }
+
+    /// Begins to fetch the backlog's commits, if any are missing. Returns whether it has.
+    pub(crate) fn begin_prefetch(&mut self) -> bool {
+        let epoch = self.roster().map(Roster::epoch).filter(|_| !self.is_paused());
+        epoch.is_some_and(|epoch| self.prefetch.begin(epoch, &self.feed))
+    }
+
+    /// Fetches no more commits, unless something needs them now. Returns whether it has stopped.
+    pub(crate) fn stop_prefetch(&mut self) -> bool {
+        !self.has_operations() && self.prefetch.stop()
+    }
+
+    /// Whether commits are being fetched, and backlogs should wait for them.
+    pub(crate) fn is_prefetching(&self) -> bool {
+        self.roster().is_some()
+            && !self.is_paused()
+            && !self.feed.is_caught_up()
+            && self.prefetch.goes_first()
+    }
+
+    pub(crate) fn lacks_commits(&self) -> bool {
+        self.roster().is_some_and(|it| self.prefetch.is_needed(it.epoch(), &self.feed))
+    }
+
+    pub(crate) fn may_have_backlog(&self) -> bool {
+        !self.is_caught_up() && !self.is_paused() && !self.feed.is_refused()
+    }
+
+    pub(crate) fn has_message_behind_backlog(&self) -> bool {
+        self.outbox.first().is_some() && self.feed.is_far_behind()
+    }
+
+    pub(crate) fn look_ahead(&mut self, is_connected: bool) {
+        if !is_connected {
+            // The last connection's Head says nothing of the backlog.
+            self.feed.restart();
+        }
+        self.prefetch.wants_lookahead |= self.roster().is_some() && self.may_have_backlog();
+        self.begin_lookahead();
+    }
+
+    fn begin_lookahead(&mut self) {
+        let (Membership::Member(member), true) = (&self.membership, self.prefetch.wants_lookahead)
+        else {
+            return;
+        };
+        if let Some((&record, &epoch)) = self.seats.last_key_value()
+            && self.consent.request().is_none()
+            && self.prefetch.later_seat.as_ref().is_none_or(|it| it.record != record)
+        {
+            self.prefetch.later_seat = Some(LaterSeat::new(record, epoch).into());
+        }
+        if self.prefetch.lookahead.is_none() {
+            let (keys, roster) = (Some(member.keys.clone()), member.roster.clone());
+            self.prefetch.look_ahead(Lookahead { keys, roster, name: self.name.clone() });
+        }
+    }
+
+    pub(crate) fn is_looking_ahead(&self) -> bool {
+        let is_in_later_seat = self.prefetch.later_seat.as_ref().is_some_and(|it| !it.is_done);
+        (is_in_later_seat || self.prefetch.is_looking_ahead(&self.feed)) && self.may_have_backlog()
+    }
+
+    /// Whether no commit that the relay has told of can still change the latest name.
+    pub(in crate::group) fn has_latest_name(&self) -> bool {
+        if let Some(seat) = &self.prefetch.later_seat {
+            return seat.is_done && seat.lookahead.as_ref().is_some_and(|it| it.keys.is_some());
+        }
+        let ahead = self.prefetch.lookahead.as_ref().and_then(|it| it.epoch());
+        let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
+        self.feed.has_head()
+            && self.seats.is_empty()
+            && self.skipped.is_none()
+            && self
+                .roster()
+                .is_some_and(|it| !has_commits(it) || (ahead.is_some() && !self.is_looking_ahead()))
+    }
+
+    pub(crate) fn is_feed_suspended(&self) -> bool {
+        self.feed.is_suspended()
+    }
+
+    pub(crate) fn resume_feed(&mut self) {
+        self.feed.resume();
+    }
+
+    pub(crate) fn handle_range(&mut self, range: Range, shelf: &mut Shelf, cx: &mut Scope) {
+        if let Some(epoch) = self.roster().map(Roster::epoch).filter(|_| range.commits) {
+            if self
+                .prefetch
+                .later_seat
+                .as_mut()
+                .is_some_and(|it| it.handle_range(&range, shelf, cx))
+            {
+                return;
+            }
+            if let Some(lookahead) = &mut self.prefetch.lookahead {
+                lookahead.follow(&range.records, &self.pending_commits, shelf, cx);
+            }
+            self.prefetch.handle_range(range, epoch, &self.feed, cx);
+            self.replay(shelf, cx);
+        }
+    }
+
+    pub(in crate::group) fn commits_refused(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if self.prefetch.handle_refusal(refusal, &self.feed, cx) {
+            self.prefetch.saved.clear(cx);
+        } else if refusal.reason() == Reason::NotAMember {
+            // The seat may have been forgotten since the Gap, which the answer to a Follow settles.
+            self.prefetch.replays_until.take().into_iter().for_each(|_| self.feed.restart());
+        } else if !self.prefetch.is_fetching() && self.prefetch.saved.last_page().is_none() {
+            self.end_replay(cx);
+        }
+    }
+
+    pub(crate) fn handle_gap(&mut self, gap: &Gap, shelf: &mut Shelf, cx: &mut Scope) {
+        if self.feed.again.is_some_and(|next| next < gap.first_kept) {
+            self.give_up_left(gap.first_kept, cx);
+        } else if gap.first_kept > self.feed.cursor {
+            self.lose(gap.first_kept, cx);
+            self.replay(shelf, cx);
+        }
+    }
+
+    /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
+    pub(in crate::group) fn was_current(&self, cx: &Scope) -> bool {
+        let (now_ms, retention) = (cx.device.now_ms, &cx.device.retention.presented);
+        // A time far in the future shows that the clock has been wrong.
+        is_recent(now_ms, now_ms.saturating_sub(now_ms.abs_diff(self.current_ms)), retention)
+    }
+
+    /// The records before this one have expired unread.
+    pub(in crate::group) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
+        if self.roster().is_none() {
+            return;
+        }
+        let from = self.feed.cursor;
+        // Only the relay's own time can show it to be wrong. But that may lag, so the device's may excuse it.
+        let retention = &cx.device.retention.presented;
+        if is_recent(cx.device.log_ms(), self.read_ms, retention) && self.was_current(cx) {
+            return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
+        }
+        if first_kept > from && self.keys_mut().is_none_or(|it| !it.metadata.creating) {
+            self.prefetch.replay_until(first_kept);
+            self.feed.fetch_again(None, cx);
+        } else {
+            self.report_gap(cx);
+            self.stand_lost(self.roster().map_or(0, Roster::epoch), first_kept, cx);
+        }
+    }
+
+    /// Applies the commits among the expired records, and goes on to the first record that is kept.
+    /// It stops at a page that must be fetched or read from the store, and is then called again.
+    pub(crate) fn replay(&mut self, shelf: &mut Shelf, cx: &mut Scope) {
+        while let Some(first_kept) = self.prefetch.replays_until
+            && let Some(epoch) = self.roster().map(Roster::epoch)
+        {
+            self.prefetch.saved.forget_through(epoch, cx);
+            let mut commits = match self.prefetch.saved.first_page_after(epoch) {
+                None if cx.device.config.reads_pages => return,
+                commits => commits.unwrap_or_default(),
+            };
+            if commits.is_empty() && self.feed.cursor < first_kept && self.prefetch.fetch_more() {
+                return;
+            }
+            commits.retain(|commit| commit.number < first_kept);
+            if commits.is_empty() {
+                self.end_replay(cx);
+            } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
+                self.prefetch.saved.clear(cx);
+                // The commits are asked for again after the next Gap, which another relay may send.
+                self.prefetch.replays_until = None;
+                self.feed.restart();
+            }
+        }
+    }
+
+    /// No more commits can be had from before the first record that is kept.
+    fn end_replay(&mut self, cx: &mut Scope) {
+        if let Some(first_kept) = self.prefetch.replays_until.take() {
+            self.skip_to(first_kept, cx);
+            self.feed.restart();
+        }
+    }
+
+    /// Returns whether the commit began the next epoch.
+    fn replay_commit(&mut self, commit: &Record, shelf: &mut Shelf, cx: &mut Scope) -> bool {
+        let epoch = self.roster().map(Roster::epoch);
+        self.skip_to(commit.number, cx);
+        self.handle_record(commit, shelf, cx);
+        // It is put off while earlier messages are to be fetched again, but those have expired too.
+        if self.feed.cursor == commit.number && self.delayed.first_due().is_some() {
+            self.give_up_left(u64::MAX, cx);
+            self.handle_record(commit, shelf, cx);
+        }
+        self.roster().map(Roster::epoch) > epoch
+    }
+
+    /// The page of saved commits that [`Self::replay`] is waiting for.
+    pub(in crate::group) fn wanted_commit_page(&self) -> Option<u64> {
+        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
+    }
+
+    /// Takes a page of saved commits from the store, or the news that it is not there.
+    pub(in crate::group) fn take_commit_page(
+        &mut self,
+        first_epoch: u64,
+        page: Option<&[u8]>,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        match page {
+            Some(page) => self.prefetch.saved.load_page(first_epoch, page),
+            None => self.prefetch.saved.clear(cx),
+        }
+        self.replay(shelf, cx);
+    }
+
+    fn report_gap(&mut self, cx: &mut Scope) {
+        if self.skipped.is_none() {
+            let is_early = cx.device.retention.is_cut_short(self.current_ms, cx.device.now_ms);
+            let cause = if is_early { GapCause::ExpiredEarly } else { GapCause::Expired };
+            cx.event(GroupEvent::Gap { from: self.feed.cursor, cause, authors: Vec::new() });
+        }
+    }
+
+    /// Moves the cursor over expired records, if any lie before this one, and keeps the keys.
+    fn skip_to(&mut self, next: u64, cx: &mut Scope) {
+        let records = next.saturating_sub(self.feed.cursor);
+        let Some(roster) = self.roster().filter(|_| records > 0).cloned() else { return };
+        self.report_gap(cx);
+        self.keys_mut().into_iter().for_each(|member| member.note_skipped(records));
+        self.senders.lose_count(cx);
+        self.escrow.note_skipped(roster.epoch(), cx);
+        self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
+        self.skipped = Some(next);
+        self.restart_at(next);
+        self.sent_ahead.end_before(next, &mut self.outbox, cx);
+    }
+
+    /// Whether it has met a commit that shows an earlier one to have expired. A message of its own
+    /// epoch may have lost the race to both, so it reads others' messages until that epoch leaves
+    /// the window. It takes the log up again from before the commit.
+    pub(in crate::group) fn is_reading_ahead(&self) -> bool {
+        let reached = self.reader.as_ref().map(|reader| reader.metadata.window.epoch());
+        self.skipped.is_some() && reached > self.roster().map(Roster::epoch)
+    }
+
+    /// A commit was among the records that were skipped, so the keys open nothing more.
+    pub(in crate::group) fn break_off(&mut self, cx: &mut Scope) {
+        if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.skipped) {
+            self.feed.unfollow(cx);
+            self.stand_lost(epoch, cursor, cx);
+        }
+    }
+
+    /// Whether it has read all that is kept, and still cannot tell if it has skipped a commit.
+    pub(in crate::group) fn needs_current_epoch(&self) -> bool {
+        self.skipped.is_some() && self.feed.is_caught_up()
+    }
+
+    /// Breaks off once all is read, if a commit is known to have been skipped. A removal was, if a
+    /// later seat is on offer and the records that are kept hold none.
+    pub(in crate::group) fn notice_expired_commit(&mut self, cx: &mut Scope) {
+        if self.needs_current_epoch() && (self.is_reading_ahead() || !self.seats.is_empty()) {
+            self.break_off(cx);
+        }
+    }
+
+    /// Learns from the current epoch's Entry whether a commit was skipped. If one was, returns the
+    /// Entry's roster.
+    pub(in crate::group) fn compare_epochs(
+        &mut self,
+        entry: &Entry,
+        cx: &mut Scope,
+    ) -> Option<Roster> {
+        // A commit that is still to be read will tell, and messages may come before it.
+        let tells = self.skipped.is_some()
+            && entry.asked == CURRENT_EPOCH
+            && entry.record < self.feed.cursor;
+        let roster = self.roster().filter(|_| tells && !self.is_reading_ahead())?;
+        if roster.is_of(entry) {
+            (self.skipped, self.join_sent) = (None, false);
+            cx.touch(Part::Header);
+            return None;
+        }
+        let stale = Reason::Invalid.because("it is older than what this device has seen");
+        let checked = if entry.epoch < roster.epoch() { Err(stale) } else { cx.import(entry) };
+        let later = checked
+            .map_err(|it| self.reject(entry.record, RelayMisbehaviour::BadEntry(it), cx))
+            .ok()?;
+        self.break_off(cx);
+        Some(later)
+    }
+
+    /// The Welcome into this epoch has expired, but the seat may still be there.
+    pub(in crate::group) fn welcome_expired(&mut self, epoch: u64, cx: &mut Scope) {
+        if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
+            let (from, _) = seat.remove_entry();
+            self.outbox.renumber(0, cx);
+            self.intents.note_seat(from, self.past.ended.is_none(), cx);
+            self.senders.seat(cx.device.id, epoch, 0, cx);
+            self.stand_lost(epoch, from.saturating_add(1), cx);
+            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
+        }
+    }
+
+    pub(in crate::group) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
+        self.intents.suspend(cx);
+        self.remember(cx);
+        self.wants_oldest_tree = false;
+        // Otherwise it could take a Removal from before its seat for its own departure.
+        let seated = self.senders.seated(cx.device.id);
+        self.stand(Membership::Lost { epoch }, cx);
+        self.senders.seat(cx.device.id, seated, 0, cx);
+        self.pending_commits.clear(cx);
+        self.departing.clear();
+        self.restart_at(cursor);
+    }
+}
+
+fn is_recent(now_ms: u64, time_ms: u64, retention: &Retention) -> bool {
+    now_ms.saturating_sub(time_ms) < retention.kept_ms(now_ms) / 2
+}

@@ -1,0 +1,58 @@
+//! What is queued when a membership ends, if the device may have been added again.
+//!
+//! A device learns of a removal and of a later addition one after the other. So whatever it is sure
+//! not to have done stays queued, until it enters the next seat or the group's leader says that there
+//! is none.
+
+use crate::base::event::Failure;
+use crate::context::Scope;
+use crate::group::Group;
+use crate::group::send::outbox::{AHEAD, PendingMessage};
+use crate::store::Part;
+
+impl Group {
+    /// [Closes](Self::close) the seat, but for the messages and intents that can go on in another.
+    /// `is_read` says whether the cursor is at the commit that ends it.
+    pub(in crate::group) fn close_for_next_seat(
+        &mut self,
+        epoch: u64,
+        is_read: bool,
+        sent: &Failure,
+        cx: &mut Scope,
+    ) {
+        self.intents.carry(is_read.then_some(self.feed.cursor), cx);
+        self.intents.fail_removals_of_seat();
+        self.fail_held(cx);
+        // Messages end in order, so none goes on that is before one which may have been sent.
+        let ends = |it: &PendingMessage| {
+            let may_be_sent = !it.fingerprints.is_empty() || self.outbox.is_shared(it.id);
+            it.id == AHEAD || (may_be_sent && *sent != Failure::Moot)
+        };
+        let ending = self.outbox.pending_messages.iter().rposition(ends).map_or(0, |at| at + 1);
+        let mut kept = self.outbox.pending_messages.split_off(ending);
+        for pending in &mut kept {
+            pending.fingerprints.clear();
+            cx.touch(Part::PendingMessage(pending.id));
+        }
+        self.may_have_next_seat = is_read && !self.feed.is_caught_up() && self.seats.is_empty();
+        self.close(epoch, sent, cx);
+        self.outbox.pending_messages = kept;
+        self.outbox.renumber(0, cx);
+    }
+
+    /// Whether the leader is to be asked if the device has a seat.
+    pub(in crate::group) fn asks_for_next_seat(&self) -> bool {
+        self.may_have_next_seat || self.has_operations()
+    }
+
+    /// The leader says that the device has no seat.
+    pub(in crate::group) fn handle_no_seat(&mut self, cx: &mut Scope) {
+        // Another copy of the device may have done what is queued, in a seat that is forgotten by now.
+        let is_blind = cx.device.may_have_expired(self.read_ms);
+        let sent = if is_blind { Failure::Unknown } else { Failure::Moot };
+        self.outbox.fail_all(&sent, &Failure::Moot, cx);
+        self.intents.end_leaves(cx);
+        self.intents.end_all(self.past.ended.unwrap_or(0), is_blind, cx);
+        (self.may_have_next_seat, self.join_sent) = (false, false);
+    }
+}

@@ -1,0 +1,308 @@
+//! A group's parts, to and from the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_mls::{PublicGroup, Write};
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::Stamp;
+use serde::{Deserialize, Serialize};
+
+use super::changes::name::Name;
+use super::changes::pending_commits::PendingCommits;
+use super::log::breaker::Failures;
+use super::log::feed::Feed;
+use super::log::reseat::Evidence;
+use super::membership::member::{Member, MemberMetadata};
+use super::send::outbox::Counters;
+use super::{Group, Membership};
+use crate::base::consent::{Consent, Past};
+use crate::base::intent::IntentId;
+use crate::context::Scope;
+use crate::directory::shelf::Shelf;
+use crate::store::{LoadError, PageId, Part, decode, encode};
+use crate::trust::roster::Roster;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    name: Name,
+    cursor: u64,
+    last: Stamp,
+    rolled_back: bool,
+    read_ms: u64,
+    current_ms: u64,
+    counters: Counters,
+    last_intent: IntentId,
+    is_failure_untold: bool,
+    departing: BTreeSet<DeviceId>,
+    evidence: Option<Evidence>,
+    committer: Option<DeviceId>,
+    failures: Option<Box<Failures>>,
+    consent: Consent,
+    past: Past,
+    escrow_since: Option<u64>,
+    /// The offers that a device outside the group has yet to take up.
+    seats: BTreeMap<u64, u64>,
+    membership: SavedMembership,
+}
+
+#[derive(Serialize, Deserialize)]
+enum SavedMembership {
+    Invited,
+    Member(MemberMetadata),
+    Watching { blind: bool, unreadable: bool, reader: Option<MemberMetadata>, skipped: Option<u64> },
+    Lost { epoch: u64 },
+    Removed,
+}
+
+impl Group {
+    /// The value of a part, or `None` if there is no longer such a part.
+    pub(crate) fn save(&self, part: &Part) -> Option<Vec<u8>> {
+        match (part, &self.membership) {
+            (Part::Header, _) => Some(encode(&self.header())),
+            (Part::Watched, Membership::Watching { roster, .. }) => {
+                Some(roster.public().to_checkpoint())
+            }
+            (Part::Watched | Part::Keys(_) | Part::EarlyGap, _) => None,
+            (Part::Provenance, _) => self.provenance.as_ref().map(encode),
+            (Part::Attested(page), _) => self.provenance.as_ref()?.save_page(*page),
+            (Part::Recheck, _) => self.recheck.save(),
+            (Part::Ousted, _) => self.ousted.as_ref().map(encode),
+            (Part::Succession, _) => self.intents.succession.as_ref().map(encode),
+            (Part::Known, _) => self.unverified_rejoin.as_ref().map(encode),
+            (
+                Part::Epochs(_)
+                | Part::Debts(_)
+                | Part::Want(_)
+                | Part::Start(_)
+                | Part::Inherited
+                | Part::Skipped
+                | Part::Removed(_),
+                _,
+            ) => self.escrow.save(part),
+            (
+                Part::Delayed | Part::Missed(_) | Part::Held(_) | Part::Anchor(_) | Part::GapNotes,
+                _,
+            ) => self.delayed.save(part),
+            (Part::SavedCommits, _) => self.prefetch.saved.save_index(),
+            (Part::SentAhead | Part::Logged(_), _) => self.sent_ahead.save(part),
+            (Part::PendingCommits, _) => self.pending_commits.save(),
+            (Part::PendingMessage(id), _) => self.outbox.pending(*id).map(encode),
+            (Part::Intent(id), _) => {
+                self.intents.pending.iter().find(|intent| intent.id == *id).map(encode)
+            }
+            (Part::Striking, _) => {
+                Some(&self.intents.striking).filter(|it| !it.is_empty()).map(encode)
+            }
+            (Part::Sender(device), _) => self.senders.0.get(device).map(encode),
+        }
+    }
+
+    /// The same for a page. With `evicts`, it then leaves memory.
+    pub(crate) fn save_page(&mut self, id: PageId, evicts: bool) -> Option<Vec<u8>> {
+        match id {
+            PageId::Commits(first_epoch) => self.prefetch.saved.save_page(first_epoch, evicts),
+            PageId::Held(record) => self.delayed.save_page(record, evicts),
+        }
+    }
+
+    /// Keeps a page in memory, for a driver that reads none later.
+    pub(crate) fn load_page(&mut self, id: PageId, value: &[u8]) {
+        match id {
+            PageId::Commits(first_epoch) => self.prefetch.saved.load_page(first_epoch, value),
+            PageId::Held(record) => self.delayed.load_page(record, value),
+        }
+    }
+
+    /// The page that the group is waiting for.
+    pub(crate) fn wanted_page(&self) -> Option<PageId> {
+        let commits = self.wanted_commit_page().map(PageId::Commits);
+        commits.or(self.delayed.wanted_page().map(PageId::Held))
+    }
+
+    /// Takes a page from the store, or the news that it is not there.
+    pub(crate) fn handle_page(
+        &mut self,
+        id: PageId,
+        page: Option<&[u8]>,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        match id {
+            PageId::Commits(first_epoch) => self.take_commit_page(first_epoch, page, shelf, cx),
+            PageId::Held(record) => self.take_held_page(record, page, cx),
+        }
+    }
+
+    /// What has changed in the keys since the last call. The engine keeps track of this itself.
+    pub(crate) fn save_keys(&mut self) -> impl Iterator<Item = (Part, Option<Vec<u8>>)> + use<> {
+        let mut writes = std::mem::take(&mut self.erased);
+        if let Some(member) = self.keys_mut() {
+            writes.extend(member.keys.drain_writes());
+        }
+        writes.into_iter().map(|write| match write {
+            Write::Put(key, value) => (Part::Keys(key), Some(value.to_vec())),
+            Write::Delete(key) => (Part::Keys(key), None),
+        })
+    }
+
+    /// The group with these parts, which must be in order. If they cannot be loaded, it is a
+    /// [damaged](crate::Trouble::Damaged) one that has at most a name, and must never be saved.
+    pub(crate) fn load(parts: &[(Part, &[u8])], cx: &mut Scope) -> Self {
+        Self::load_whole(parts, cx).unwrap_or_else(|_| {
+            let header = parts.first().and_then(|(_, value)| decode::<Header>(value).ok());
+            let name = header.map(|header| header.name).unwrap_or_default();
+            let mut group =
+                Self { name, membership: Membership::Lost { epoch: 0 }, ..Self::default() };
+            group.breaker.is_damaged = true;
+            group
+        })
+    }
+
+    /// What was loaded may be a backup.
+    pub(crate) fn mark_copied(&mut self, cx: &mut Scope) {
+        if let Membership::Member(member) = &mut self.membership {
+            member.metadata.copied = true;
+        }
+        self.outbox.mark_copied();
+        self.intents.mark_copied(cx);
+        self.pending_commits.mark_copied(cx);
+        self.sent_ahead.mark_copied(cx);
+        cx.touch(Part::Header);
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.breaker.is_damaged
+    }
+
+    fn load_whole(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
+        let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
+        let Header {
+            name,
+            cursor,
+            last,
+            rolled_back,
+            read_ms,
+            current_ms,
+            counters,
+            last_intent,
+            is_failure_untold,
+            departing,
+            evidence,
+            committer,
+            failures,
+            consent,
+            past,
+            escrow_since,
+            seats,
+            membership,
+        } = decode(header)?;
+        let mut group = Self {
+            consent,
+            past,
+            seats,
+            name,
+            feed: Feed::at(cursor),
+            read_ms,
+            current_ms,
+            doubts_departure: !departing.is_empty(),
+            departing,
+            evidence,
+            committer,
+            ..Self::default()
+        };
+        (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
+        (group.outbox.counters, group.intents.last_id) = (counters, last_intent);
+        group.intents.is_failure_untold = is_failure_untold;
+        group.escrow.since = escrow_since;
+        group.breaker.failures = failures;
+        let (mut keys, mut watched) = (Vec::new(), &[][..]);
+        for (part, value) in parts {
+            match part {
+                Part::Header => return Err(LoadError::Damaged),
+                Part::Keys(key) => keys.push((key, value)),
+                Part::Watched => watched = value,
+                Part::Provenance => group.provenance = Some(decode(value)?),
+                // Parts come in order, so the check has been loaded.
+                Part::Attested(_) => {
+                    group.provenance.iter_mut().try_for_each(|it| it.load_page(value))?
+                }
+                Part::Recheck => group.recheck = decode(value)?,
+                Part::EarlyGap => {}
+                Part::Ousted => group.ousted = Some(decode(value)?),
+                Part::Succession => group.intents.succession = Some(decode(value)?),
+                Part::Known => group.unverified_rejoin = Some(decode(value)?),
+                Part::Epochs(_)
+                | Part::Debts(_)
+                | Part::Want(_)
+                | Part::Start(_)
+                | Part::Inherited
+                | Part::Skipped
+                | Part::Removed(_) => group.escrow.load(part, value)?,
+                Part::Delayed
+                | Part::Missed(_)
+                | Part::Held(_)
+                | Part::Anchor(_)
+                | Part::GapNotes => group.delayed.load(part, value)?,
+                Part::SavedCommits => group.prefetch.saved.load_index(value)?,
+                Part::SentAhead | Part::Logged(_) => group.sent_ahead.load(part, value)?,
+                Part::PendingCommits => group.pending_commits = PendingCommits::load(value)?,
+                Part::PendingMessage(_) => group.outbox.pending_messages.push_back(decode(value)?),
+                Part::Intent(_) => group.intents.pending.push(decode(value)?),
+                Part::Striking => group.intents.striking = decode(value)?,
+                Part::Sender(device) => drop(group.senders.0.insert(*device, decode(value)?)),
+            }
+        }
+        let roster = |public| Roster::new(public).map_err(|_| LoadError::Damaged);
+        let resume = |metadata| {
+            let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
+            let roster = roster(keys.public().clone())?;
+            Ok::<_, LoadError>(Box::new(Member::resume(keys, roster, metadata, cx)))
+        };
+        group.membership = match membership {
+            SavedMembership::Invited => Membership::Invited,
+            SavedMembership::Member(metadata) => Membership::Member(resume(metadata)?),
+            SavedMembership::Watching { blind, unreadable, reader, skipped } => {
+                (group.reader, group.skipped) = (reader.map(resume).transpose()?, skipped);
+                let roster = roster(PublicGroup::from_checkpoint(watched)?)?;
+                Membership::Watching { roster, blind, unreadable }
+            }
+            SavedMembership::Lost { epoch } => Membership::Lost { epoch },
+            SavedMembership::Removed => Membership::Removed,
+        };
+        group.intents.adopt_queued_names(&mut group.outbox, cx);
+        Ok(group)
+    }
+
+    fn header(&self) -> Header {
+        let membership = match self.membership {
+            Membership::Invited => SavedMembership::Invited,
+            Membership::Member(ref member) => SavedMembership::Member(member.metadata.clone()),
+            Membership::Watching { blind, unreadable, .. } => {
+                let reader = self.reader.as_ref().map(|reader| reader.metadata.clone());
+                SavedMembership::Watching { blind, unreadable, reader, skipped: self.skipped }
+            }
+            Membership::Lost { epoch } => SavedMembership::Lost { epoch },
+            Membership::Removed => SavedMembership::Removed,
+        };
+        Header {
+            name: self.name.clone(),
+            cursor: self.feed.cursor,
+            last: self.feed.last,
+            rolled_back: self.feed.rolled_back,
+            read_ms: self.read_ms,
+            current_ms: self.current_ms,
+            counters: self.outbox.counters,
+            last_intent: self.intents.last_id,
+            is_failure_untold: self.intents.is_failure_untold,
+            departing: self.departing.clone(),
+            evidence: self.evidence,
+            committer: self.committer,
+            consent: self.consent.clone(),
+            past: self.past,
+            escrow_since: self.escrow.since,
+            seats: if self.roster().is_none() { self.seats.clone() } else { BTreeMap::new() },
+            failures: self.breaker.failures.clone(),
+            membership,
+        }
+    }
+}

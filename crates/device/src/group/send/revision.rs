@@ -1,0 +1,85 @@
+//! Changing one's mind about a message that is still queued.
+
+use bytes::Bytes;
+use hawser_protocol::limits::PAYLOAD_BYTES;
+use hawser_protocol::wire::{Payload, Reason};
+
+use super::content::{Change, Content};
+use super::outbox::PendingMessage;
+use crate::base::event::{MessageId, Received};
+use crate::context::Scope;
+use crate::group::Group;
+use crate::store::Part;
+
+impl Group {
+    /// See [`Device::revise_message`](crate::Device::revise_message).
+    pub(crate) fn revise(
+        &mut self,
+        id: MessageId,
+        payload: Bytes,
+        is_paused: bool,
+        cx: &mut Scope,
+    ) -> bool {
+        let is_open = self.is_unposted(id) && self.means_to_send(id);
+        let pending = self.outbox.pending_messages.iter_mut().find(|it| it.id == id);
+        let Some(pending) = pending.filter(|_| is_open) else { return false };
+        if !matches!(&pending.content, Content::Payload(it) if *it == payload) {
+            // Another copy of the device may have sent the old words, which must not pass for these.
+            (pending.content, pending.tag) = (Content::Payload(payload), cx.device.rng.number());
+            cx.touch(Part::PendingMessage(id));
+        }
+        pending.is_paused = is_paused;
+        true
+    }
+
+    /// Dates the edits and reactions that have waited for this connection, which has told the time.
+    pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
+        let unposted =
+            self.outbox.pending_messages.iter_mut().filter(|it| it.fingerprints.is_empty());
+        unposted.for_each(|pending| date(pending, cx));
+    }
+
+    /// Dates what has just been queued, as even a live link may be dead, and deliver it much later.
+    pub(in crate::group) fn date_newest(&mut self, cx: &mut Scope) {
+        if let Some(pending) =
+            self.outbox.pending_messages.back_mut().filter(|_| cx.device.connected)
+        {
+            date(pending, cx);
+        }
+    }
+
+    /// Fails each queued edit or reaction that would undo this one, which its author made later on
+    /// another device.
+    pub(in crate::group) fn yield_to_change(&mut self, received: &Received, cx: &mut Scope) {
+        if received.author.account != cx.device.identity.account() {
+            return;
+        }
+        let Some((change, payload)) = Change::parse(&received.payload) else { return };
+        let other_ms = if payload.made_ms > 0 { payload.made_ms } else { received.time_ms };
+        let skew_ms = cx.device.skew_ms;
+        let is_stale = |pending: &PendingMessage| {
+            made_ms(pending, skew_ms) < other_ms.min(received.time_ms)
+                && Change::of(&pending.content).is_some_and(|(it, _)| it == change)
+        };
+        let denial = Reason::Invalid.because(match change {
+            Change::Edit(_) => "you edited that message later, on another device",
+            Change::Reaction(_) => "you reacted to that message later, on another device",
+        });
+        self.outbox.withdraw_if(is_stale, &denial, cx);
+    }
+}
+
+/// Has an edit or a reaction say when it was made.
+fn date(pending: &mut PendingMessage, cx: &mut Scope) {
+    let Some((_, payload)) = Change::of(&pending.content) else { return };
+    let dated = Payload { made_ms: made_ms(pending, cx.device.skew_ms), ..payload }.to_bytes();
+    if dated.len() <= PAYLOAD_BYTES {
+        pending.content = Content::Payload(dated);
+        cx.touch(Part::PendingMessage(pending.id));
+    }
+}
+
+/// When a change was queued, by the relays' clock.
+fn made_ms(change: &PendingMessage, skew_ms: i64) -> u64 {
+    change.queued_ms.saturating_add_signed(skew_ms)
+}

@@ -1,0 +1,70 @@
+//! A device has not caught up while the relay holds back seats that it would take.
+
+use hawser_device::{Intent, Limit, Quota, Status};
+use hawser_protocol::limits::OFFERS_PER_STRANGER;
+use hawser_protocol::wire::{Policy, request};
+use hawser_protocol::{Clerk, Terms};
+
+use crate::world::{DAY_MS, World, account};
+
+const GROUPS: usize = 2 * OFFERS_PER_STRANGER + 8;
+
+/// Phone 0 adds this one to many groups while it is offline. Returns how many of them it has joined
+/// when it first calls itself settled.
+fn joined_when_settled(world: &mut World, phone: usize) -> usize {
+    world.settle();
+    world.go_offline(phone);
+    for _ in 0..GROUPS {
+        let group = world.phones[0].device.create_group("gang", Policy::open(), world.now_ms);
+        world.request_change(0, group.unwrap(), Intent::Add(vec![world.id(phone)]));
+    }
+    world.settle();
+    world.go_online(phone);
+    let deadline_ms = world.now_ms + 60_000;
+    while !world.phones[phone].device.is_settled() {
+        assert!(world.now_ms < deadline_ms, "it never settles");
+        world.run(1);
+    }
+    world.phones[phone].device.groups().filter(|it| it.status() == Status::Member).count()
+}
+
+/// Phone 0 is the clerk.
+pub(crate) fn invite_foreman(world: &mut World) -> usize {
+    world.enrol("clerk");
+    let clerk = Clerk::new(&world.authority, "fore", world.now_ms + DAY_MS, &mut world.rng);
+    let terms = Terms::new(account("foreman"), "foreman", world.now_ms);
+    let inviter = Some(account("clerk"));
+    let invitation = clerk.invite(world.federation.clone(), terms, inviter, &mut world.rng);
+    let foreman = world.unbox(invitation.unwrap());
+    world.go_online(foreman);
+    foreman
+}
+
+/// Bug F19.
+#[test]
+fn a_device_is_settled_only_once_it_has_taken_the_seats_that_were_held_back() {
+    let mut world = World::new(1);
+    let [_, foreman] = ["clerk", "foreman"].map(|person| world.enrol(person));
+    assert_eq!(joined_when_settled(&mut world, foreman), GROUPS);
+}
+
+/// Bug F19.
+#[test]
+fn a_relay_gives_a_devices_inviter_a_contacts_share_of_the_offers() {
+    let mut world = World::new(1);
+    world.config.unaccepted = Some(Quota::default());
+    let foreman = invite_foreman(&mut world);
+    assert_eq!(joined_when_settled(&mut world, foreman), GROUPS);
+    assert!(!world.requests.iter().any(|it| matches!(it.1.kind, Some(request::Kind::Offers(_)))));
+}
+
+/// Bug K17.
+#[test]
+fn an_inviters_groups_are_no_requests_however_many_a_contact_may_have() {
+    let mut world = World::new(1);
+    let from_contacts = Limit { each: 3, total: GROUPS };
+    world.config.unaccepted = Some(Quota { from_contacts, ..Quota::default() });
+    let foreman = invite_foreman(&mut world);
+    assert_eq!(joined_when_settled(&mut world, foreman), GROUPS);
+    assert!(world.phones[foreman].device.groups().all(|it| it.request().is_none()));
+}
