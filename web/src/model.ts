@@ -209,9 +209,15 @@ export interface Failure extends Placed {
 
 export type Notice = Placed &
   (
-    | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
+    | { kind: "founded" | "rejoined" | "unconfirmed" }
+    | { kind: "added" | "removed"; by: string | null }
     | {
         kind: "change";
+        /** What somebody is known to have asked for. The lists below leave those people out. */
+        additions: { by: string; joined: People; reserved: People }[];
+        removals: { by: string; people: People }[];
+        leavers: People;
+        policyBy: string | null;
         joined: People;
         left: People;
         linked: People;
@@ -243,8 +249,8 @@ export interface Stretch {
     mentions: Span[];
     file: Enclosure | null;
     progress: Progress;
-    /** The kind of earlier change that it waits for. */
-    hold: "addition" | "removal" | "revocation" | null;
+    /** Why it may not go yet, in words that follow "Waiting". */
+    wait: string | null;
     /** Whether it waits for the user to finish correcting it. */
     correcting: boolean;
     cancellable: boolean;
@@ -447,7 +453,7 @@ export type News =
 export type Start = "wait" | "steal" | "erase" | "offline";
 
 export type Order =
-  | { order: "start"; how: Start }
+  | { order: "start"; how: Start; hadDevice: boolean }
   | { order: "network" }
   | { order: "shown" }
   | { order: "log"; records: Sealed[] }

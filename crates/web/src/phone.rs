@@ -50,6 +50,8 @@ pub(crate) struct Phone {
     saving_device: bool,
     /// The groups with new messages that are worth a notification, and whether any is a mention.
     alerts: BTreeMap<GroupId, bool>,
+    /// What groups' next messages were waiting for when the page was last told. No event marks a change.
+    waits: Vec<(GroupId, hawser_client::Wait)>,
 }
 
 pub(crate) struct Searching {
@@ -86,6 +88,7 @@ impl Phone {
             search: None,
             backlogs: BTreeMap::new(),
             relays_full: false,
+            waits: Vec::new(),
             erasures: 0,
             told: None,
             changes: Vec::new(),
@@ -132,6 +135,30 @@ impl Phone {
         let sent = send(self)?;
         self.history.discard(group, position).expect("its segment has just been read");
         Ok(sent)
+    }
+
+    /// The mention at a position has been on the screen. That counts if all before it have been too.
+    pub(crate) fn see_mention(
+        &mut self,
+        group: GroupId,
+        position: Position,
+    ) -> Result<(), Missing> {
+        self.history.mark_mention_seen(group, position);
+        let seen = self.notes.mentions_seen.entry(group.to_string()).or_default();
+        if self.history.next_mention(group, *seen)? == Some(position) {
+            *seen = position.max(*seen);
+        }
+        Ok(())
+    }
+
+    /// Whether a group has a mention that has been neither read nor seen.
+    pub(crate) fn is_mentioned(&self, group: GroupId) -> Result<bool, Missing> {
+        match self.notes.mentions_seen.get(&group.to_string()) {
+            Some(&seen) if seen > self.notes.preferences(group).read => {
+                Ok(self.history.next_mention(group, seen)?.is_some())
+            }
+            _ => Ok(self.history.unread(group).mentioned),
+        }
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
@@ -247,6 +274,10 @@ impl Phone {
         }));
         while let Some(event) = self.device.poll_event() {
             news.push(self.notice(event).unwrap_or_else(|| json!({ "news": "changed" })));
+        }
+        let waits = self.device.groups().filter_map(|it| Some((it.id(), it.next_wait()?)));
+        if std::mem::replace(&mut self.waits, waits.collect()) != self.waits {
+            news.push(json!({ "news": "changed" }));
         }
         if self.files.copies.is_empty() {
             news.extend(self.files.ended.drain(..).map(|(id, result)| {
