@@ -286,6 +286,7 @@ Measurements, soaks and independent checks.
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 - [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
+- [Trying to break "seating comes before sending"](runs/trying-to-break-seating.md)
 
 ## Bugs
 
@@ -490,6 +491,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
 - [WF1: A sender wrote before it seated people who had enrolled](bugs/wf1-a-sender-wrote-before-it-seated.md)
 - [WF6: A linked device got no groups if its parent was revoked first](bugs/wf6-a-linked-device-outlived-its-parent-unseated.md)
+- [A sender gave up on a seat too soon, and its message passed the newcomer by](bugs/a-sender-gave-up-on-a-seat-too-soon.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
 - [GE5, GE3: A member forgot a true revocation after a restore](bugs/ge5-a-member-forgot-a-true-revocation.md)

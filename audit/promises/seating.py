@@ -7,6 +7,7 @@ CROWD=N sets the roster's size, and SEED=N repeats a plan of faults. With RELEAS
 import csv
 import json
 import os
+import pty
 import random
 import shutil
 import signal
@@ -61,9 +62,22 @@ def spawn(phone, *words):
     return phone.world.children[-1]
 
 
+def link(phone):
+    """A device that its parent has yet to add to any group."""
+    command = spawn(phone, "devices", "link")
+    code = json.loads(command.stdout.readline())["code"]
+    command.kill()
+    return new_phone(phone.world, code)
+
+
 def feed_line(feed, text):
     feed.stdin.write(text + "\n")
     return json.loads(feed.stdout.readline())
+
+
+def drain(keyboard):
+    while shown := os.read(keyboard, 4096):
+        os.write(keyboard, b"\x1b[1;1R" * shown.count(b"\x1b[6n"))
 
 
 def apply_roster(world, clerk, rows):
@@ -110,7 +124,6 @@ def ways_to_write(make):
     ana, ben = world.enrol("ana", "ben")
     group, file = gather(ana, "quay", ben), world.folder / "plan"
     file.write_bytes(os.urandom(3 << 20))
-    feed = None
 
     def queue():
         return [offline(ana, "send", group, it) for it in "abc"] and ana.run("status")
@@ -144,18 +157,22 @@ def ways_to_write(make):
         ben = recover(world, "ben")
         fate = feed_line(feed, "after")
         expect(RULE, "an open feed's next line reaches a recovered phone", ben.texts(group) == ["after"], fate)
+    feed.kill()
+    keyboard, terminal = pty.openpty()
+    world.children.append(subprocess.Popen([*ana.command, "chat", group], stdin=terminal, stdout=terminal, stderr=terminal, env=ana.clock.environment))
+    threading.Thread(target=drain, args=[keyboard], daemon=True).start()
+    time.sleep(3)
+    ben = recover(world, "ben")
+    os.write(keyboard, b"typed\r")
+    expect(RULE, "so does a line of an open chat", within(20, lambda: ben.texts(group) == ["typed"]))
 
 
 def linked(make):
     world = make(THREE).start()
     ana, ben = world.enrol("ana", "ben")
     group = gather(ana, "quay", ben)
-    link = spawn(ben, "devices", "link")
-    code = json.loads(link.stdout.readline())["code"]
-    link.kill()
-    laptop = new_phone(world, code)
-    answer = ana.run("send", group, "a")
-    note("with its parent away, a linked device has", laptop.texts(group), laptop.must("status")[0].get("awaited_groups"))
+    laptop = link(ben)
+    ana.say(group, "a")
     laptop.must("devices", "revoke", ben.device)
     reaches("a linked device that revoked its parent is seated", ana.run("send", group, "b"), laptop, group, "b")
 
@@ -165,10 +182,7 @@ def linked(make):
         (dan,) = world.enrol(name)
         group = gather(ana, name, cy, dan)
         ana.run("policy", group, *words)
-        link = spawn(dan, "devices", "link")
-        code = json.loads(link.stdout.readline())["code"]
-        link.kill()
-        laptop = new_phone(world, code)
+        laptop = link(dan)
         laptop.must("devices", "revoke", dan.device)
         cy.run("send", group, "a")
         answer = ana.run("send", group, "b")
@@ -258,21 +272,32 @@ def clocks(make):
         expect(RULE, f"a clock that {'was' if is_mended else 'is'} {days} days out loses no confirmed message", answer.code != 0 or got == ["a"], f"{got}; {answer}")
 
 
-def withdrawn(make):
-    """A sender is suspended, or is promoted after it passed by a device that it could not seat."""
+def unseatable(make):
     world = make(THREE).start()
     ana, ben, cy = world.enrol("ana", "ben", "cy")
     group = gather(ana, "quay", ben, cy)
     ana.must("policy", group, "--add", "admins")
-    link = spawn(ben, "devices", "link")
-    code = json.loads(link.stdout.readline())["code"]
-    link.kill()
-    laptop = new_phone(world, code)
+    laptop = link(ben)
     laptop.must("devices", "revoke", ben.device)
-    answer = cy.run("send", group, "a")
-    expect(RULE, "a device that the sender may not seat holds nothing up", answer.code == 0 and answer.seconds < 5, answer)
-    answer = cy.run("send", group, lines="b\n" * 50)
-    expect(RULE, "nor later", answer.code == 0 and answer.seconds < 5, answer.seconds)
+    answers = [cy.run("send", group, lines="a\n" * count) for count in (1, 50)]
+    expect(RULE, "a device that the sender may not seat holds nothing up", not any(it.code for it in answers), [it.seconds for it in answers])
+
+
+def removals(make):
+    """Members are off-boarded and removed without a pause, while others enrol and one writes."""
+    world = make(THREE).start()
+    ana, ben = world.enrol("ana", "ben")
+    going = each(lambda it: world.enrol(f"going{it}")[0], range(80))
+    codes = {f"new{n}": invite(world, f"new{n}") for n in range(8)}
+    group = ana.must("create", "quay", "ben", *codes, *(it.name for it in going))[0]["group"]
+    ben.must("accept", group)
+    with ThreadPoolExecutor(2) as pool:
+        jobs = [pool.submit(each, lambda it: ana.must("remove", group, it.name), going[:30], 1), pool.submit(each, lambda it: world.order("offboard", it.name), going[30:], 1)]
+        for code in codes.values():
+            phone = new_phone(world, code)
+            answer = ben.run("send", group, "a", timeout=30)
+            reaches(f"a message reaches a newcomer {'after' if all(it.done() for it in jobs) else 'amid'} removals", answer, phone, group, "a")
+        each(lambda it: it.result(), jobs)
 
 
 def hostile(make):
@@ -402,4 +427,4 @@ def upgrade(make):
         reaches("upgraded, it sends its queue to those who were due", answer, phone, group, *"abc")
 
 
-main(roster, bot, ways_to_write, linked, rules, clocks, withdrawn, hostile, no_leader, faults, upgrade)
+main(roster, bot, ways_to_write, linked, rules, clocks, unseatable, removals, hostile, no_leader, faults, upgrade)

@@ -41,6 +41,8 @@ Visits to places are still made in slices. A message forces those that are queue
 - **That visits could go by applied state.** A member can read a commit from a follower, and write in its epoch, before the leader's own thread has applied it. Visits now go by the tip.
 - **That a recovered phone is due only once the old one has been removed.** It then had no list of groups to show while every member was away. The old phone's groups are visited too.
 
+- **That two turns without a device show that the sender cannot seat it.** [Removals, a wrong clock and an earlier connection](../bugs/a-sender-gave-up-on-a-seat-too-soon.md) all made such turns.
+
 ## Left as it is
 
 A sender is not told whom a message has passed by, in [the few cases](../../docs/reliability.md) in which it cannot seat them. A relay that hides a due device can do so, as it could always withhold a key package.

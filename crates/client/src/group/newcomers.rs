@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
+use hawser_protocol::limits::DAY_MS;
 use hawser_protocol::rules::judge_addition;
 use hawser_protocol::wire::{Addition, Certificate, Newcomer, Turn};
 use hawser_protocol::{AccountId, DeviceId};
@@ -122,6 +123,15 @@ pub(super) fn keep_attested(turn: &Turn, cx: &mut Scope) -> (Box<Turn>, bool) {
     turn.seat.retain(&mut is_valid);
     turn.newcomers.retain(|it| is_valid(&it.key_package));
     (turn, is_whole)
+}
+
+/// Whether a Turn has a device whose invitation is stale by this one's clock alone, which is then over
+/// a day ahead of the relays'. A right clock never makes this so, whatever a member does.
+pub(super) fn is_clock_in_the_way(turn: &Turn, cx: &Scope) -> bool {
+    let doubtful = cx.device.log_ms().saturating_add(DAY_MS)..cx.device.now_ms;
+    let packages = turn.seat.iter().filter_map(|it| KeyPackage::from_bytes(it).ok());
+    let mut ends = packages.map(|it| Certificate::in_leaf(&it.leaf_node).grant.seat_by_ms());
+    !doubtful.is_empty() && ends.any(|it| doubtful.contains(&it))
 }
 
 /// Drops the devices that this one does not believe to be owed a seat.

@@ -9,7 +9,7 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
-use super::newcomers::{keep_attested, keep_owed};
+use super::newcomers::{is_clock_in_the_way, keep_attested, keep_owed};
 use super::targets::sign_removal;
 use super::{Group, Membership};
 use crate::context::Scope;
@@ -205,6 +205,9 @@ impl Group {
         };
         if let Some(offered) = turn.take() {
             let (mut attested, is_whole) = keep_attested(&offered, cx);
+            // To answer without that device would let the queued messages pass it by.
+            let is_whole =
+                is_whole && !(self.outbox.first().is_some() && is_clock_in_the_way(&attested, cx));
             keep_owed(&mut attested, &member.roster, self.ousted.as_ref(), cx);
             // No removal waits for a verdict.
             let is_urgent = !(offered.remove.is_empty()

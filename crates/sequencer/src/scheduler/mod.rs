@@ -290,6 +290,7 @@ impl CommitScheduler {
         now: Now,
     ) -> Turn {
         let (member, holder) = (Candidate::new(state, origin), origin.device);
+        self.seat_offers.forget_turn(holder);
         let mut turn = Turn { group, epoch: self.tip.epoch(), ..Turn::default() };
         let mut turn_terms =
             TurnTerms { invited: true, optional: task == Task::Add, ..TurnTerms::default() };
@@ -514,7 +515,7 @@ impl CommitScheduler {
         }
         if let Some(change) = &change {
             self.additions.prune(change);
-            self.seat_offers.end_turn(change.committer, TurnEnd::Committed);
+            self.seat_offers.end_turn(change.committer, TurnEnd::of(change));
             let owner = Owner::of(state, change.committer);
             if turn_terms.is_reprieve || turn_terms.must_govern {
                 self.use_reprieve(owner, change.committer, now);
@@ -540,7 +541,7 @@ impl CommitScheduler {
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
         self.seatings.end_epoch();
-        self.seat_offers.end_epoch(&self.tip, !self.seatings.is_empty());
+        self.seat_offers.end_epoch(&self.tip, !self.seatings.is_empty(), state);
         self.suspended_proposals.end_epoch(served);
         let suspended = self.suspended(state, wall_ms);
         // Those who may not commit lose their places, and are told why when they ask again.

@@ -32,7 +32,7 @@ impl CommitScheduler {
         let is_able = !self.is_suspended(sender.device, state, now);
         let may_add = may_add(sender.device, &self.tip, state);
         let can_seat = |ground| is_able && (may_add || ground == Ground::Due);
-        !self.seat_offers.admits(sender, header, &self.seatings, can_seat)
+        !self.seat_offers.admits((sender, may_add), header, &self.seatings, can_seat)
     }
 
     fn is_suspended(&self, member: DeviceId, state: &State, now: Now) -> bool {

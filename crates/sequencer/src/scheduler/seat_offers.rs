@@ -5,17 +5,18 @@
 //! it is made. So however many more become due, those messages wait for none of them.
 //!
 //! Only its own failures release a sender early. Another member's wasted turns cannot make a message
-//! pass somebody by.
+//! pass somebody by, and nor can failures from an earlier connection, whose cause may have gone.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use hawser_protocol::rules::Change;
 use hawser_protocol::wire::OfferSeats;
 use hawser_protocol::{DeviceId, PostHeader};
 
 use super::seatings::{Ground, Seatings, Selection, TURN_SEATINGS, Ticket};
 use crate::origin::Origin;
-use crate::state::Group;
+use crate::state::{Group, State};
 
 /// A member that has failed so often to seat a device no longer waits for it.
 const FAILURES: u8 = 2;
@@ -55,10 +56,20 @@ pub(super) struct Offer {
 
 /// How a member's turn ended.
 pub(crate) enum TurnEnd {
-    Committed,
+    /// Its commit added devices and removed nobody, so it has left out only those that it refuses.
+    Seated,
+    /// Its commit was for something else, which may not have waited for the devices to be checked.
+    Diverted,
     GivenBack,
     /// Through its own fault, or that of a device which it added.
     Refused,
+}
+
+impl TurnEnd {
+    pub(super) fn of(change: &Change) -> Self {
+        let is_urgent = !(change.removed.is_empty() && change.roll.struck.is_empty());
+        if is_urgent || change.added.is_empty() { Self::Diverted } else { Self::Seated }
+    }
 }
 
 impl Selection for Offer {
@@ -75,6 +86,18 @@ impl Selection for Offer {
 
     fn batch(&self) -> usize {
         self.batch
+    }
+}
+
+impl Offer {
+    /// Whether a message may pass by the devices that this has given up on.
+    fn excuses(&self, sender: Origin, may_add: bool) -> bool {
+        self.origin == sender && self.last_sequence > 0 && self.may_add == may_add
+    }
+
+    /// The first device that its maker has not finished with.
+    fn first_ticket(&self) -> Ticket {
+        self.released.map_or(self.tickets.start, |_| self.tickets.end)
     }
 }
 
@@ -101,7 +124,7 @@ impl SeatOffers {
     /// Whether a message may enter the log. `can_seat` says which devices its sender could seat.
     pub(super) fn admits(
         &self,
-        sender: Origin,
+        (sender, may_add): (Origin, bool),
         header: PostHeader,
         seatings: &Seatings,
         can_seat: impl Fn(Ground) -> bool,
@@ -112,15 +135,9 @@ impl SeatOffers {
         if let Some(epoch) = covering.and_then(|it| it.released) {
             return epoch <= header.epoch;
         }
-        let first = self.first_ticket(sender.device);
+        let first = offer.filter(|it| it.excuses(sender, may_add)).map_or(0, Offer::first_ticket);
         self.seated_epoch <= header.epoch
             && !seatings.due().any(|(ticket, ground)| first <= ticket && can_seat(ground))
-    }
-
-    /// The first device that none of a member's offers has finished with.
-    fn first_ticket(&self, member: DeviceId) -> Ticket {
-        let first = |it: &Offer| it.released.map_or(it.tickets.start, |_| it.tickets.end);
-        self.offers.get(&member).map_or(0, first)
     }
 
     /// Takes an offer to seat the devices before this ticket, or none if its maker is not able to.
@@ -130,7 +147,7 @@ impl SeatOffers {
         request: &OfferSeats,
         (end, may_add): (Option<Ticket>, bool),
     ) {
-        let (first, last_sequence) = (self.first_ticket(origin.device), request.last_sequence);
+        let last_sequence = request.last_sequence;
         let is_repeat = |it: &&mut Offer| {
             let is_same = match it.released {
                 Some(_) => (1..=it.last_sequence).contains(&last_sequence),
@@ -141,11 +158,13 @@ impl SeatOffers {
         if let Some(offer) = self.offers.get_mut(&origin.device).filter(is_repeat) {
             return offer.is_ready = true;
         }
-        let earlier = self.offers.remove(&origin.device).filter(|it| it.released.is_none());
-        let (last_turn, batch, failures) = earlier
-            .map_or((0, TURN_SEATINGS, BTreeMap::new()), |it| {
-                (it.last_turn, it.batch, it.failures)
-            });
+        let earlier = self.offers.remove(&origin.device);
+        let open = earlier.as_ref().filter(|it| it.released.is_none());
+        let (last_turn, batch) = open.map_or((0, TURN_SEATINGS), |it| (it.last_turn, it.batch));
+        // With no message at stake, a member that has given up is not asked again.
+        let earlier = earlier.filter(|it| last_sequence == 0 || it.excuses(origin, may_add));
+        let (first, failures) =
+            earlier.map(|it| (it.first_ticket(), it.failures)).unwrap_or_default();
         let offer = Offer {
             origin,
             is_slow: request.slow,
@@ -202,13 +221,19 @@ impl SeatOffers {
         }
     }
 
+    /// A member is being given another turn, whose end says nothing of the last one's devices.
+    pub(super) fn forget_turn(&mut self, member: DeviceId) {
+        self.offers.entry(member).and_modify(|it| it.handed = None);
+    }
+
     /// Counts a turn against the devices that it carried. That means nothing for those that it seated.
     pub(crate) fn end_turn(&mut self, member: DeviceId, end: TurnEnd) {
         let Some(offer) = self.offers.get_mut(&member) else { return };
         offer.is_ready = true;
         let Some(handed) = offer.handed.take() else { return };
         match end {
-            TurnEnd::Committed => offer.batch = TURN_SEATINGS.min(2 * offer.batch),
+            TurnEnd::Diverted => return,
+            TurnEnd::Seated => offer.batch = TURN_SEATINGS.min(2 * offer.batch),
             // One bad device spoils a whole commit, and must not take the others with it.
             TurnEnd::Refused if handed.len() > 1 => return offer.batch = handed.len() / 2,
             // It can make no commit, or none of the devices can be handed to it.
@@ -229,9 +254,14 @@ impl SeatOffers {
     }
 
     /// An epoch has begun. Forgets the offers that can no longer matter.
-    pub(super) fn end_epoch(&mut self, tip: &Group, is_any_due: bool) {
+    pub(super) fn end_epoch(&mut self, tip: &Group, is_any_due: bool, state: &State) {
+        let may_post = |device| state.person(device).is_some_and(|it| tip.policy.may_post(it));
         self.offers.retain(|device, offer| {
             offer.handed = None;
+            // Its messages fail, and their numbers pass to some that are yet to be written.
+            if offer.last_sequence > 0 && !may_post(*device) {
+                offer.last_sequence = 0;
+            }
             tip.find_seat(*device).is_some_and(|seat| {
                 is_any_due || offer.released.is_none() || seat.sequence <= offer.last_sequence
             })

@@ -3,14 +3,17 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use hawser_client::{Event, GroupEvent, Intent, Wait};
+use hawser_client::{Event, GroupEvent, Intent, PolicyEdit, Wait};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Invitation, Request, notice, record::Body, request::Kind};
+use hawser_protocol::limits::DAY_MS;
+use hawser_protocol::wire::{
+    Invitation, Policy, Request, Who, notice, record::Body, request::Kind,
+};
 
 use super::changing_phones::{link, revoke};
 use crate::recovery::numbered;
 use crate::roll::{closed_group, inject, invite, is_in, lose};
-use crate::world::World;
+use crate::world::{World, account};
 
 /// Phone 0 reserves places for so many people.
 fn reserve(world: &mut World, group: GroupId, count: usize) -> Vec<Invitation> {
@@ -230,6 +233,90 @@ fn a_seat_that_keeps_failing_holds_up_one_message_briefly_and_no_other_seat() {
     for worker in [workers[0], workers[2]] {
         assert_eq!(heard_on_return(&mut world, worker, group), ["first", "second"]);
     }
+}
+
+#[test]
+fn removals_that_overtake_a_senders_turns_do_not_let_its_message_pass_a_newcomer_by() {
+    let (mut world, group) = World::with_group(4);
+    let invitation = reserve(&mut world, group, 1).remove(0);
+    (0..4).for_each(|it| world.go_offline(it));
+    let phone = enrol_briefly(&mut world, invitation);
+    // The newcomer's list is slow to come, and no removal waits for that.
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::Lookup(_))).then(Vec::new));
+    world.send(0, group, "notice");
+    world.go_online(0);
+    for going in 1..4 {
+        world.run(3000);
+        let removal = Intent::Remove(vec![world.id(going)]);
+        world.request_change(0, group, removal);
+    }
+    world.run(3000);
+    assert_eq!(world.view(0, group).member_count(), 1);
+    world.intercept = Box::new(|_| None);
+    world.settle();
+    assert_eq!(heard_on_return(&mut world, phone, group), ["notice"]);
+}
+
+#[test]
+fn a_seat_that_once_failed_is_tried_again_before_a_later_connections_message() {
+    for was_sending in [false, true] {
+        let (mut world, group, workers) = enrolled_unseen(1);
+        world.tamper = Box::new(|_, mut notice| {
+            if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+                turn.seat.clear();
+            }
+            vec![notice]
+        });
+        was_sending.then(|| world.send(0, group, "passes"));
+        world.go_online(0);
+        world.run(5000);
+        world.go_offline(0);
+        world.tamper = Box::new(|_, notice| vec![notice]);
+        world.send(0, group, "later");
+        world.go_online(0);
+        world.settle();
+        assert_eq!(heard_on_return(&mut world, workers[0], group), ["later"]);
+    }
+}
+
+#[test]
+fn a_sender_whose_clock_calls_an_invitation_stale_waits_for_another_member_to_seat_its_phone() {
+    let (mut world, group) = World::with_group(2);
+    let invitation = reserve(&mut world, group, 1).remove(0);
+    [0, 1].into_iter().for_each(|it| world.go_offline(it));
+    let phone = enrol_briefly(&mut world, invitation);
+    world.phones[0].ahead_ms = 140 * DAY_MS;
+    world.crash(0);
+    let id = world.send(0, group, "notice");
+    world.go_online(0);
+    world.run(60_000);
+    assert_eq!(world.view(0, group).wait(id), Some(Wait::Seating));
+    world.go_online(1);
+    world.run(60_000);
+    assert_eq!(heard_on_return(&mut world, phone, group), ["notice"]);
+}
+
+#[test]
+fn a_message_that_takes_the_number_of_a_failed_one_waits_for_whoever_has_become_due_since() {
+    let mut world = World::new(1);
+    let group = world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::open() });
+    let [first, second] = reserve(&mut world, group, 2).try_into().unwrap();
+    [0, 1].into_iter().for_each(|it| world.go_offline(it));
+    enrol_briefly(&mut world, first);
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::Post(_))).then(Vec::new));
+    world.send(1, group, "too late");
+    [1, 0].into_iter().for_each(|it| world.go_online(it));
+    world.run(2000);
+    for post in [Who::Admins, Who::Anyone] {
+        let edit = PolicyEdit { post: Some(post), ..<_>::default() };
+        world.grant(0, group, Intent::EditPolicy(edit));
+    }
+    world.intercept = Box::new(|_| None);
+    world.lag_ms = 200;
+    let phone = enrol_briefly(&mut world, second);
+    world.send(1, group, "at once");
+    world.settle();
+    assert_eq!(heard_on_return(&mut world, phone, group), ["at once"]);
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl World {
     }
 
     fn clock_ms(&self, phone: usize) -> u64 {
-        self.now_ms - self.phones[phone].behind_ms
+        self.now_ms + self.phones[phone].ahead_ms - self.phones[phone].behind_ms
     }
 
     pub(crate) fn go_online(&mut self, phone: usize) {
@@ -259,7 +259,8 @@ impl World {
             let timers = self.phones.iter().enumerate();
             let timer = timers
                 .filter_map(|(n, phone)| {
-                    Some((phone.device.poll_timeout()?.saturating_add(phone.behind_ms), n))
+                    let due_ms = phone.device.poll_timeout()?.saturating_add(phone.behind_ms);
+                    Some((due_ms.saturating_sub(phone.ahead_ms), n))
                 })
                 .min();
             let step_ms = self.steps.keys().next().map_or(u64::MAX, |(time_ms, _)| *time_ms);

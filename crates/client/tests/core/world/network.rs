@@ -131,7 +131,7 @@ impl World {
             phone.device.handle_read(
                 &key,
                 phone.disk.get(&key).map(Vec::as_slice),
-                self.now_ms - phone.behind_ms,
+                self.now_ms + phone.ahead_ms - phone.behind_ms,
             );
         }
         if let Some(batch) = phone.device.poll_batch() {

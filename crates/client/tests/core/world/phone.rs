@@ -29,7 +29,8 @@ pub(crate) struct Phone {
     pub(crate) crash_at: Option<(usize, Crash)>,
     pub(crate) crashes: u32,
     pub(crate) online: bool,
-    /// How slow its clock is.
+    /// How fast or slow its clock is.
+    pub(crate) ahead_ms: u64,
     pub(crate) behind_ms: u64,
     /// The events that it released, each with its time.
     pub(crate) shown: Vec<(u64, Event)>,
@@ -59,6 +60,7 @@ impl Phone {
             crash_at,
             crashes,
             online: false,
+            ahead_ms: 0,
             behind_ms: 0,
             shown,
             history,
