@@ -288,7 +288,7 @@ def removals(make):
     world = make(THREE).start()
     ana, ben = world.enrol("ana", "ben")
     going = each(lambda it: world.enrol(f"going{it}")[0], range(80))
-    codes = {f"new{n}": invite(world, f"new{n}") for n in range(8)}
+    codes = {f"new{n}": invite(world, f"new{n}") for n in range(20)}
     group = ana.must("create", "quay", "ben", *codes, *(it.name for it in going))[0]["group"]
     ben.must("accept", group)
     with ThreadPoolExecutor(2) as pool:
