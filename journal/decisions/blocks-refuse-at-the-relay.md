@@ -31,6 +31,7 @@ A model searched all histories of three devices and two adders, with sleeps, blo
 - **A refused commit names all its blockers,** so the rest goes into the next one. The adder reports their failure only once that epoch has ended, as a refusal is a hint and the commit could still be logged.
 - **Its author is excused once in an epoch.** Excusing him always would let a member with an accomplice's block waste turns for ever. An honest one ends the epoch with his next commit.
 - **The check is two hash lookups for each newcomer.** A list holds up to 512 blocks, so scanning would have cost a commit of 8,000 newcomers four million comparisons. Each list has an index, which is not stored. Nothing visits the group's members.
+  For a commit of 2,000 newcomers the check took 0.3 ms if each had one block, and 1.7 ms if each had 512 (the best of nine, on a busy machine; the first took 1.0 and 6.5 ms). The lookups are the same, so the rest is probably cache misses.
 - **A Removal may name its asker's unseated devices,** as a device that has not opened a request does not know which have seats. It is signed for the latest epoch that the device knew, so it cannot end a later addition. A device that was seated after that epoch stays, and shows the request.
 - **The list is read again before a decline is signed,** at one round trip, and only if she has another device. An acceptance that has not reached the relays by then is lost, and that device shows its removal.
 - **A confirmed decline still writes `DECLINED`,** which decides nothing. Without it the request would stay in the list as unanswered, and those would fill their share of it.
@@ -49,5 +50,7 @@ A model searched all histories of three devices and two adders, with sleeps, blo
 
 The relays' formats stay, and old entries are merged as before. Entries with a group, and the answer `SKIPPED`, are ignored. Device format 28 drops what served the verdicts.
 A device of protocol 5 would wait for ever for an answer about its place, with the seat hidden, so the relays refuse that version.
+
+On real relays, the scripts of EE4, DE2, EE2, DE4, VE2 and DD8 held, once a blocked person's `add` and the `remove` after it were allowed to fail. They are now cases of `strangers::histories`, all eight of whose tests failed before.
 
 **Tests.** `strangers::histories`, `declining` and `refusals` in the client's suite, `blocks` in the sequencer's, and the simulator's runs with `--people`.
