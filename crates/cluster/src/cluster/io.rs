@@ -13,6 +13,7 @@ use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, LinkState};
 use crate::node_list::Node;
 use crate::peer::Peer;
+use crate::promise::Promise;
 use crate::read_times::Queue;
 use crate::replica::Replica;
 use crate::restart_marker::{Tenure, Votes};
@@ -191,6 +192,7 @@ impl Cluster {
         for shard in &mut self.shards {
             shard.request_overdue_payloads(&mut self.context);
             shard.ask_if_due(&mut self.context);
+            shard.log_confirmed(&mut self.context);
             shard.resume();
         }
         if self.is_beat_due(now) {
@@ -223,7 +225,10 @@ impl Cluster {
         }
         let peers = self.context.peers.values();
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
-        let timers = |it: &Replica| [it.payload_due(&self.context), it.round_due(&self.context)];
+        let context = &self.context;
+        let timers = |it: &Replica| {
+            [it.payload_due(context), it.round_due(context), it.reservation_due(context)]
+        };
         let shards = self.shards.iter().flat_map(timers);
         frames.chain(shards).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
@@ -235,7 +240,13 @@ impl Cluster {
 
     fn frame_due(&self, peer: &Peer, lane: Lane, now: Instant) -> Option<Instant> {
         let due = peer.due(lane, now, &self.context.config.timing)?;
-        Some(self.egress.next_bulk().filter(|_| lane == Lane::Bulk).map_or(due, |it| it.max(due)))
+        Some(
+            self.context
+                .egress
+                .next_bulk()
+                .filter(|_| lane == Lane::Bulk)
+                .map_or(due, |it| it.max(due)),
+        )
     }
 
     /// The next job for the disk. One write carries all that every shard has gathered.
@@ -291,6 +302,13 @@ impl Cluster {
         Some(Write { parts, votes: Votes::default() })
     }
 
+    /// Every shard's promise, if any is new. They must be put beside the restart marker before the
+    /// next frame leaves.
+    pub(crate) fn poll_promises(&mut self) -> Option<Vec<Promise>> {
+        let is_new = std::mem::take(&mut self.context.has_new_promise);
+        is_new.then(|| self.shards.iter().map(|it| it.promise).collect())
+    }
+
     fn write_due(&self) -> Option<Instant> {
         let due = self.shards.iter().filter_map(|shard| shard.write_due(&self.context)).min();
         Some(due.filter(|_| self.writing_since.is_none())?.max(self.next_write))
@@ -317,7 +335,7 @@ impl Cluster {
             }
             if let Some(bytes) = bytes {
                 if lane == Lane::Bulk {
-                    self.egress.sent_bulk(bytes.len(), now);
+                    self.context.egress.sent_bulk(bytes.len(), now);
                 }
                 self.traffic.count_frame(to, bytes.len());
                 return Some(Frame { to, lane, bytes });

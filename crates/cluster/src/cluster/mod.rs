@@ -20,7 +20,6 @@ use crate::clock::Clock;
 use crate::completeness::Completeness;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
-use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError, SendQueue};
@@ -57,7 +56,6 @@ pub struct Cluster {
     /// The last heartbeat at which most live peers were no better off than a stalled node.
     others_stalled_at: Instant,
     adaptive_timeout: AdaptiveTimeout,
-    egress: Egress,
     traffic: TrafficMeter,
     round_trip: Duration,
     next_beat: Instant,
@@ -120,12 +118,12 @@ impl Cluster {
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_else(StoredShard::empty);
             let former = recovered.votes.ids.get(usize::from(id.0)).copied();
-            Replica::recover(id, stored, former, &mut context)
+            let promise = recovered.promises.get(usize::from(id.0)).copied();
+            Replica::recover(id, stored, former, promise, &mut context)
         });
         let mut cluster = Self {
             shards: shards.collect(),
             adaptive_timeout: AdaptiveTimeout::new(context.config.timing.election_timeout),
-            egress: Egress::default(),
             traffic: TrafficMeter::default(),
             round_trip: Duration::ZERO,
             context,
@@ -164,12 +162,21 @@ impl Cluster {
         Some(event)
     }
 
-    /// Appends an entry to a shard that this node leads, and returns its index.
+    /// Proposes an entry to a shard that this node leads, and returns its index.
+    ///
+    /// The log gets a prefix of what is proposed, in order. With an even number of voters each entry
+    /// first waits a round trip, for a quorum to confirm it.
     ///
     /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
     /// goes on failing until the next [`Event::Leading`] has been polled.
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
-        self.shards[usize::from(shard.0)].propose(data, &mut self.context)
+        self.shards[usize::from(shard.0)].propose(data, false, &mut self.context)
+    }
+
+    /// The same, but the entry always waits for a quorum. So if any log gets it, it is older than the
+    /// election of any successor.
+    pub fn propose_fenced(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
+        self.shards[usize::from(shard.0)].propose(data, true, &mut self.context)
     }
 
     /// Begins to ask a shard's voters whether this node still leads it, which takes a round trip.
@@ -246,12 +253,12 @@ impl Cluster {
     /// How long what this node sends waits on its way out, as its peers measure it. From
     /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
     pub fn egress_delay(&self) -> Duration {
-        self.egress.delay()
+        self.context.egress.delay()
     }
 
     /// Whether it has lately been that crowded.
     pub fn is_egress_paced(&self, now: Instant) -> bool {
-        self.egress.is_paced(now)
+        self.context.egress.is_paced(now)
     }
 
     /// What this node has sent to its peers since it started.
@@ -530,6 +537,12 @@ impl Cluster {
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
             cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
         }
+    }
+
+    /// Where a shard's log ends here, for a simulator that times entries from when they are logged.
+    #[cfg(feature = "sim")]
+    pub fn last_index(&self, shard: ShardId) -> u64 {
+        self.shards[usize::from(shard.0)].status().last_index
     }
 
     /// A planted bug, to show that a checker can fail: has a node that has just started go by the

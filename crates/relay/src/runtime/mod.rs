@@ -58,6 +58,9 @@ use crate::gateway::Gateway;
 use crate::node::Node;
 use crate::push::{Vapid, VapidKey};
 
+/// The device by which a hypervisor tells a machine that it has been resumed from a snapshot.
+const VMCLOCK: &str = "/dev/vmclock0";
+
 /// A running relay. Dropping it stops it without handing over.
 pub struct Relay {
     threads: Threads,
@@ -111,22 +114,24 @@ impl Relay {
         let site = Site {
             data_dir: config.log_dir(),
             run_dir,
-            vmclock: Some("/dev/vmclock0".into()),
+            vmclock: Some(VMCLOCK.into()),
             listen: listen.peers,
             dial,
             tls: peers_tls,
             formats: formats::for_peers(),
         };
         check::check_folders(&config)?;
-        formats::check(data_dir).map_err(|error| RelayError::Data(data_dir.clone(), error))?;
+        formats::check(data_dir)
+            .and_then(|()| space::check_room_to_upgrade(&config))
+            .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
         driver.also_dial(config.learned_nodes().load().iter().map(Into::into));
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
-        if config.file.disk.reserve_mib > 0 {
-            disk.set_reserve(u64::from(config.file.disk.reserve_mib) << 20);
+        if let Some(bytes) = config.reserve_bytes() {
+            disk.set_reserve(bytes);
         }
         for place in Driver::diverged_places(&config.log_dir()) {
             disk.share_with(place.join("archive"));
