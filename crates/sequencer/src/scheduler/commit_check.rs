@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::Reason;
+use hawser_protocol::succession::Succession;
+use hawser_protocol::wire::{Reason, Who};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::removals::{Removals, voids_departure};
+use super::succession::{forbid_removal, is_deferred, policy_for_removals};
 use crate::places::{Place, PlaceUpdates};
 use crate::state::{Group, State};
 use crate::turn_terms::{ForeignAdd, TurnTerms};
@@ -86,6 +88,48 @@ impl CommitCheck<'_> {
         }
         self.check_succession(change)?;
         self.check_roll(change, turn_terms)
+    }
+
+    /// Holds a new commit to what [relays demand](super::succession) under 0.1.0's rule on removals.
+    fn check_succession(&self, change: &Change) -> Result<(), Denial> {
+        let policy = &self.tip.policy;
+        match (policy.remove(), change.succession) {
+            (Who::Anyone, Some(Succession::Omitted)) => {
+                Err(Reason::Invalid.because("the last admin needs a successor"))
+            }
+            (Who::Anyone, Some(Succession::Late)) => {
+                Err(Reason::Forbidden.because("this group awaits no successor"))
+            }
+            (rule, _) if rule == Who::Anyone || is_deferred(policy) => {
+                self.check_admins_stay(change)
+            }
+            // Under any other rule, members check that themselves.
+            _ => Ok(()),
+        }
+    }
+
+    /// A removal that was accepted under the old rule still stands.
+    fn check_admins_stay(&self, change: &Change) -> Result<(), Denial> {
+        let policy = policy_for_removals(self.tip);
+        // An account that the directory has yet to show is no admin.
+        let person = |it: DeviceId| self.state.person(it).unwrap_or_default();
+        let is_unasked = |it: &&DeviceId| !self.removals.is_going(**it, self.tip);
+        let mut unasked = change.removed.iter().filter(is_unasked);
+        if unasked.any(|it| !policy.may_remove(person(change.committer), person(*it))) {
+            return Err(forbid_removal(self.tip));
+        }
+        let is_ousted = |it: &AccountId| {
+            change.roll.decisive.iter().any(|(asker, signature)| {
+                let mut accepted = self.removals.accepted(self.tip);
+                !policy.may_remove(person(*asker), *it)
+                    && accepted.all(|it| it.signature != *signature)
+            })
+        };
+        // Not final: that Removal may name somebody else, and will then be accepted.
+        if change.roll.struck.iter().any(is_ousted) {
+            return Err(Reason::Halted.because("ask for that removal first"));
+        }
+        Ok(())
     }
 
     /// Nobody whose removal has been accepted keeps a place, or gets a new device into it.
