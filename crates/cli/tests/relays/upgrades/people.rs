@@ -12,14 +12,15 @@ use crate::member::{Member, said, text};
 
 fn devices_keep_their_rolls_blocks_and_limits(name: &str) {
     let fleet = fixture(name, 10);
-    for (person, args) in [
-        ("ada", &["show", "Quay"][..]),
-        ("bram", &["blocked"]),
-        ("erin", &["read", "Manifests", "--all"]),
-    ] {
+    for (person, args) in
+        [("ada", &["show", "Quay"][..]), ("erin", &["read", "Manifests", "--all"])]
+    {
         let name = format!("{person}-{}", args[0]);
         assert_prints_as_before(&fleet, person, &[args, &["--timeout=1ms"]].concat(), &name);
     }
+    // That release also listed Oscar, whose request Bram had only declined.
+    let blocked = Member::at(&fleet, "bram").ok(&["blocked", "--timeout=1ms"]);
+    assert_eq!(Vec::from_iter(blocked.iter().map(|it| text(&it["person"]))), ["mallory"]);
     assert_eq!(Member::at(&fleet, "erin").ok(&["storage"])[0]["limit_bytes"], 1_000_000);
 }
 
@@ -58,12 +59,13 @@ fn a_block_still_holds_and_a_queued_unblock_is_made(name: &str) {
         let blocks = member.ok(&["blocked"]);
         BTreeSet::from_iter(blocks.iter().map(|it| text(&it["person"]).to_owned()))
     };
-    assert_eq!(listed(&tablet), ["mallory", "oscar", "piet"].map(String::from).into());
+    assert_eq!(listed(&tablet), ["mallory", "piet"].map(String::from).into());
     eventually("the unblock", || {
         bram.ok(&["status"]);
-        (listed(&tablet) == ["mallory", "oscar"].map(String::from).into()).then_some(())
+        (listed(&tablet) == ["mallory"].map(String::from).into()).then_some(())
     });
-    mallory.ok(&["create", "More prizes", "bram"]);
+    mallory.ok(&["create", "More prizes"]);
+    mallory.fails(&["add", "More prizes", "bram"], 3, "has blocked you");
     for member in [&bram, &tablet] {
         assert!(member.ok(&["requests"]).is_empty());
         assert_eq!(
@@ -71,11 +73,6 @@ fn a_block_still_holds_and_a_queued_unblock_is_made(name: &str) {
             ["Quay"]
         );
     }
-    eventually("both devices to leave", || {
-        [&bram, &tablet].into_iter().for_each(|it| drop(it.ok(&["groups"])));
-        let members = mallory.ok(&["show", "More prizes"])[0]["members"].to_string();
-        (!members.contains("bram")).then_some(())
-    });
 }
 
 /// Dara's subscription is in a snapshot, and Erin's in a log.
