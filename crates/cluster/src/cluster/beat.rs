@@ -186,7 +186,7 @@ impl Cluster {
         self.round_trip = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let since = context.now.checked_sub(3 * context.config.timing.heartbeat);
         let fresh = context.peers.values().filter(|peer| peer.live && peer.was_heard_after(since));
-        self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
+        context.egress.observe(fresh.map(Peer::queued).collect(), context.now);
     }
 
     /// The median time that a round trip to another node of this region spends in queues. Those links

@@ -1,13 +1,14 @@
-//! Keeping a leader that is [put back with its memory](crate::rewind) from forking its own term.
+//! Keeping a leader that is [put back with its memory](crate::rewind) from forking its own term,
+//! where [promises](crate::promise) cannot: on an odd list.
 //!
 //! Such a leader gives the indexes of entries that it has forgotten to others, and Raft takes two
 //! entries of one index and term to be equal. So the new ones need no quorum to do harm, and must
-//! stay in no log. A resumed machine finds that its peers have closed their connections, and its
-//! monotonic clock has either leapt or stood still.
+//! stay in no log. A resumed machine usually finds that its peers have closed their connections, and
+//! its monotonic clock has either leapt or stood still.
 //!
 //! - At a leap, a leader steps down before it appends anything.
 //! - It sends no entry on a new connection until a quorum has confirmed it afresh. A peer that has
-//!   heard the original since the snapshot does not, and on an even list every quorum has one.
+//!   heard the original since the snapshot does not.
 //! - When a peer shows that the machine was resumed, it cuts off its own uncommitted entries.
 
 use super::Replica;

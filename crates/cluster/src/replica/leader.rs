@@ -13,16 +13,16 @@ use super::Replica;
 use super::confirmation::{Round, Rounds};
 use super::dissemination::Dissemination;
 use super::replication::{Follower, LAG_BEATS};
+use super::reservations::Reservations;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
-use crate::payload::{Leader, PayloadId};
 use crate::storage::DiskError;
 
 /// The largest entry that can be proposed: 16 MiB, and room for the application's envelope.
 pub const MAX_ENTRY_BYTES: usize = 17 << 20;
 
-/// Why a proposal was not appended.
+/// Why a proposal was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     /// This node is not between a `Leading` and a `NotLeading` for the shard.
@@ -42,6 +42,7 @@ pub(super) struct Leadership {
     /// On the context's waking clock.
     pub(super) elected: Duration,
     pub(super) rounds: Rounds,
+    pub(super) reservations: Reservations,
     /// The nodes that have connected anew, and get no entries until these rounds are confirmed.
     pub(super) new_links: BTreeMap<NodeId, Round>,
     /// The one replica on each other node that is worth sending to.
@@ -80,6 +81,7 @@ impl Replica {
     pub(crate) fn propose(
         &mut self,
         data: Bytes,
+        is_fenced: bool,
         context: &mut Context,
     ) -> Result<u64, ProposeError> {
         let phase = self.leadership.as_mut().map(|leadership| &mut leadership.phase);
@@ -91,24 +93,7 @@ impl Replica {
             1..=MAX_ENTRY_BYTES => *uncommitted_bytes += data.len(),
             _ => return Err(ProposeError::TooLarge),
         }
-        let index = self.append(Entry { data: data.clone(), ..Entry::default() });
-        if let Some(Leadership { term, followers, dissemination, new_links, .. }) =
-            &mut self.leadership
-        {
-            let id = PayloadId { leader: Leader { id: self.node.id(), term: *term }, index };
-            let keeps_up = |node, context: &Context| {
-                followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
-                    && !new_links.contains_key(&node)
-            };
-            dissemination.send(self.shard, id, &data, keeps_up, context);
-        }
-        Ok(index)
-    }
-
-    /// Appends without sending: each follower's next frame gathers whatever it lacks.
-    pub(super) fn append(&mut self, entry: Entry) -> u64 {
-        self.dirty = true;
-        self.node.append(entry)
+        Ok(self.reserve(Entry { data, ..Entry::default() }, is_fenced, context))
     }
 
     pub(crate) fn uncommitted_bytes(&self) -> usize {
@@ -124,6 +109,10 @@ impl Replica {
 
     pub(super) fn phase(&self) -> Option<Phase> {
         self.leadership.as_ref().map(|leadership| leadership.phase)
+    }
+
+    pub(super) fn is_handing_over(&self) -> bool {
+        matches!(self.phase(), Some(Phase::Transferring(_)))
     }
 
     /// Tells the application if this opens or closes the leader.
@@ -150,13 +139,14 @@ impl Replica {
         tracing::info!(shard = self.shard.0, term, "elected");
         let elected = context.awake;
         self.led_term = Some(term);
-        let (rounds, new_links, followers, dissemination) = Default::default();
+        let (rounds, reservations, new_links, followers, dissemination) = Default::default();
         let ends = [self.node.committed(); LAG_BEATS];
         self.leadership = Some(Leadership {
             term,
             phase,
             elected,
             rounds,
+            reservations,
             new_links,
             followers,
             dissemination,
