@@ -173,7 +173,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Where anyone may remove, admins are spared, so the last has a successor](decisions/anyone-may-remove-spares-admins.md)
 - [Only the fixes of the unreleased work were kept](decisions/the-unreleased-work.md)
 - [A change of phones loses neither a group nor queued work](decisions/changing-phones.md)
-- [A succession under 0.1.0's rule waits for every member's upgrade](decisions/a-succession-waits-for-every-upgrade.md)
+- [A succession under 0.1.0's rule waits for every member's upgrade](decisions/a-succession-waits-for-every-upgrade.md), replaced by the next
+- [No succession is deferred any more](decisions/no-succession-is-deferred.md)
 - [Whatever connects reads every group's overdue records before it ends](decisions/every-connection-pays-the-oldest-debt.md)
 - [Only what can be seen counts, and a double tap acts once](decisions/only-what-is-seen-counts.md)
 - [A push stays due until its service takes it](decisions/a-push-stays-due.md)
@@ -182,8 +183,10 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A leap of the clocks waits for the operator](decisions/a-leap-waits-for-the-operator.md)
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
+- [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
+- [On an even list, a quorum confirms every entry before it is logged](decisions/a-quorum-confirms-every-entry.md)
 - [A node that the others need leaves its votes with one of them as it stops](decisions/a-clean-stop-leaves-its-votes.md)
 - [A queued text is corrected where it stands](decisions/corrections-stay-in-the-queue.md)
 - [Neither transport is ever left out of the race](decisions/neither-transport-is-left-out.md)
@@ -299,23 +302,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md) (tried)
-- [DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md) (not reached)
-- [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md) (not reached)
-- [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md) (not reached)
-- [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md) (not reached)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
-- [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
-- [GE2: A deferred succession can pass over the named successor](bugs/ge2-a-deferred-succession-passes-over-the-heir.md) (tried)
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md) (tried)
 - [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md) (not reached)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
-- [K19: A group that 0.1.0 opened to removals can lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md) (not reached)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
@@ -340,11 +334,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
-- [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
-- [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md) (tried)
-- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md) (not reached)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 
 ### Fixed
@@ -399,6 +390,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [C21: `remove` of dead nodes returned before history was safe, if another node was cut off](bugs/c21-remove-returns-before-history-is-safe.md)
 - [CA1: `admin remove` from three nodes to two returned while only one held history](bugs/ca1-admin-remove-from-three-nodes-to-two.md)
 - [CD1, DD10: A device that slept through a decline leaves a group that she was added to again](bugs/cd1-a-sleeping-device-leaves-on-an-old-decline.md)
+- [CD2: A block that a device cannot verify is sometimes judged wrongly](bugs/cd2-a-block-that-cannot-be-verified.md)
 - [CD3: `blocked` listed the decline of a group that had since been accepted](bugs/cd3-blocked-lists-a-group-that-was-accepted.md)
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
@@ -414,10 +406,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [DD3, DD4: Seats behind a blocked person's are misjudged](bugs/dd3-seats-behind-a-blocked-persons.md)
 - [DD5, ED2, ED3: An earlier release's block made a new phone leave a group that she had accepted](bugs/dd5-an-old-block-cost-a-shared-group.md)
 - [DD6: The web app dropped messages for a leave that was then refused](bugs/dd6-the-web-app-dropped-messages-for-a-refused-leave.md)
+- [DD8: A new phone shows requests that she had turned away](bugs/dd7-a-new-phone-shows-what-she-had-turned-away.md)
 - [DD9: A second column headed `nightHandle` was ignored](bugs/dd9-a-heading-in-camel-case-was-ignored.md)
 - [DD11: A blocked person's group becomes an ordinary one](bugs/dd11-a-blocked-persons-group-becomes-ordinary.md)
 - [DE1: A stranger's group still stood in for hers after a recovery](bugs/de1-a-strangers-group-still-stood-in.md)
+- [DE2: A sleeping device leaves a contact's group after a change of phones](bugs/de2-a-sleeper-leaves-after-a-change-of-phones.md)
 - [DE3: A blocked person's addition erased an earlier request on her second device](bugs/de3-a-blocked-persons-addition-erased-a-request.md)
+- [DE4: A blocked person who adds her twice and removes her is shown](bugs/de4-a-blocked-person-adds-twice-and-removes.md)
 - [EC1: The simulator held overdue requests to the quota](bugs/ec1-the-simulator-held-overdue-requests-to-the-quota.md)
 - [EC2: An addition was refused because of the commit that carried it out](bugs/ec2-an-addition-was-refused-by-its-own-commit.md)
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
@@ -426,6 +421,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
 - [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
+- [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
+- [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)
 - [EE6: A blocked person's second addition erased an earlier request](bugs/ee6-a-second-addition-erased-a-request.md)
 - [F1: No push comes for a contact's or a roster's group](bugs/f1-no-push-comes-for-a-contacts-or.md)
 - [F6: A roster added the wrong person](bugs/f6-a-roster-can-add-somebody-whose-handle.md)
@@ -494,6 +491,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A sender gave up on a seat too soon, and its message passed the newcomer by](bugs/a-sender-gave-up-on-a-seat-too-soon.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
+- [GE2: A deferred succession could pass over the named successor](bugs/ge2-a-deferred-succession-passes-over-the-heir.md)
 - [GE5, GE3: A member forgot a true revocation after a restore](bugs/ge5-a-member-forgot-a-true-revocation.md)
 - [H1: Strangers filled a relay's memory with Pongs](bugs/h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](bugs/h2-empty-creates-hung-leaders.md)
@@ -520,6 +518,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HC6: Removals starve a group whose phones are all slow](bugs/hc6-removals-starve-a-slow-group.md)
 - [HC7: A newcomer's check of all members starts again with each command](bugs/hc7-a-newcomers-check-restarts-each-time.md)
 - [HD1, HD3: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
+- [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md)
 - [HD4: A relay that devices cannot reach stops all evictions](bugs/hd4-an-unreachable-relay-stops-evictions.md)
 - [HE1, HE4, HE6: SE3's fix revived a revoked phone, and dropped edits](bugs/he1-slowing-the-time-broke-three-things.md)
 - [HE2, HE8: A voiding of invitations could have the wrong date](bugs/he2-a-voiding-had-the-wrong-date.md)
@@ -582,6 +581,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [K15: Members who connected only briefly never seated a new phone](bugs/k15-members-who-connect-only-briefly-never-seat.md)
 - [K17: A clerk's groups beyond 128](bugs/k17-a-clerks-groups-beyond-128-and-a.md)
 - [K18: Disappearing messages went unseen, or stayed](bugs/k18-disappearing-messages-went-unseen-or-stayed.md)
+- [K19: A group that 0.1.0 opened to removals could lose its last admin](bugs/k19-a-group-that-0-1-0-opened.md)
 - [K20: `call-off` through a cut-off node undoes a confirmed order](bugs/k20-call-off-through-a-cut-off-node.md)
 - [K21: Status counts a node that can store no history as spare](bugs/k21-status-counts-a-node-that-can-store.md)
 - [K23: Names and mentions that dated from 0.1.0 were wrong](bugs/k23-names-and-mentions-that-date-from-0.md)
@@ -933,6 +933,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SC8: After an even split, shards could keep different histories](bugs/sc8-shards-could-keep-different-histories.md)
 - [SD1: A large addition left its Welcomes with no tree](bugs/sd1-a-large-addition-had-no-lasting-tree.md)
 - [SD2: Deaths that are declared in a cold start stop revocations](bugs/sd2-deaths-in-a-cold-start-stop-revocations.md)
+- [SD4: A request that was paused before an upgrade expired](bugs/sd4-an-upgrade-held-no-paused-request.md)
 - [SD5: After a restore from before growth, the authority's count helps for a day only](bugs/sd5-a-count-helped-for-a-day.md)
 - [SD6: `hawser size` left out held history and key history](bugs/sd6-size-left-out-held-history.md)
 - [SD7: A change's day of waiting was called stuck](bugs/sd7-the-days-wait-was-called-stuck.md)
@@ -1018,8 +1019,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VD6: A browser that resists fingerprinting sent noise in place of a photo](bugs/vd6-firefox-sent-noise-for-a-photo.md)
 - [VD7: A mention beyond the 64th device woke nobody in a muted group](bugs/vd7-a-mention-beyond-64-devices-woke-nobody.md)
 - [VE1: An earlier release's block failed on a second addition](bugs/ve1-an-old-block-failed-on-a-second-addition.md)
+- [VE2: An earlier release's block spares a group that is older than her new phone](bugs/ve2-an-old-block-spares-an-earlier-addition.md)
 - [VE3: A stranger's request stood in for a group that the device had yet to join](bugs/ve3-a-request-stood-in-for-an-unjoined-group.md)
 - [VE4: On a disk that was really full, the web app gave no way to delete messages](bugs/ve4-a-full-disk-left-only-erase.md)
+- [VE5: Relays and devices disagreed on a blocked admin's groups](bugs/ve5-relays-and-devices-disagreed-on-pushes.md)
 - [VE6: A contact who had changed phones was taken for a stranger](bugs/ve6-a-contact-with-another-phone-was-a-stranger.md)
 - [VE7: The bindings made groups with blank names](bugs/ve7-the-bindings-made-groups-with-blank-names.md)
 - [VE8: Half a surrogate pair raised a foreign error](bugs/ve8-half-a-surrogate-pair-raised-a-foreign-error.md)

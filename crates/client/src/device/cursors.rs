@@ -35,6 +35,7 @@ impl Device {
     /// wait, the longest unread go first, so that brief connections reach all in turn.
     pub(super) fn greet_groups(&mut self) -> Cursors {
         self.inbox.backlog.note_greeted(self.cx.now_ms);
+        self.declines.note_greeted();
         self.cx.has_old_backlog = self.may_have_old_backlog();
         let most = self.cx.config.cursors_at_once.get();
         let mut groups = Vec::from_iter(&mut self.groups);

@@ -169,6 +169,9 @@ impl Driver {
     /// Sends every frame that is due. Each is checked once it has been made, so a resumed machine
     /// can at most repeat one that the original went on to send.
     fn send(&mut self, cluster: &mut Cluster, now: Instant) {
+        if let Some(Err(error)) = cluster.poll_promises().map(|it| self.disk.save_promises(&it)) {
+            cluster.halt(error);
+        }
         while let Some(frame) = cluster.poll_frame(now)
             && !self.halt_if_resumed(cluster)
         {

@@ -198,8 +198,7 @@ impl Merge for Commands {
 
 /// One that rests on something that the node believed names that, and is void if it no longer holds.
 pub(super) enum Command {
-    /// An entry with a fence keeps its order among those. Any other is appended at once.
-    Propose(Leadership, Bytes, Option<Fence>),
+    Propose(Leadership, Bytes, Fence),
     Send(NodeId, Lane, Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.
