@@ -19,6 +19,7 @@ Somebody who wrote none of [it](../decisions/seating-comes-before-sending.md) re
 | `clocks`: 2 or 60 days behind, 2 or 60 ahead | **At 60 ahead it was missed, even once the clock was right** | Not run |
 
 [Both are fixed](../bugs/a-sender-gave-up-on-a-seat-too-soon.md). The clocks were predicted from the code. The removals were not: reading had shown that seats get no turn while a removal waits, and had missed that a turn which one overtakes was still counted.
+After the fixes all 120 newcomers got their messages, 74 of them amid the removals. Every other case but `no_leader`, `upgrade` and the crowd of 2,000 ran again, and held (seed 743501927).
 
 Not tried: the web app, a full group, one leaderless shard beside working ones, and a member that breaks the protocol. Faults struck at random, and were not aimed between a seating commit and its resend.
 
