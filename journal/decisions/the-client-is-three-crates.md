@@ -52,4 +52,31 @@ The first plan gave each file a folder by its subject. That makes cycles, becaus
 
 ## That nothing changed
 
-DIGESTS
+`hawser-sim replay SEED` prints a digest of every frame of a run, with its time and link. It was run on `bc9f4268` and on the move,
+which is that commit's child. All 60 runs passed, and gave the same digest before and after.
+
+| Seed | Plain | `--hostile` | `--people` |
+|---|---|---|---|
+| 1 | `7dc849944b437475` | `e3aabc46cdd10ef1` | `ac9134f125fe7ccc` |
+| 2 | `72b5870a8c349a32` | `1a5f22e005d25a54` | `97d760576e487435` |
+| 3 | `65b049a30d70cace` | `02867319e22854a3` | `1686d9a77f901826` |
+| 4 | `c12e273b28562fa2` | `3549fc394cbf48e0` | `bff8b90557be8112` |
+| 5 | `23314f3f0483f49c` | `6749f129c05fc5d4` | `30fea8d98c81ff93` |
+| 6 | `053f93b484ab0c2a` | `bb580800c92b8082` | `3203fc684b09b7d7` |
+| 7 | `d709292843fdd3f3` | `707f7636963692fc` | `61bc0ddfedc5278d` |
+| 8 | `73fdc374c6875d75` | `caee9bb7aae6e8ed` | `465b9a7d9fbf14a4` |
+| 9 | `73e62dbf67794676` | `e77f32b6716c84c7` | `c181c23941fa0ef1` |
+| 10 | `0e3e136eb02fd099` | `77de6d717920b3c6` | `7b524fdc9e896325` |
+| 11 | `27c5e3f7aee949b8` | `8112c46c7e8c725c` | `2667416e40d789eb` |
+| 12 | `2de6f05cb4bd295e` | `c8157457142da615` | `a9139817166ceae1` |
+| 13 | `124b8b16d599534e` | `1eaa8a60f0dc9c1f` | `30e1bd5558220ce3` |
+| 14 | `93bd6c5112b12d64` | `3f3de7ff76c2f234` | `105620f4a7b1de4a` |
+| 15 | `46317c5e729c990e` | `35fd8c642d1e722b` | `43222aad6ff4ede7` |
+| 16 | `f4f324c463117f5a` | `060a44abc6f5a2bc` | `f6ba00d9e334f305` |
+| 17 | `a021d28c8e61b824` | `1a273584c96e05aa` | `99497c354da62105` |
+| 18 | `28cf9a8233c398de` | `425ed08d398375a2` | `d9379798942cb2da` |
+| 19 | `3adb04e2d86d8ea4` | `8601bbd92009fe5b` | `449d4ac61271db7e` |
+| 20 | `fedbf32b9121f001` | `effa15f4853909a4` | `0da319d414d2a195` |
+
+The digests do not cover the native driver or the browser's history, which have their own tests.
+Release builds are optimised across crates, so the division should cost no speed there. That was not measured.
