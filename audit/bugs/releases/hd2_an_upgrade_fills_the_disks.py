@@ -23,6 +23,10 @@ def story(make, program, is_upgraded):
     kept = lambda: sum(it.stat().st_size for it in (world.nodes[0].data / "archive").rglob("*") if it.is_file())
     for day in 0, 8, 16, 24, 32, 40, 48, 56, 62:
         world.skip_to(day, rest=2)
+        answer = ana.run("send", group, lines=("x" * 100_000 + "\n") * (225 if day == 62 else 300), timeout=40)
+        time.sleep(3)
+        note(f"day {day}: exit {answer.code}, {kept() >> 20} MiB kept")
+        # Each batch is the traffic of the days before it, so this one precedes the upgrade.
         if day == 32 and is_upgraded:
             for node in world.nodes:
                 check = call([NEW, "relay", "--check", "--config", node.folder / "relay.toml"], os.environ)
@@ -33,9 +37,6 @@ def story(make, program, is_upgraded):
             stop(*world.nodes), reboot(), use(world, NEW, world.nodes, world.phones), start(*world.nodes)
             world.order("resume", "--keep-invitations"), world.order("wait")
             note(world.status())
-        answer = ana.run("send", group, lines=("x" * 100_000 + "\n") * (225 if day == 62 else 300), timeout=40)
-        time.sleep(3)
-        note(f"day {day}: exit {answer.code}, {kept() >> 20} MiB kept")
         if day == 24:  # Both releases advise a disk of 1.54 times a node's share.
             for node in world.nodes:
                 world.leave_free(node.data, (64 << 20) + kept() * 54 // 100)
