@@ -4,7 +4,7 @@ Bug: N515
 
 Found by: `hawser-sim failover --from 295129070 --seeds 40`, which were fresh seeds. Four failed.
 
-Open: If a region's relays hang together on a busy cluster, sends can stall for about 7 s, where the goal is 6.8; nothing is lost.
+If a region's relays hang together on a busy cluster, sends can stall for about 7 s, where the goal is 6.8; nothing is lost.
 
 | Seed | A region is | Relays | Stall | After the fix | Bound |
 |---|---|---|---|---|---|
@@ -21,5 +21,6 @@ Only a relay that heard nothing at all replaced its advice.
 
 **Tests.** `a_mute_region_stalls_sends_for_at_most_three_seconds` and `relays_that_have_hung_together_do_not_refer_devices_to_each_other`.
 
-**What is left.** Two of seeds 0 to 19 of that hung region still miss the bound, with 6.95 and 7.05 s. In the one slow run that we read, a phone that sends ahead of its backlog took 2.4 s after it had reconnected. That is off by default.
-`a_hung_region_keeps_within_its_bound_whatever_the_seed` is expected to fail.
+**The remainder.** At `f1688e7b`, two of seeds 0 to 19 of that hung region still missed the bound, with 6.95 and 7.05 s. In the one slow run that we read, a phone that sent ahead of its backlog took 2.4 s after it had reconnected.
+With that feature [deleted](../decisions/the-lead-is-a-copy.md), seeds 0 to 199 all pass, and the longest stall is 5.9 s of the 6.8 allowed. Other changes came in between, so the cause is likely and not proved.
+`a_hung_region_keeps_within_its_bound_whatever_the_seed` was an expected failure that stopped at its first miss. It now passes, on seeds 0 to 19.

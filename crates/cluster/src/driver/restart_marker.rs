@@ -228,7 +228,9 @@ mod tests {
         let later = file.encode_promises(&[Promise { term: 5, ..promise }]);
         file.promises.write_all_at(&later[..16], 0).unwrap();
         drop(file);
-        assert_eq!([open(dir.path()).1, open(dir.path()).1], [0, 0]);
+        for _ in 0..2 {
+            assert_eq!(open(dir.path()).1, 0);
+        }
     }
 
     #[test]
