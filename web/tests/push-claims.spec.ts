@@ -30,11 +30,11 @@ async function subscribing(who: Phone, service: PushService, site = "http://127.
   const imitate = ({ endpoint, keys }: { endpoint: string; keys: Record<string, number[]> }) => {
     Object.defineProperty(Notification, "permission", { value: "granted" });
     const current = () =>
-      localStorage.key(0) && {
+      localStorage.getItem("vapid") && {
         endpoint,
         options: { applicationServerKey: Uint8Array.from(JSON.parse(localStorage.vapid)).buffer },
         getKey: (name: string) => Uint8Array.from(keys[name]).buffer,
-        unsubscribe: async () => localStorage.clear(),
+        unsubscribe: async () => localStorage.removeItem("vapid"),
       };
     Object.assign(PushManager.prototype, {
       getSubscription: async () => current(),
@@ -70,7 +70,7 @@ test("with no push key or no subscription, pushes are not promised", async ({
   await ada.visit("You and your devices");
   await ada.sees(CLOSED);
   await ada.offline(async () => {
-    await ada.page.evaluate(() => localStorage.clear());
+    await ada.page.evaluate(() => localStorage.removeItem("vapid"));
     await ada.page.reload();
     await ada.sees("Only while Hawser is open: the browser has ended its subscription");
   });

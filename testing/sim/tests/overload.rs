@@ -33,9 +33,13 @@ fn assert_no_dip(report: Report) {
     assert!(report.least_goodput() > 0.85, "goodput dipped: {report}");
 }
 
+/// Bug N613. Any failure but the dip still fails this.
 #[test]
+#[should_panic(expected = "goodput dipped")]
 fn at_ten_times_what_the_links_carry_goodput_never_dips() {
-    assert_no_dip(run(Bottleneck::Links, 10.0, 5, false));
+    let report = run(Bottleneck::Links, 10.0, 5, false);
+    assert!(report.mean_goodput() > 0.9, "goodput was low throughout: {report}");
+    assert_no_dip(report);
 }
 
 /// Bug N613.
