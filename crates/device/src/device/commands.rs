@@ -8,6 +8,7 @@ use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
     Federation, Invitation, LabelDigests, LabelTexts, Lookup, PlaceCursor, Policy, Reason, Relay,
+    Who,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
@@ -38,7 +39,9 @@ impl Device {
             Label::check_edit(name)?;
         }
         let cx = &mut self.cx;
-        if policy.lacks_admin() {
+        // Relays take a rule that spares admins, and has none, for a succession that is under way.
+        let spares_nobody = policy.remove() == Who::AnyoneSparingAdmins && policy.admins.is_empty();
+        if policy.lacks_admin() || spares_nobody {
             policy.admins.push(cx.identity.account());
         }
         let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());

@@ -390,3 +390,13 @@ fn the_agreement_code_shows_a_seniority_that_a_relay_and_a_member_have_forged() 
     assert!(world.phones[senior].events(group).any(is_alarm));
     assert_ne!(codes.0, codes.1, "they had the same code, and different successors");
 }
+
+#[test]
+fn a_group_whose_rule_spares_admins_has_its_creator_for_one() {
+    let mut world = World::new(1);
+    let policy = Policy { remove: Who::AnyoneSparingAdmins.into(), ..Policy::open() };
+    let group = world.form_group(3, policy);
+    assert_eq!(world.view(1, group).policy().unwrap().admins, [account("p0")]);
+    world.grant(1, group, Intent::RemovePeople(people("p2")));
+    assert_eq!(world.view(0, group).member_count(), 2);
+}
