@@ -4,6 +4,7 @@
 //! A [`Conversation`] is a function of the entries, their [`Timer`]s and the time, and has nothing of
 //! its own to save. All members list messages in one order, so all who hold a message read it alike.
 
+mod kinds;
 mod message_view;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,8 @@ use bytes::Bytes;
 use hawser_protocol::GroupId;
 pub use hawser_protocol::limits::EMOJI_BYTES;
 use hawser_protocol::text::search_key;
-use hawser_protocol::wire::{Attachment, Deletion, Payload, Text, payload};
+use hawser_protocol::traits::{Aspect, Target};
+use hawser_protocol::wire::{Attachment, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
@@ -255,25 +257,16 @@ impl Conversation {
     /// The message, unless it only changes an earlier one.
     fn hear(&mut self, source: Source, message: Message) -> Option<MessageView> {
         let mut said = MessageView::unreadable(source, &message);
-        let Payload { kind, not_mentioned, .. } =
-            Payload::parse(&message.payload).unwrap_or_default();
-        match kind {
-            None => said.unknown = Some(message.payload),
-            Some(payload::Kind::Text(text)) => {
-                dated_timer(source, &text).into_iter().for_each(|timer| said.set_timer(timer));
-                (said.words, said.not_mentioned) = (Words::Text(text.body), not_mentioned);
-                said.file = text.file.filter(Attachment::is_sound).map(Box::new);
-                said.reply_to = (text.reply_to != 0).then_some(text.reply_to);
-            }
-            // This is what an erasure leaves of a deleted message.
-            Some(payload::Kind::Deletion(it)) if it.record == message.record.unwrap_or(0) => {
-                said.words = Words::left_by(it);
-            }
-            Some(change) => {
-                self.amend(source, &message, change, not_mentioned);
-                return None;
-            }
+        let Some(payload) = Payload::parse(&message.payload) else {
+            said.unknown = Some(message.payload);
+            return Some(said);
+        };
+        if let Some(target) = target(&payload, &message) {
+            self.amend(source, &message, target, payload);
+            return None;
         }
+        dated_timer(source, &payload).into_iter().for_each(|timer| said.set_timer(timer));
+        said.apply(&message.sender.person, payload);
         Some(said)
     }
 
@@ -286,9 +279,7 @@ impl Conversation {
             }
             Body::Notice(kind) => {
                 let payload = unsent(kind).and_then(|it| Payload::parse(it.as_ref()?));
-                if let Some(payload::Kind::Text(text)) = payload.and_then(|it| it.kind)
-                    && let Some(timer) = dated_timer(source, &text)
-                {
+                if let Some(timer) = payload.and_then(|it| dated_timer(source, &it)) {
                     self.schedule(position, Some(timer.shown(time_ms)));
                     self.unsent.insert(position, source);
                 }
@@ -297,72 +288,46 @@ impl Conversation {
         self.items.push(Item { position, time_ms, body });
     }
 
-    fn amend(
-        &mut self,
-        source: Source,
-        message: &Message,
-        change: payload::Kind,
-        not_mentioned: Vec<String>,
-    ) {
-        let by = &message.sender;
+    fn amend(&mut self, source: Source, message: &Message, target: Target, payload: Payload) {
+        let (by, aspect) = (&message.sender, target.aspect);
         // To a reader who got it on time, a message that was logged after it did not yet exist.
-        let is_earlier = |target: u64| message.record.is_none_or(|record| target < record);
-        // The device's own has no record if that expired unread.
+        let is_earlier = message.record.is_none_or(|record| target.record < record);
         let is_latest = |last: &mut u64| {
+            // The device's own has no record if that expired unread.
             let record = message.record.unwrap_or(*last);
+            let wins = aspect.supersedes(record, (aspect, *last));
             *last = record.max(*last);
-            *last == record
+            wins
         };
-        match change {
-            payload::Kind::Text(_) => {}
-            payload::Kind::Reaction(reaction) => {
-                if let Some(said) = self.text_in(reaction.record)
-                    && is_earlier(reaction.record)
-                    && reaction.emoji.len() <= EMOJI_BYTES
-                    && is_latest(said.reacted_in.entry(by.person.clone()).or_default())
-                {
-                    match reaction.emoji.is_empty() {
-                        true => said.reactions.remove(&by.person),
-                        false => said.reactions.insert(by.person.clone(), reaction.emoji),
-                    };
-                }
+        if let Some(said) = self.text_in(target.record)
+            && is_earlier
+            && payload.traits().counts(said.is_by(by))
+            && said.amended_in(aspect, &by.person).is_none_or(is_latest)
+        {
+            match aspect {
+                Aspect::Words => said.sources.push(source),
+                Aspect::Response(_) => {}
+                Aspect::Whole => return self.delete(target.record, by, payload),
             }
-            payload::Kind::Edit(edit) => {
-                if let Some(said) = self.text_in(edit.record).filter(|it| it.is_by(by))
-                    && is_earlier(edit.record)
-                    && is_latest(&mut said.edited_in)
-                {
-                    (said.words, said.not_mentioned) = (Words::Text(edit.body), not_mentioned);
-                    said.sources.push(source);
-                } else {
-                    // Nobody will be shown it, and it may be of a message that has disappeared.
-                    self.erase(source, BLANK);
-                }
-            }
-            payload::Kind::Deletion(it) if is_earlier(it.record) => self.delete(it, by),
-            payload::Kind::Deletion(_) => {}
+            said.apply(&by.person, payload);
+        } else if aspect == Aspect::Words {
+            // Nobody will be shown it, and it may be of a message that has disappeared.
+            self.erase(source, BLANK);
         }
     }
 
-    fn delete(&mut self, deletion: Deletion, by: &Peer) {
-        let Deletion { record, as_admin } = deletion;
-        let Some(said) = self.text_in(record).filter(|it| as_admin || it.is_by(by)) else {
-            return;
-        };
+    fn delete(&mut self, record: u64, by: &Peer, deletion: Payload) {
+        let Some(said) = self.text_in(record) else { return };
         let (first, edits) = (said.sources[0], said.sources.split_off(1));
-        let payload =
-            if as_admin { Payload::admin_deletion(record) } else { Payload::deletion(record) };
         let left = Message {
             sender: said.sender.clone(),
             record: said.record,
             epoch: said.epoch,
-            payload: payload.to_bytes(),
+            payload: deletion.bare().to_bytes(),
         };
         let timer = said.timer();
-        *said = MessageView {
-            words: Words::left_by(deletion),
-            ..MessageView::unreadable(first, &left)
-        };
+        *said = MessageView::unreadable(first, &left);
+        said.apply(&by.person, deletion);
         self.unschedule(first.position, timer);
         self.erase(first, Kind::Message(left));
         edits.into_iter().for_each(|edit| self.erase(edit, BLANK));
@@ -466,22 +431,21 @@ impl Item {
 /// The record of the message that this entry changes, if it adds no item of its own.
 pub fn amended_record(entry: &Entry) -> Option<u64> {
     let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
-    match Payload::parse(&message.payload)?.kind? {
-        payload::Kind::Text(_) => None,
-        payload::Kind::Reaction(reaction) => Some(reaction.record),
-        payload::Kind::Edit(edit) => Some(edit.record),
-        payload::Kind::Deletion(it) => {
-            Some(it.record).filter(|it| *it != message.record.unwrap_or(0))
-        }
-    }
+    target(&Payload::parse(&message.payload)?, message).map(|it| it.record)
+}
+
+/// What a message's payload amends. An erasure of itself is what is left of a deleted message.
+fn target(payload: &Payload, message: &Message) -> Option<Target> {
+    let traits = payload.traits();
+    traits.target.filter(|_| !traits.erases(message.record.unwrap_or(0)))
 }
 
 /// What stands in for an entry of which nothing is left.
 pub(crate) const BLANK: Kind = Kind::Done { epoch: None };
 
 /// The timer of a message that arrived at its entry's time.
-fn dated_timer(source: Source, text: &Text) -> Option<Timer> {
-    let timer = Timer::unshown(text.lifetime_s, source.time_ms)?;
+fn dated_timer(source: Source, payload: &Payload) -> Option<Timer> {
+    let timer = Timer::unshown(payload.traits().lifetime_s, source.time_ms)?;
     Some(if source.ends.is_some() { timer.shown(source.time_ms) } else { timer })
 }
 
@@ -494,7 +458,7 @@ fn unsent(kind: &mut Kind) -> Option<&mut Option<Bytes>> {
 }
 
 fn is_edit(payload: &[u8]) -> bool {
-    matches!(Payload::parse(payload).and_then(|it| it.kind), Some(payload::Kind::Edit(_)))
+    Target::of(payload).is_some_and(|it| it.aspect == Aspect::Words)
 }
 
 pub(crate) fn is_bookkeeping(kind: &Kind) -> bool {

@@ -227,14 +227,13 @@ impl Entry {
 
     /// Whether it holds a message that is to disappear, sent or not.
     pub fn has_lifetime(&self) -> bool {
-        use hawser_protocol::wire::payload::Kind::Text;
         let (Kind::Message(Message { payload, .. })
         | Kind::Failed { payload: Some(payload), .. }
         | Kind::Unknown { payload: Some(payload), .. }) = &self.kind
         else {
             return false;
         };
-        matches!(Payload::parse(payload).and_then(|it| it.kind), Some(Text(it)) if it.lifetime_s > 0)
+        Payload::parse(payload).is_some_and(|it| it.traits().lifetime_s > 0)
     }
 
     /// The message, if it is one that another device sent.

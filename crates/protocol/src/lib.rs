@@ -2,7 +2,7 @@
 //!
 //! `docs/protocol.md` is the specification. Nothing here does I/O or reads a clock.
 //!
-//! - [`wire`] is the schema.
+//! - [`wire`] is the schema, and [`traits`] describes each kind of message that people send.
 //! - An [`Authority`] invites devices, each of which becomes an [`Identity`]; anyone can check
 //!   one with the federation's [`Trust`].
 //! - A person is an [`Account`], whose device list says which of their devices are valid.
@@ -46,6 +46,7 @@ mod seat_query;
 mod statement;
 pub mod succession;
 pub mod text;
+pub mod traits;
 mod trust;
 mod window;
 pub mod wire;

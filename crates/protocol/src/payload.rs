@@ -3,10 +3,12 @@
 use bytes::Bytes;
 
 use crate::fields::fields;
+use crate::traits::Sender;
 use crate::wire::{Attachment, Deletion, Edit, Message, Payload, Reaction, Text, payload::Kind};
 
 const VERSION: u32 = 1;
-const DELETION_FIELD: u64 = 5;
+/// The fields of most payloads: the version and a text.
+const TEXT_FIELDS: [u64; 2] = [1, 2];
 
 impl Payload {
     /// A message of plain text.
@@ -34,12 +36,11 @@ impl Payload {
         Self::of(Kind::Deletion(Deletion { record, as_admin: true }))
     }
 
-    /// Whether these bytes are an [admin's deletion](Self::admin_deletion). Other kinds are not decoded.
+    /// Whether only an [admin](Sender::Admin) may send these bytes. Mere text is not decoded.
     pub fn needs_admin(bytes: &[u8]) -> bool {
-        let may_delete =
-            fields(bytes).any(|it| !it.is_ok_and(|(key, _)| key >> 3 != DELETION_FIELD));
-        let kind = || Self::parse(bytes)?.kind;
-        may_delete && matches!(kind(), Some(Kind::Deletion(Deletion { as_admin: true, .. })))
+        let is_text =
+            fields(bytes).all(|it| it.is_ok_and(|(key, _)| TEXT_FIELDS.contains(&(key >> 3))));
+        !is_text && Self::parse(bytes).is_some_and(|it| it.traits().sender == Sender::Admin)
     }
 
     /// What a member sent, or `None` if this version cannot read it.
@@ -62,18 +63,17 @@ impl Payload {
 
     /// The words of a text or an edit.
     pub fn words(&self) -> Option<&str> {
-        match self.kind.as_ref()? {
-            Kind::Text(Text { body, .. }) | Kind::Edit(Edit { body, .. }) => Some(body),
-            Kind::Reaction(_) | Kind::Deletion(_) => None,
-        }
+        self.traits().words
     }
 
     /// The file that it carries, if it has one that makes sense.
     pub fn as_file(&self) -> Option<&Attachment> {
-        match &self.kind {
-            Some(Kind::Text(text)) => text.file.as_ref().filter(|file| file.is_sound()),
-            _ => None,
-        }
+        self.traits().file.filter(|file| file.is_sound())
+    }
+
+    /// Its kind alone, without what the envelope adds.
+    pub fn bare(&self) -> Self {
+        self.kind.clone().map(Self::of).unwrap_or_default()
     }
 
     fn of(kind: Kind) -> Self {

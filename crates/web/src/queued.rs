@@ -7,16 +7,15 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use hawser_client::Device;
-use hawser_client::conversation::{Body, Item, Words};
+use hawser_client::conversation::{Body, Item};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
-use hawser_protocol::wire::payload::Kind;
 
 /// One group's queued changes.
 pub(crate) struct Queued<'a> {
     me: &'a str,
     /// In order, by the record of the message that they change.
-    changes: BTreeMap<u64, Vec<Kind>>,
+    changes: BTreeMap<u64, Vec<Payload>>,
 }
 
 impl<'a> Queued<'a> {
@@ -24,14 +23,10 @@ impl<'a> Queued<'a> {
         let mut queued = Self { me: device.person(), changes: BTreeMap::new() };
         let Some(group) = device.group(group) else { return queued };
         let unsent = group.pending().filter(|(id, _)| group.means_to_send(*id));
-        for change in unsent.filter_map(|(_, bytes)| Payload::parse(bytes)?.kind) {
-            let record = match &change {
-                Kind::Text(_) => continue,
-                Kind::Reaction(it) => it.record,
-                Kind::Edit(it) => it.record,
-                Kind::Deletion(it) => it.record,
-            };
-            queued.changes.entry(record).or_default().push(change);
+        for change in unsent.filter_map(|(_, bytes)| Payload::parse(bytes)) {
+            if let Some(target) = change.traits().target {
+                queued.changes.entry(target.record).or_default().push(change);
+            }
         }
         queued
     }
@@ -47,17 +42,11 @@ impl<'a> Queued<'a> {
         let mut item = Cow::Borrowed(item);
         for change in changes.into_iter().flatten() {
             let Body::MessageView(said) = &mut item.to_mut().body else { break };
-            match change {
-                _ if said.text().is_none() => break,
-                Kind::Text(_) => {}
-                Kind::Reaction(it) if it.emoji.is_empty() => _ = said.reactions.remove(self.me),
-                Kind::Reaction(it) => _ = said.reactions.insert(self.me.into(), it.emoji.clone()),
-                Kind::Edit(it) => said.words = Words::Text(it.body.clone()),
-                Kind::Deletion(it) => {
-                    (said.words, said.file, said.reply_to) = (Words::left_by(*it), None, None);
-                    said.reactions.clear();
-                }
+            if said.text().is_none() {
+                break;
             }
+            let not_mentioned = said.not_mentioned().to_vec();
+            said.apply(self.me, Payload { not_mentioned, ..change.clone() });
         }
         item
     }

@@ -7,7 +7,7 @@ use hawser_client::GroupView;
 use hawser_client::native::{Client, Error, Preference};
 use hawser_client::timeline::{Entry, Kind, Position};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::Payload;
 
 use super::follow::Follower;
 use super::json;
@@ -146,8 +146,7 @@ impl Printer<'_> {
 
 fn edited_record(entry: &Entry) -> Option<u64> {
     let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
-    let payload::Kind::Edit(edit) = Payload::parse(&message.payload)?.kind? else { return None };
-    Some(edit.record)
+    Payload::parse(&message.payload)?.traits().new_words().map(|(record, _)| record)
 }
 
 /// Whether anything after one position and up to another has a line that is news to the user.

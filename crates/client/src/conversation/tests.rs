@@ -1,5 +1,6 @@
 //! What each kind of entry does to a conversation.
 
+use hawser_protocol::wire::Text;
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::*;

@@ -3,7 +3,7 @@
 //! Its lifetime runs by the device's own clock, from when it is first shown, so its date in the log
 //! has no part. One that is never shown goes 30 days later than if it had been shown on arrival.
 
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::Payload;
 use serde::{Deserialize, Serialize};
 
 use crate::timeline::{Entry, Kind};
@@ -54,10 +54,8 @@ impl Timer {
     /// device's own counts as shown.
     pub fn on_arrival(entry: &Entry, clock: Clock) -> Option<Self> {
         let Kind::Message(message) = &entry.kind else { return None };
-        let payload::Kind::Text(text) = Payload::parse(&message.payload)?.kind? else {
-            return None;
-        };
-        let timer = Self::unshown(text.lifetime_s, clock.latest_ms())?;
+        let lifetime_s = Payload::parse(&message.payload)?.traits().lifetime_s;
+        let timer = Self::unshown(lifetime_s, clock.latest_ms())?;
         Some(if entry.ends.is_some() { timer.shown(clock.now_ms) } else { timer })
     }
 

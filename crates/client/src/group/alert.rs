@@ -2,7 +2,7 @@
 
 use hawser_protocol::DeviceId;
 use hawser_protocol::text::Mentions;
-use hawser_protocol::wire::{Payload, payload::Kind};
+use hawser_protocol::wire::Payload;
 
 use super::content::Content;
 use crate::roster::Roster;
@@ -11,17 +11,14 @@ use crate::roster::Roster;
 /// count as a message.
 pub(super) fn alert(content: &Content, roster: &Roster) -> Option<Vec<DeviceId>> {
     let Content::Payload(bytes) = content else { return None };
-    let Payload { kind, not_mentioned, .. } = Payload::parse(bytes).unwrap_or_default();
-    let mentions = match kind {
-        Some(Kind::Text(text)) => Mentions::of(&text.body),
-        Some(Kind::Reaction(_) | Kind::Edit(_) | Kind::Deletion(_)) => return None,
-        None => return Some(Vec::new()),
-    };
+    let payload = Payload::parse(bytes).unwrap_or_default();
+    let traits = Some(payload.traits()).filter(|it| it.alerts)?;
+    let mentions = Mentions::of(traits.words.unwrap_or_default());
     if mentions.is_empty() {
         return Some(Vec::new());
     }
-    let mentioned = roster
-        .peers()
-        .filter(|peer| mentions.contains(&peer.person) && !not_mentioned.contains(&peer.person));
+    let mentioned = roster.peers().filter(|peer| {
+        mentions.contains(&peer.person) && !payload.not_mentioned.contains(&peer.person)
+    });
     Some(mentioned.map(|peer| peer.device).collect())
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hawser_mls::epoch_recovery::Past;
 use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey, hash};
-use hawser_protocol::limits::{EMOJI_BYTES, GROUP_MEMBERS};
-use hawser_protocol::wire::{Certificate, Payload, payload};
+use hawser_protocol::limits::GROUP_MEMBERS;
+use hawser_protocol::traits::{Sender, Target};
+use hawser_protocol::wire::{Certificate, Payload};
 use hawser_protocol::{DeviceId, Purpose};
 use serde::{Deserialize, Serialize};
 
@@ -199,52 +200,35 @@ impl Held {
         amendments.chain([own]).map(|bytes| OVERHEAD_BYTES + bytes).sum()
     }
 
-    /// Keeps each person's last reaction, and its deletion or else its last edit by its sender's
-    /// other devices. "Last" goes by the log, as these may have been delayed too.
-    pub(super) fn amend(&mut self, at: &Heading, payload: &Bytes) {
-        let kind = |payload: &[u8]| Payload::parse(payload).and_then(|it| it.kind);
-        let is_reaction = |it: &[u8]| matches!(kind(it), Some(payload::Kind::Reaction(_)));
-        let is_deletion = |it: &[u8]| matches!(kind(it), Some(payload::Kind::Deletion(_)));
-        let account = at.author.account;
-        let payload = match kind(payload) {
-            // It is encoded again, so that fields which nobody reads take no room.
-            Some(payload::Kind::Reaction(it)) if it.emoji.len() <= EMOJI_BYTES => {
-                Payload::reaction(it.record, it.emoji).to_bytes()
-            }
-            Some(payload::Kind::Deletion(it)) if it.as_admin => {
-                Payload::admin_deletion(it.record).to_bytes()
-            }
-            Some(payload::Kind::Edit(_) | payload::Kind::Deletion(_))
-                if account == self.at.author.account =>
-            {
-                payload.clone()
-            }
-            _ => return,
-        };
-        let is_alike = |(it, other): &(Heading, Bytes)| {
-            it.author.account == account && is_reaction(other) == is_reaction(&payload)
-        };
-        if let Some(place) = self.amendments.iter().position(is_alike) {
-            let (kept_at, kept) = &self.amendments[place];
-            if is_deletion(kept) || (kept_at.record > at.record && !is_deletion(&payload)) {
+    /// Keeps an amendment that counts, unless one by the same person supersedes it.
+    pub(super) fn amend(&mut self, at: &Heading, bytes: &Bytes) {
+        let (payload, account) = (Payload::parse(bytes).unwrap_or_default(), at.author.account);
+        let traits = payload.traits();
+        let counts = traits.counts(account == self.at.author.account);
+        let Some(Target { aspect, .. }) = traits.target.filter(|_| counts) else { return };
+        let own =
+            self.amendments.iter().enumerate().filter(|(_, it)| it.0.author.account == account);
+        let rival = own
+            .filter_map(|(place, (at, kept))| Some((place, Target::of(kept)?.aspect, at.record)))
+            .find(|(_, kept, _)| aspect.contends_with(*kept));
+        if let Some((place, kept, kept_record)) = rival {
+            if !aspect.supersedes(at.record, (kept, kept_record)) {
                 return;
             }
             self.amendments.remove(place);
         }
-        if self.amendments.len() <= GROUP_MEMBERS || !is_reaction(&payload) {
-            self.amendments.push((at.clone(), payload));
+        if self.amendments.len() <= GROUP_MEMBERS || !aspect.is_response() {
+            // What many may send is encoded again, so that fields which nobody reads take no room.
+            let is_authors = traits.sender == Sender::Author;
+            let bytes = if is_authors { bytes.clone() } else { payload.bare().to_bytes() };
+            self.amendments.push((at.clone(), bytes));
         }
     }
 }
 
-/// The record that a payload edits, deletes or reacts to.
+/// The record of the message that a payload amends.
 pub(super) fn amended(payload: &[u8]) -> Option<u64> {
-    match Payload::parse(payload)?.kind? {
-        payload::Kind::Text(_) => None,
-        payload::Kind::Reaction(it) => Some(it.record),
-        payload::Kind::Edit(it) => Some(it.record),
-        payload::Kind::Deletion(it) => Some(it.record),
-    }
+    Target::of(payload).map(|it| it.record)
 }
 
 /// A missed epoch whose secret has come, and the keys that each sender has had skipped in it.

@@ -61,10 +61,9 @@ impl Group {
             made_ms(pending, skew_ms) < other_ms.min(received.time_ms)
                 && Change::of(&pending.content).is_some_and(|(it, _)| it == change)
         };
-        let denial = Reason::Invalid.because(match change {
-            Change::Edit(_) => "you edited that message later, on another device",
-            Change::Reaction(_) => "you reacted to that message later, on another device",
-        });
+        let verb = change.0.aspect.verb();
+        let denial =
+            Reason::Invalid.because(format!("you {verb} that message later, on another device"));
         self.outbox.withdraw_if(is_stale, &denial, cx);
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::Payload;
 use serde::{Deserialize, Serialize};
 
 use crate::conversation::Conversation;
@@ -42,9 +42,7 @@ impl FailedEdit {
         let (Kind::Failed { payload, .. } | Kind::Unknown { payload, .. }) = kind else {
             return None;
         };
-        match Payload::parse(payload.as_ref()?)?.kind? {
-            payload::Kind::Edit(edit) => Some(Self { record: edit.record, text: edit.body }),
-            _ => None,
-        }
+        let payload = Payload::parse(payload.as_ref()?)?;
+        payload.traits().new_words().map(|(record, text)| Self { record, text: text.into() })
     }
 }

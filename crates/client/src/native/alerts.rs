@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::Payload;
 
 use super::handle::Handle;
 use super::store::preferences::{self, Mark};
@@ -179,10 +179,8 @@ fn new_message(
 
 /// The record of the message that this entry edits, if the new words may mention `me`.
 fn mentioning_edit(entry: &Entry, me: &str) -> Option<u64> {
-    match Payload::parse(&entry.incoming()?.payload)?.kind? {
-        payload::Kind::Edit(edit) if mentions(&edit.body, me) => Some(edit.record),
-        _ => None,
-    }
+    let payload = Payload::parse(&entry.incoming()?.payload)?;
+    payload.traits().new_words().filter(|(_, words)| mentions(words, me)).map(|(record, _)| record)
 }
 
 /// An alert at the position of the edit that last added a mention to a message, if that is no later

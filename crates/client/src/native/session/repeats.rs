@@ -3,7 +3,6 @@
 //! The first message itself is compared. A digest beside the key would outlast erased words.
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::payload::Kind::Deletion;
 use hawser_protocol::wire::{Payload, Reason};
 
 use crate::native::Error;
@@ -40,5 +39,5 @@ pub(super) fn holds_key(
 /// A deleted message is stored as a deletion of itself.
 fn unless_deleted(message: &Message) -> Option<Payload> {
     Payload::parse(&message.payload)
-        .filter(|it| !matches!(&it.kind, Some(Deletion(it)) if Some(it.record) == message.record))
+        .filter(|it| message.record.is_none_or(|record| !it.traits().erases(record)))
 }

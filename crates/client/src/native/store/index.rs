@@ -36,6 +36,7 @@ pub(super) struct MessageSlot {
     pub(super) unread: Unread,
     pub(super) timer: Option<Timer>,
     pub(super) last_edit: Option<Position>,
+    /// The last response, of any sort.
     pub(super) last_reaction: Option<Position>,
 }
 

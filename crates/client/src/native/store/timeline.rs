@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::traits::{Aspect, Target};
 use rusqlite::{Row, params};
 
 use super::index::{BlockId, Index, MessageSlot, Slot};
@@ -190,10 +190,11 @@ impl<'a> TimelineEditor<'a> {
         let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else {
             return Ok(());
         };
+        let Some(Target { aspect, .. }) = Target::of(&message.payload) else { return Ok(()) };
         let mut apply = |with| self.messages.fold(group, target, slot, with).map(erasures);
-        let previous = match Payload::parse(&message.payload).and_then(|it| it.kind) {
-            Some(payload::Kind::Reaction(_)) => slot.last_reaction.replace(position),
-            Some(payload::Kind::Edit(_)) => {
+        let previous = match aspect {
+            Aspect::Response(_) => slot.last_reaction.replace(position),
+            Aspect::Words => {
                 let (refused, edited) = apply(Amendments::LastEdit)?;
                 if !refused.is_empty() {
                     return self.erase(refused);
@@ -202,8 +203,10 @@ impl<'a> TimelineEditor<'a> {
                 slot.last_edit.replace(position)
             }
             // Only a deletion that counts may cost the reading of every edit.
-            _ if apply(Amendments::LastEdit)?.0.is_empty() => return Ok(()),
-            _ => return apply(Amendments::AllEdits).and_then(|(erasures, _)| self.erase(erasures)),
+            Aspect::Whole if apply(Amendments::LastEdit)?.0.is_empty() => return Ok(()),
+            Aspect::Whole => {
+                return apply(Amendments::AllEdits).and_then(|(erasures, _)| self.erase(erasures));
+            }
         };
         self.messages.index.set(group, target, Some(slot))?;
         self.messages.index.push(group, position, Slot::Amendment(previous))
