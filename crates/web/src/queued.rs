@@ -45,8 +45,7 @@ impl<'a> Queued<'a> {
             if said.text().is_none() {
                 break;
             }
-            let not_mentioned = said.not_mentioned().to_vec();
-            said.apply(self.me, Payload { not_mentioned, ..change.clone() });
+            said.apply(self.me, change.clone());
         }
         item
     }
