@@ -161,7 +161,8 @@ pub enum Kind {
         /// Why the rest failed, for people.
         reason: String,
     },
-    /// What is left of this device's own message once it has disappeared: where it was saved.
+    /// What is left of this device's own message once it has disappeared, or if it is
+    /// [passed over](Payload::is_passed_over): where it was saved.
     Disappeared {
         /// See [`Message::record`].
         record: Option<u64>,

@@ -38,9 +38,15 @@ impl Payload {
 
     /// Whether only an [admin](Sender::Admin) may send these bytes. Mere text is not decoded.
     pub fn needs_admin(bytes: &[u8]) -> bool {
-        let is_text =
-            fields(bytes).all(|it| it.is_ok_and(|(key, _)| TEXT_FIELDS.contains(&(key >> 3))));
-        !is_text && Self::parse(bytes).is_some_and(|it| it.traits().sender == Sender::Admin)
+        !is_mere_text(bytes)
+            && Self::parse(bytes).is_some_and(|it| it.traits().sender == Sender::Admin)
+    }
+
+    /// Whether these bytes are of a kind that this version does not know, and is to say nothing of.
+    /// The flag cannot hide a known kind, another version, or anything malformed.
+    pub fn is_passed_over(bytes: &[u8]) -> bool {
+        let is_ignorable = |it: Self| it.version == VERSION && it.kind.is_none() && it.ignorable;
+        !is_mere_text(bytes) && Self::decode(bytes).is_ok_and(is_ignorable)
     }
 
     /// What a member sent, or `None` if this version cannot read it.
@@ -77,8 +83,13 @@ impl Payload {
     }
 
     fn of(kind: Kind) -> Self {
-        Self { version: VERSION, kind: Some(kind), ..Self::default() }
+        let payload = Self { version: VERSION, kind: Some(kind), ..Self::default() };
+        Self { ignorable: payload.traits().is_ignorable, ..payload }
     }
+}
+
+fn is_mere_text(bytes: &[u8]) -> bool {
+    fields(bytes).all(|it| it.is_ok_and(|(key, _)| TEXT_FIELDS.contains(&(key >> 3))))
 }
 
 impl From<Text> for Payload {
@@ -98,5 +109,23 @@ mod tests {
         assert_eq!(Payload::parse(&bytes).unwrap().as_text(), Some("ahoy"));
         assert_eq!(Payload::parse(b"\x08\x02\x12\x06\x0a\x04ahoy"), None);
         assert_eq!(Payload::parse(b"\x08\x01\x7a\x00"), None);
+    }
+
+    #[test]
+    fn the_flag_passes_over_only_an_unknown_kind_of_this_version() {
+        let is_hidden = |bytes: &[u8]| Payload::is_passed_over(&[bytes, b"\x40\x01"].concat());
+        let (unknown, text) = (b"\x08\x01\x7a\x00", Payload::text("ahoy").to_bytes());
+        assert!(is_hidden(unknown) && !Payload::is_passed_over(unknown));
+        for known in [text.clone(), Payload::deletion(1).to_bytes()] {
+            assert!(!is_hidden(&known));
+            assert!(!is_hidden(&[unknown, &known[..]].concat()));
+            assert!(!is_hidden(&[&known[..], unknown].concat()));
+        }
+        // Another version, a text that is not UTF-8, and a text that is a number.
+        for unreadable in
+            [&b"\x08\x02\x7a\x00"[..], b"\x08\x01\x12\x03\x0a\x01\xff", b"\x08\x01\x10\x00"]
+        {
+            assert!(!is_hidden(unreadable));
+        }
     }
 }

@@ -17,6 +17,9 @@ pub struct Traits<'a> {
     pub fits: bool,
     /// Whether it wakes devices, and first those that its words mention.
     pub alerts: bool,
+    /// Whether releases that do not know its kind [pass it over](Payload::is_passed_over), and never
+    /// have it. Such a kind must not alert. The first four need not be, as every release knows them.
+    pub is_ignorable: bool,
     /// What a person wrote, which may mention others.
     pub words: Option<&'a str>,
     /// Its file, which has yet to be [checked](Attachment::is_sound).
@@ -71,6 +74,7 @@ impl Payload {
             sender: Sender::Anyone,
             fits: true,
             alerts: true,
+            is_ignorable: false,
             words: None,
             file: None,
             lifetime_s: 0,

@@ -12,7 +12,8 @@ use crate::roster::Roster;
 pub(super) fn alert(content: &Content, roster: &Roster) -> Option<Vec<DeviceId>> {
     let Content::Payload(bytes) = content else { return None };
     let payload = Payload::parse(bytes).unwrap_or_default();
-    let traits = Some(payload.traits()).filter(|it| it.alerts)?;
+    let traits =
+        Some(payload.traits()).filter(|it| it.alerts && !Payload::is_passed_over(bytes))?;
     let mentions = Mentions::of(traits.words.unwrap_or_default());
     if mentions.is_empty() {
         return Some(Vec::new());

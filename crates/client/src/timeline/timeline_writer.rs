@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use hawser_protocol::wire::Payload;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::gaps::OpenGaps;
@@ -99,6 +100,8 @@ impl TimelineWriter {
     ) -> Option<Entry> {
         let (mut time_ms, mut ends) = (now_ms, None);
         let kind = match event {
+            // It is not kept either, as nothing could tell which message to erase it with.
+            GroupEvent::Received(it) if Payload::is_passed_over(&it.payload) => return None,
             GroupEvent::Received(received @ Received { author, .. }) => {
                 time_ms = received.time_ms;
                 self.people.entry(author.device).or_insert_with(|| author.clone());
@@ -111,7 +114,10 @@ impl TimelineWriter {
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
                 (time_ms, ends) = (at, Some(Operation::Message(id)));
                 let sender = self.peer(device.id());
-                let message = |payload| Kind::Message(Message { sender, record, epoch, payload });
+                let message = |payload: Bytes| match Payload::is_passed_over(&payload) {
+                    true => Kind::Disappeared { record, epoch },
+                    false => Kind::Message(Message { sender, record, epoch, payload }),
+                };
                 self.unsent.remove(&(group, id)).map_or(Kind::Done { epoch }, message)
             }
             GroupEvent::Failed { id, failure } => {

@@ -11,6 +11,7 @@ use crate::world::{DAY_MS, World, account};
 
 mod askers;
 mod changes;
+mod ignorable;
 mod moderation;
 mod orders;
 
