@@ -21,7 +21,7 @@ An independent review, by a model, read the changes to existing tests, oracles, 
 | `check_woken` | Stricter | The excuse for a group that was never offered is gone. It now looks after the phones have caught up |
 | Tests of CD1, GD4, N61, SD4, X3 and Y4 | Stricter | What failed or was excused must now pass. SD4's does so only on disks with room, and the rest is an expected failure |
 | `two_nodes_that_cannot_reach_each_other_take_the_word_too` | As strict | It demands that all five await the operator, which is ED4's rule, where it demanded that one await a node |
-| The expected failure that left `admins.rs` | As strict | It had no older member. `the_successor_is_named_only_once_no_member_would_refuse_that` has one, and demands the same |
+| The expected failure that left `admins.rs` | As strict | It had no older member. the test of the deferral has one, and demands the same |
 | `naming.rs`, `text.rs`, `people_list.rs`, the tests of bindings and alerts, and the scripts of ED3 and VB5 | Stricter | They have more cases |
 | DD5's deleted script | As strict | Its recovery is a case in ED2's, with 8 s for 10 |
 | The tally in `phone/seat.rs` (JE6) | As strict | It starts afresh only after skipped epochs, which the checker judges separately |
@@ -54,7 +54,7 @@ An attempt is *described* if its entry gives the result but no commit.
 | A25 | In part | Two, described | It holds for three nodes. Only a second was tried in place of the day, and nothing for forty nodes |
 | N61 | **In part** | None | The third fix does what both paragraphs headed "Proof" rule out. Removing before asking is a reasoned choice |
 | N241 | In part | Described | It holds for "every link", but not for the expected failure. A credit that follows the link is still untried |
-| K19 | **In part** | None | It holds only for an automatic cure. `no_member_can_choose_a_late_successor` shows that a newcomer's commit for the right heir is taken. **Small fix:** let a user ask for that commit, which trusts nobody anew |
+| K19 | **In part** | None | It holds only for an automatic cure. The test of who may be named late shows that a newcomer's commit for the right heir is taken. **Small fix:** let a user ask for that commit, which trusts nobody anew |
 | HD2 | Holds | Yes, the shorter hold | The relays cannot tell which of the 47 days are owed |
 | SD3 | Holds for unsigned lists | None | Signed additions would end it, and are not small |
 | FD5 | Holds | Yes, `c9d087f2` | The one other signer was tried, and a test of the leak is kept |
