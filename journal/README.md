@@ -4,6 +4,7 @@ Why Hawser is as it is: each problem and how we knew, the options with their num
 It has [decisions](#decisions), [runs](#runs) and [bugs](#bugs). Each entry was written at the time, so where one differs from `docs/`,
 believe `docs/`. Many use [names that the code has since dropped](decisions/the-fields-terms.md).
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
+- [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
 ## Read these first
 
@@ -245,6 +246,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [What a release stored opens in every later one](decisions/stored-formats.md)
 - [The code uses the field's terms, and published names stay](decisions/the-fields-terms.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
+- [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
 ## Runs
 
