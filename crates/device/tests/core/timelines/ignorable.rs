@@ -49,7 +49,7 @@ fn an_unknown_kind_is_passed_over_in_silence_only_if_it_is_ignorable() {
 
     send(&mut world, 0, group, UNKNOWN);
     world.settle();
-    assert_eq!(counts(&world, 1, group), before.map(|it| it + 1));
+    assert_eq!(counts(&world, 1, group), [before[0] + 1, 1, 0]);
     assert_eq!(shown(&world, 1, group), [Words::Unreadable]);
 }
 
