@@ -160,7 +160,8 @@ pub enum Kind {
         /// Why the rest failed, for people.
         reason: String,
     },
-    /// What is left of this device's own message once it has disappeared: where it was saved.
+    /// What is left of this device's own message once it has disappeared, or if it is
+    /// [passed over](Payload::is_passed_over): where it was saved.
     Disappeared {
         /// See [`Message::record`].
         record: Option<u64>,
@@ -226,14 +227,13 @@ impl Entry {
 
     /// Whether it holds a message that is to disappear, sent or not.
     pub fn has_lifetime(&self) -> bool {
-        use hawser_protocol::wire::payload::Kind::Text;
         let (Kind::Message(Message { payload, .. })
         | Kind::Failed { payload: Some(payload), .. }
         | Kind::Unknown { payload: Some(payload), .. }) = &self.kind
         else {
             return false;
         };
-        matches!(Payload::parse(payload).and_then(|it| it.kind), Some(Text(it)) if it.lifetime_s > 0)
+        Payload::parse(payload).is_some_and(|it| it.traits().lifetime_s > 0)
     }
 
     /// The message, if it is one that another device sent.

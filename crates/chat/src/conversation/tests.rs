@@ -1,6 +1,7 @@
 //! What each kind of entry does to a conversation.
 
 use hawser_device::Peer;
+use hawser_protocol::wire::Text;
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::*;
