@@ -293,6 +293,7 @@ Measurements, soaks and independent checks.
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 - [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
 - [Trying to break "seating comes before sending"](runs/trying-to-break-seating.md)
+- [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 
 ## Bugs
 
