@@ -23,7 +23,7 @@ A later build had 84% at a load of 3, and 2.66 s beside the flood.
 With [the confirmation of each batch](../decisions/a-majority-confirms-each-batch.md), the least goodput was 74 to 89% over the seeds and settings that were tried. The setting that was kept is one with which the tests' seed passes, so that pass is no evidence.
 At `4559568e` that seed gives 79% at three times the capacity. So `at_three_times_what_the_links_carry_they_carry_little_but_new_messages`, which passed before that fix, became an expected failure at the same limit. It passes again since `e92f3131`, probably by chance.
 
-**At ten times the capacity, the tests' seed now shows it too,** with 83%. Nothing in admission changed, but leaves lost two bytes, and seeds 1 to 4 give 83, 82, 86 and 82%. So `at_ten_times_what_the_links_carry_goodput_never_dips` became an expected failure, with the same seed and limit. It still fails on a loss, a refusal, a long wait or a mean under 90%. **That is a weaker check than a pass was,** and it is to be restored when the bug is fixed.
+**At ten times the capacity, the tests' seed now shows it too,** with 83%. Nothing in admission changed, but leaves lost two bytes, and seeds 1 to 4 give 83, 82, 86 and 82%. So `at_ten_times_what_the_links_carry_goodput_never_dips` became an expected failure, with the same seed and limit. It still fails on a loss, a refusal, a long wait, a mean under 90% or a dip under 80%. **That is a weaker check than a pass was,** and it is to be restored when the bug is fixed.
 
 The guess about the probe was wrong. The least interval is nearly always the second, from 2 to 4 s, so this is the tail of [the slow start](n330-goodput-dips-as-a-surge-begins.md). These were tried on `links 10 --seconds 5`, and none was kept:
 

@@ -33,12 +33,12 @@ fn assert_no_dip(report: Report) {
     assert!(report.least_goodput() > 0.85, "goodput dipped: {report}");
 }
 
-/// Bug N613. Any failure but the dip still fails this.
+/// Bug N613. Any failure but a slight dip still fails this.
 #[test]
 #[should_panic(expected = "goodput dipped")]
 fn at_ten_times_what_the_links_carry_goodput_never_dips() {
     let report = run(Bottleneck::Links, 10.0, 5, false);
-    assert!(report.mean_goodput() > 0.9, "goodput was low throughout: {report}");
+    assert!(report.mean_goodput() > 0.9 && report.least_goodput() > 0.8, "it got worse: {report}");
     assert_no_dip(report);
 }
 
