@@ -4,6 +4,7 @@ Why Hawser is as it is: each problem and how we knew, the options with their num
 It has [decisions](#decisions), [runs](#runs) and [bugs](#bugs). Each entry was written at the time, so where one differs from `docs/`,
 believe `docs/`. Many use [names that the code has since dropped](decisions/the-fields-terms.md).
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
+- [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
 ## Read these first
 
@@ -137,6 +138,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 
 ### Devices
 
+- [The client is three crates, and its core is eleven layers](decisions/the-client-is-three-crates.md)
 - [One crate dials and listens: raced addresses, proxies, server names and reasons](decisions/dialling-and-listening.md)
 - [Typed text is folded: loosely to find, strictly to select](decisions/typed-text-is-folded.md)
 - [A list of people is read as CSV, and no column is guessed](decisions/lists-of-people.md)
@@ -245,6 +247,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [What a release stored opens in every later one](decisions/stored-formats.md)
 - [The code uses the field's terms, and published names stay](decisions/the-fields-terms.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
+- [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
 ## Runs
 
@@ -289,6 +292,8 @@ Measurements, soaks and independent checks.
 - [Do the arguments that no whole fix exists hold?](runs/four-arguments-checked.md)
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 - [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
+- [Trying to break "seating comes before sending"](runs/trying-to-break-seating.md)
+- [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 
 ## Bugs
 
@@ -324,7 +329,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
-- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md) (not reached)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
@@ -419,6 +423,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EE5: A name picked a stranger's group](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md)
 - [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
 - [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
+- [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)
@@ -487,6 +492,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GD3: The daily check of members flooded a thin uplink](bugs/gd3-the-daily-check-flooded-a-thin-uplink.md)
 - [WF1: A sender wrote before it seated people who had enrolled](bugs/wf1-a-sender-wrote-before-it-seated.md)
 - [WF6: A linked device got no groups if its parent was revoked first](bugs/wf6-a-linked-device-outlived-its-parent-unseated.md)
+- [A sender gave up on a seat too soon, and its message passed the newcomer by](bugs/a-sender-gave-up-on-a-seat-too-soon.md)
 - [GD4: Of two devices whose key packages had expired, only the first to return is seated](bugs/gd4-only-the-first-device-back-is-seated.md)
 - [GE1: A queued message stayed behind a backlog that the relays held](bugs/ge1-a-queued-message-stayed-behind-a-held-backlog.md)
 - [GE2: A deferred succession could pass over the named successor](bugs/ge2-a-deferred-succession-passes-over-the-heir.md)

@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hawser_chat::conversation::{Conversation, amended_record, mentions};
+use hawser_chat::preferences::{Alert, GroupPreferences};
+use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::Payload;
 
 use super::handle::Handle;
 use super::store::preferences::{self, Mark};
 use super::store::{Amendments, End, Messages, Store};
 use super::{Error, catch_up, reader};
-use crate::conversation::{Conversation, amended_record, mentions};
-use crate::preferences::{Alert, GroupPreferences};
-use crate::timeline::{Entry, Position};
 
 /// Yields alerts in the timeline's order, by each group's preferences at the time. Like a
 /// [`Reader`](super::Reader) it waits for the whole of a backlog, and it tells of each message as
@@ -179,10 +179,8 @@ fn new_message(
 
 /// The record of the message that this entry edits, if the new words may mention `me`.
 fn mentioning_edit(entry: &Entry, me: &str) -> Option<u64> {
-    match Payload::parse(&entry.incoming()?.payload)?.kind? {
-        payload::Kind::Edit(edit) if mentions(&edit.body, me) => Some(edit.record),
-        _ => None,
-    }
+    let payload = Payload::parse(&entry.incoming()?.payload)?;
+    payload.traits().new_words().filter(|(_, words)| mentions(words, me)).map(|(record, _)| record)
 }
 
 /// An alert at the position of the edit that last added a mention to a message, if that is no later

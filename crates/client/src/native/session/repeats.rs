@@ -2,14 +2,13 @@
 //!
 //! The first message itself is compared. A digest beside the key would outlast erased words.
 
+use hawser_chat::timeline::{Kind, Message, Operation};
+use hawser_device::{CommandError, Device, Failure, MessageId};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::payload::Kind::Deletion;
 use hawser_protocol::wire::{Payload, Reason};
 
 use crate::native::Error;
 use crate::native::store::Store;
-use crate::timeline::{Kind, Message, Operation};
-use crate::{CommandError, Device, Failure, MessageId};
 
 /// Whether this message still holds its key. One that was lost with its seat was never sent, nor was
 /// any behind it, so it does not. Fails if the device has it, and it is not the same as the repeat.
@@ -40,5 +39,5 @@ pub(super) fn holds_key(
 /// A deleted message is stored as a deletion of itself.
 fn unless_deleted(message: &Message) -> Option<Payload> {
     Payload::parse(&message.payload)
-        .filter(|it| !matches!(&it.kind, Some(Deletion(it)) if Some(it.record) == message.record))
+        .filter(|it| message.record.is_none_or(|record| !it.traits().erases(record)))
 }
