@@ -83,7 +83,7 @@ Every test, check and script that was changed or deleted since `f1688e7b` was re
 |---|---|
 | `at_ten_times_what_the_links_carry_goodput_never_dips` (`b6e60d23`, after the commit that was run) | It passed, and now expects to fail. The mean must exceed 90%, but a dip of any depth passes. It should get a floor, such as the 74% that N613 admits, until the dip is mended |
 | `capped_links.rs` and `relay_load.rs` | They time an entry from its logging, not its proposal, with the same bounds. So the wait for confirmation and its pacing, which an even list now adds to every entry, has no bound there |
-| `a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart` | It demands a gap, and no alarm. That is a protection given up for JE2, as SECURITY.md says, but Q170 in the audit's list still promises it |
+| The test that a minority which excuses a gap is accused | It demands a gap, and no alarm. That is a protection given up for JE2, as SECURITY.md says, but Q170 in the audit's list still promises it |
 | The simulator, `hawser-load`'s shim and the audit's clocks | They all follow leaps, which is not the default. On real relays only three tests in `clocks.rs` have the default, and none under load |
 | GE2's script | It has one scene in place of three, and no longer reaches a deferred state. The client's tests do, with a simulated relay |
 | `every_promise_holds_when_backlogs_are_suspended_and_connections_stall` | Its predecessor also asserted that its path was reached. This does not |
