@@ -335,7 +335,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
 - [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
-- [N613: Overload misses its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
@@ -860,6 +859,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N580: QR codes of one size did not scan](bugs/n580-codes-of-one-size-did-not-scan.md)
 - [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
 - [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
+- [N613: Overload missed its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md)
 - [N630: A large download began again each time that another process took over the device](bugs/n630-a-large-download-begins-again-each-time.md)
 - [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
 - [N660: A group that you have left stays on the list until another member comes online](bugs/n660-a-group-that-you-have-left-stays.md)

@@ -31,5 +31,7 @@ Each cell is thousands logged a second in the first 6 s, and the time until nine
 - One message in flight, and not eight, while a record is overdue. One run showed no gain.
 - Counting the present second in the throughput. **Kept.** On `links 0.6 --seconds 5 --flooder` the median of eight seeds' p99 fell from 1.5 to 0.95 s, but one seed stayed at 2.4 s. It was not measured on real relays.
 - Three times the first window, until a commit is late. In three seeds of `links 3` the first two seconds had 65 to 68% either way, so it was removed. Those figures include [the round trip that confirms a leader](../decisions/a-majority-confirms-each-batch.md).
+- [Forwarding small entries from a full leader](n613-overload-misses-its-goals-with-some-seeds.md). **Kept.** The first two seconds of `links 3` had 78 to 86% in 19 seeds.
+  Twice the least rate then gave 87 to 94% in eight. That was not kept, as it doubles what every shard may put on a thinner link.
 
 **Test.** `a_surge_is_carried_at_nearly_the_full_rate_from_its_start` is expected to fail.

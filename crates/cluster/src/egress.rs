@@ -11,6 +11,11 @@ use std::time::{Duration, Instant};
 /// With this much delay, a short queue is close to dropping packets.
 pub const CROWDED: Duration = Duration::from_millis(4);
 
+/// With this much, its bytes are what the node is short of. A queue that has stood for three seconds
+/// no longer shows, so that is believed for as long.
+const FULL: Duration = Duration::from_millis(20);
+const FULL_HOLD: Duration = Duration::from_secs(3);
+
 /// The pace of the bulk lanes together, while the way out is crowded and for a while after.
 const BULK_BYTES_PER_S: u32 = 32 << 20;
 const BULK_HOLD: Duration = Duration::from_secs(1);
@@ -45,6 +50,7 @@ impl Path {
 pub(crate) struct Egress {
     delay: Duration,
     crowded_at: Option<Instant>,
+    full_at: Option<Instant>,
     next_bulk: Option<Instant>,
 }
 
@@ -55,6 +61,9 @@ impl Egress {
         self.delay = if delays.len() > 1 { delays[(delays.len() - 1) / 8] } else { Duration::ZERO };
         if self.delay >= CROWDED {
             self.crowded_at = Some(now);
+        }
+        if self.delay >= FULL {
+            self.full_at = Some(now);
         }
     }
 
@@ -69,6 +78,10 @@ impl Egress {
 
     pub(crate) fn is_paced(&self, now: Instant) -> bool {
         self.crowded_at.is_some_and(|at| now < at + BULK_HOLD)
+    }
+
+    pub(crate) fn is_full(&self, now: Instant) -> bool {
+        self.full_at.is_some_and(|at| now < at + FULL_HOLD)
     }
 
     pub(crate) fn sent_bulk(&mut self, bytes: usize, now: Instant) {

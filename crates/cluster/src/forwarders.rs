@@ -13,6 +13,9 @@ use crate::payload::Sources;
 
 /// Forwarding costs packets, so it must save the leader at least this much.
 const MIN_SAVED_BYTES: usize = 8 << 10;
+/// Far less will do for a leader whose link is full. Otherwise admission control would make its entries
+/// smaller, and so dearer. See journal/bugs/n613-overload-misses-its-goals-with-some-seeds.md.
+const MIN_SAVED_BYTES_IF_FULL: usize = 512;
 /// Whatever is proposed within this time has one forwarder, and so shares frames.
 const TURN: Duration = Duration::from_millis(2);
 /// A forwarder sends its bytes many times over, so a burst is shared out in turns of this size.
@@ -21,8 +24,9 @@ const TURN_BYTES: usize = 96 << 10;
 const LATENESS_MARGIN: Duration = Duration::from_millis(5);
 
 /// Whether an entry of this size reaches a region of this many nodes through one of them.
-pub fn forwarding_pays(nodes: usize, entry_bytes: usize) -> bool {
-    nodes.saturating_sub(1).saturating_mul(entry_bytes) >= MIN_SAVED_BYTES
+pub fn forwarding_pays(nodes: usize, entry_bytes: usize, is_link_full: bool) -> bool {
+    let least = if is_link_full { MIN_SAVED_BYTES_IF_FULL } else { MIN_SAVED_BYTES };
+    nodes.saturating_sub(1).saturating_mul(entry_bytes) >= least
 }
 
 /// One region, as this node feeds it.
@@ -94,7 +98,7 @@ impl Region {
         for &node in &self.nodes {
             let led = leaders.iter().filter(|leader| **leader == Some(node)).count();
             self.excused.entry(node).or_default().0 =
-                ((led * regions) as f32 / leaders.len() as f32).min(0.5);
+                ((led * regions) as f32 / leaders.len() as f32).min(1.0);
         }
     }
 

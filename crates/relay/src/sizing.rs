@@ -165,7 +165,7 @@ impl Demand {
         let largest = self.regions.iter().copied().max().unwrap_or(1);
         let pulse_s = f64::from(config::Cluster::default().pulse_ms) / 1000.0;
         let entry = log * pulse_s / (self.regions.len() * largest) as f64;
-        self.regions.iter().all(|nodes| forwarding_pays(*nodes, entry as usize))
+        self.regions.iter().all(|nodes| forwarding_pays(*nodes, entry as usize, false))
     }
 
     /// A leader sends its shards' logs, takes its turns to forward, and serves its part of the devices.

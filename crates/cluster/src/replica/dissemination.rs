@@ -49,7 +49,8 @@ impl Dissemination {
         keeps_up: impl Fn(NodeId, &Context) -> bool,
         context: &mut Context,
     ) {
-        let pays = |nodes| forwarding_pays(nodes, data.len());
+        let is_full = context.egress.is_full(context.now);
+        let pays = |nodes| forwarding_pays(nodes, data.len(), is_full);
         let now = context.now;
         self.expire(now);
         for at in 0..context.regions.len() {
