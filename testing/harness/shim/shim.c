@@ -48,6 +48,8 @@ struct ailments {
   char slow_disk, full_disk, wall_clock_ahead, wall_clock_behind;
   // How many more times the monotonic clock has leapt forward than back.
   int32_t monotonic_leaps;
+  // How long a slow disk's sync takes, if not a second.
+  uint32_t sync_microseconds;
 };
 
 static const struct ailments healthy;
@@ -209,13 +211,18 @@ RESIZE(ftruncate64, (int fd, off64_t n), (fd, n), n, file.st_size)
 RESIZE(fallocate, (int fd, int mode, off_t o, off_t n), (fd, mode, o, n), o, o + n)
 RESIZE(fallocate64, (int fd, int mode, off64_t o, off64_t n), (fd, mode, o, n), o, o + n)
 
+static void delay_sync(void) {
+  uint32_t microseconds = ailments->sync_microseconds;
+  if (ailments->slow_disk) usleep(microseconds ? microseconds : 1000000);
+}
+
 // A sync covers only what was written before it began.
 #define SYNC(name)                                                                                 \
   int name(int fd) {                                                                               \
     struct stat file;                                                                              \
     if (!watched(fd, &file)) return REAL(name)(fd);                                                \
     uint64_t before = journal_end();                                                               \
-    if (ailments->slow_disk) sleep(1);                                                             \
+    delay_sync();                                                                                  \
     int result = REAL(name)(fd);                                                                   \
     if (!result) mark_safe(&file, before);                                                         \
     return result;                                                                                 \

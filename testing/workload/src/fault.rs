@@ -24,6 +24,10 @@ pub struct Fault {
     pub age: Duration,
     /// Whether a [`FaultKind::Partition`] loses only what its targets send.
     pub one_way: bool,
+    /// How long a sync takes on a [`FaultKind::SlowDisk`].
+    pub sync: Duration,
+    /// How many times slower a [`FaultKind::SlowProcessor`] or [`FaultKind::SlowNetwork`] is.
+    pub factor: f64,
     random: Random,
 }
 
@@ -63,6 +67,7 @@ pub(crate) fn schedule(workload: &Workload) -> Vec<Fault> {
                 target: match entry.target {
                     Target::Any => Target::Any,
                     Target::Minority => Target::Minority,
+                    Target::All => Target::All,
                     Target::Region(region) => Target::Region(region),
                     Target::Orderer(named) => Target::Orderer(id(named)),
                 },
@@ -70,6 +75,8 @@ pub(crate) fn schedule(workload: &Workload) -> Vec<Fault> {
                 mid_commit: entry.mid_commit.map(|named| MidCommit { group: id(named), delay }),
                 age: Duration::from_secs_f64(entry.age_s),
                 one_way: entry.one_way,
+                sync: Duration::from_secs_f64(entry.sync_ms / 1e3),
+                factor: entry.factor,
                 random: random.fork(),
             });
         }

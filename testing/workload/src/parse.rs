@@ -37,7 +37,7 @@ const TRAFFIC: &str =
     "rate size_exponent group_sigma sender_sigma turn_mean turn_gap_ms bytes_median bytes_sigma";
 const CHURN: &str = "join leave remove rotate online_s";
 const EVENT: &str = "at_s over_s kind count group region batch epochs for_s times every_s";
-const FAULT: &str = "at_s kind target for_s mid_commit age_s one_way times every_s";
+const FAULT: &str = "at_s kind target for_s mid_commit age_s one_way sync_ms factor times every_s";
 
 impl Workload {
     /// Reads a file. See [`Workload::parse`].
@@ -211,13 +211,17 @@ fn fault(mut s: Section, workload: &Workload) -> Result<FaultEntry, Error> {
     let target = |value: &Value| match value.as_str()? {
         "any" => Some(Target::Any),
         "minority" => Some(Target::Minority),
+        "all" => Some(Target::All),
         text => match text.split_once(':')? {
             ("region", r) => r.parse().ok().filter(|&r| r < 3).map(Region).map(Target::Region),
             ("orderer", name) => workload.named(name).map(Target::Orderer),
             _ => None,
         },
     };
-    let targets = "any, minority, region:R for R of 0, 1 or 2, or orderer:NAME for a [[group]]";
+    let targets =
+        "any, minority, all, region:R for R of 0, 1 or 2, or orderer:NAME for a [[group]]";
+    let sync_ms = s.optional("sync_ms", "from 1 to 60000", |it| number(it, &(1.0..=60_000.0)))?;
+    let factor = s.optional("factor", "from 1 to 100", |it| number(it, &(1.0..=100.0)))?;
     let fault = FaultEntry {
         at_s: s.number("at_s", None, 0.0 - workload.warmup_s..=LONGEST_S)?,
         kind: s.choice("kind", None, &FaultKind::ALL.map(|kind| (kind.name(), kind)))?,
@@ -226,11 +230,17 @@ fn fault(mut s: Section, workload: &Workload) -> Result<FaultEntry, Error> {
         mid_commit: group_name(&mut s, "mid_commit", workload)?,
         age_s: s.number("age_s", Some(0.0), 0.0..=1e9)?,
         one_way: s.value("one_way", Some(false), "true or false", Value::as_bool)?,
+        sync_ms: sync_ms.unwrap_or(1000.0),
+        factor: factor.unwrap_or(2.0),
         times: s.count("times", Some(1), 0..=1_000_000)?,
         every_s: s.number("every_s", Some(0.0), SECONDS)?,
     };
     let FaultEntry { kind, age_s, one_way, .. } = fault;
     s.ensure(age_s == 0.0 || kind == FaultKind::Restore, "age_s", "0, except in restore")?;
     s.ensure(!one_way || kind == FaultKind::Partition, "one_way", "false, except in partition")?;
+    let is_disk = kind == FaultKind::SlowDisk;
+    s.ensure(sync_ms.is_none() || is_disk, "sync_ms", "absent, except in slow_disk")?;
+    let expected = "absent, except in slow_processor and slow_network";
+    s.ensure(factor.is_none() || kind.only_slows() && !is_disk, "factor", expected)?;
     Ok(fault)
 }

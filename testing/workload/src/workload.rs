@@ -273,6 +273,10 @@ pub struct FaultEntry {
     // both ways. Set it to test elections on such links. The gain was not measured, and no journal
     // entry covers it.
     pub one_way: bool,
+    /// How long a slow disk's sync takes.
+    pub sync_ms: f64,
+    /// How many times slower a slow processor or network is.
+    pub factor: f64,
     /// How many times the entry happens.
     pub times: u32,
     /// How far apart.
@@ -294,7 +298,7 @@ pub enum FaultKind {
     Restore,
     /// Traffic with other nodes is lost.
     Partition,
-    /// Each sync takes a second.
+    /// Each sync takes long.
     SlowDisk,
     /// Every write to a file fails for want of space.
     FullDisk,
@@ -306,11 +310,15 @@ pub enum FaultKind {
     MonotonicForward,
     /// The monotonic clock leaps 40 days back, and stays there.
     MonotonicBack,
+    /// The process runs for only a part of the time.
+    SlowProcessor,
+    /// Round trips to other nodes take longer.
+    SlowNetwork,
 }
 
 impl FaultKind {
     /// Every kind.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Kill,
         Self::PowerLoss,
         Self::Pause,
@@ -323,7 +331,14 @@ impl FaultKind {
         Self::WallClockBack,
         Self::MonotonicForward,
         Self::MonotonicBack,
+        Self::SlowProcessor,
+        Self::SlowNetwork,
     ];
+
+    /// Whether a node that it has struck is still up.
+    pub fn only_slows(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::SlowProcessor | Self::SlowNetwork)
+    }
 
     /// Its name in workloads and reports.
     pub fn name(self) -> &'static str {
@@ -340,6 +355,8 @@ impl FaultKind {
             "wall_clock_back",
             "monotonic_forward",
             "monotonic_back",
+            "slow_processor",
+            "slow_network",
         ][self as usize]
     }
 }
@@ -351,6 +368,8 @@ pub enum Target<G> {
     Any,
     /// The largest minority, from nodes under no fault.
     Minority,
+    /// Every node.
+    All,
     /// All nodes of a region.
     Region(Region),
     /// The node that orders a group's commits.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_workload::{FaultKind, Time};
+use hawser_workload::Time;
 
 use super::scope::Scope;
 use super::seat::Seat;
@@ -43,13 +43,12 @@ fn seated_parts(seat: &Seat<'_>, wait: Range<Time>) -> impl Iterator<Item = Rang
     })
 }
 
-/// The longest unbroken part of `wait` in which a majority of `nodes` was up. A node with a slow
-/// disk is up, and one under any other fault is not.
+/// The longest unbroken part of `wait` in which a majority of `nodes` was up. A node that is only
+/// slow is up, and one under any other fault is not.
 fn longest_with_majority(wait: Range<Time>, faults: &[Struck], nodes: u32) -> Wait {
     let has_majority = |at: Time| {
         let lasting = faults.iter().filter(|fault| {
-            fault.kind != FaultKind::SlowDisk
-                && (fault.at..fault.until.unwrap_or(Time::NEVER)).contains(&at)
+            !fault.kind.only_slows() && (fault.at..fault.until.unwrap_or(Time::NEVER)).contains(&at)
         });
         2 * BTreeSet::from_iter(lasting.flat_map(|fault| &fault.nodes)).len() < nodes as usize
     };

@@ -16,6 +16,7 @@ use hawser_workload::{Fault, FaultKind, GroupId, Target, Time};
 use super::disk::Image;
 use super::local::Stage;
 use super::shim::Ailment;
+use super::slowdowns::{Slowdowns, TIME_SLICE};
 use crate::conductor::CommitWatch;
 use crate::script::Zero;
 
@@ -37,6 +38,7 @@ pub(crate) struct Director<'a> {
     group_id: &'a (dyn Fn(GroupId) -> hawser_protocol::GroupId + Sync),
     zero: Zero,
     conditions: Mutex<Vec<Condition>>,
+    slowdowns: Slowdowns,
     over: Mutex<bool>,
     ending: Condvar,
 }
@@ -55,6 +57,7 @@ impl<'a> Director<'a> {
             group_id,
             zero,
             conditions,
+            slowdowns: Slowdowns::default(),
             over: false.into(),
             ending: Condvar::new(),
         }
@@ -109,12 +112,27 @@ impl<'a> Director<'a> {
         self.strike(fault, &victims)?;
 
         let mut until = None;
+        if fault.kind == FaultKind::SlowProcessor {
+            self.throttle(&victims, fault.factor, fault.lasts.map_or(Time::NEVER, |it| at + it));
+        }
         if fault.lasts.is_some_and(|lasts| self.sleep_until(at + lasts)) {
             until = Some(self.zero.now());
             self.relent(fault, &victims, &images)?;
         }
         let nodes = victims.iter().map(|&victim| self.stage.nodes[victim].name.clone()).collect();
         Ok(Some(Struck { at, until, kind: fault.kind, nodes }))
+    }
+
+    /// Lets the victims run for one part in `factor` of the time, until `end` or the run's end.
+    fn throttle(&self, victims: &[usize], factor: f64, end: Time) {
+        let schedule = |is_scheduled| {
+            victims.iter().for_each(|&it| self.stage.nodes[it].set_scheduled(is_scheduled));
+        };
+        while self.zero.now() < end && self.sleep_until(self.zero.now() + TIME_SLICE) {
+            schedule(false);
+            thread::sleep(TIME_SLICE.mul_f64(factor - 1.0));
+            schedule(true);
+        }
     }
 
     /// Waits for the instant to strike, unless the run ends first. Gives the orderer, if wanted.
@@ -144,12 +162,16 @@ impl<'a> Director<'a> {
 
     fn choose(&self, fault: &Fault, orderer: Option<usize>) -> Vec<usize> {
         let nodes = &self.stage.nodes;
+        if is_background(fault) {
+            return (0..nodes.len()).collect();
+        }
         let mut conditions = self.conditions();
         let up =
             (0..nodes.len()).filter(|&node| !conditions[node].down && nodes[node].is_running());
         let mut victims: Vec<usize> = match fault.target {
             Target::Any | Target::Minority => fault
                 .pick(up.filter(|&node| conditions[node].partitions == 0).collect(), nodes.len()),
+            Target::All => up.collect(),
             Target::Region(region) => up.filter(|&node| nodes[node].region == region).collect(),
             Target::Orderer(_) => up.filter(|&node| Some(node) == orderer).collect(),
         };
@@ -172,6 +194,9 @@ impl<'a> Director<'a> {
     }
 
     fn strike(&self, fault: &Fault, victims: &[usize]) -> io::Result<()> {
+        if fault.kind.only_slows() {
+            return victims.iter().try_for_each(|&it| self.slowdowns.begin(self.stage, fault, it));
+        }
         let mut nodes = victims.iter().map(|&victim| &self.stage.nodes[victim]);
         if let Some(ailment) = Ailment::of(fault.kind) {
             return nodes.try_for_each(|node| node.set_ailing(ailment, true));
@@ -194,6 +219,12 @@ impl<'a> Director<'a> {
     }
 
     fn relent(&self, fault: &Fault, victims: &[usize], images: &[Image]) -> io::Result<()> {
+        if fault.kind.only_slows() {
+            return victims.iter().try_for_each(|&victim| {
+                self.conditions()[victim].down &= is_background(fault);
+                self.slowdowns.end(self.stage, fault, victim)
+            });
+        }
         if fault.kind == FaultKind::Partition {
             let weather = self.stage.network.weather();
             self.severed(victims, fault.one_way).into_iter().for_each(|(a, b)| weather.heal(a, b));
@@ -239,4 +270,9 @@ impl<'a> Director<'a> {
         self.conditions()[victim].down = false;
         Ok(())
     }
+}
+
+/// Whether it slows the whole cluster, and so leaves every node open to other faults.
+fn is_background(fault: &Fault) -> bool {
+    fault.kind.only_slows() && fault.target == Target::All
 }

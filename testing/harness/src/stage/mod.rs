@@ -12,6 +12,7 @@ mod node;
 mod probe;
 mod proxy;
 mod shim;
+mod slowdowns;
 mod status;
 
 pub(crate) use faults::Director;

@@ -111,6 +111,22 @@ mod tests {
     }
 
     #[test]
+    fn a_stretched_link_takes_longer_and_keeps_its_order_as_it_shrinks() {
+        let (network, mut dialler, mut acceptor) = linked();
+        network.weather().stretch(1, 10.0);
+        let (start, mut received) = (Instant::now(), [0; 2]);
+        dialler.write_all(b"a").unwrap();
+        acceptor.read_exact(&mut [0]).unwrap();
+        assert!(start.elapsed() >= 10 * DELAY);
+        dialler.write_all(b"b").unwrap();
+        thread::sleep(DELAY);
+        network.weather().stretch(1, 1.0);
+        dialler.write_all(b"c").unwrap();
+        acceptor.read_exact(&mut received).unwrap();
+        assert_eq!(&received, b"bc");
+    }
+
+    #[test]
     fn a_one_way_cut_is_silent_in_that_direction_until_it_heals() {
         let (network, mut dialler, mut acceptor) = linked();
         network.weather().cut(0, 1);

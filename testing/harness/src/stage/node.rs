@@ -13,7 +13,7 @@ use hawser_relay::federation::NodePlan;
 use hawser_workload::Region;
 
 use super::disk::Disk;
-use super::shim::{Ailment, Shim};
+use super::shim::{self, Ailment, Shim};
 use crate::cores::Cores;
 use crate::process::{Process, Usage};
 
@@ -48,6 +48,8 @@ struct Life {
     unplanned_exits: u32,
     /// Whether it has an ailment on which it ought to exit with an error.
     doomed: bool,
+    /// Whether a fault has frozen its process.
+    frozen: bool,
 }
 
 impl Node {
@@ -103,17 +105,31 @@ impl Node {
         ailment.set(on, &self.ailments())
     }
 
+    pub(super) fn delay_syncs(&self, delay: Duration) -> io::Result<()> {
+        if self.launcher.ails { shim::delay_syncs(delay, &self.ailments()) } else { Ok(()) }
+    }
+
     pub(super) fn kill(&self) {
         self.is_running();
         self.life().bury();
     }
 
     pub(super) fn freeze(&self) {
-        self.life().process.iter().for_each(Process::freeze);
+        let mut life = self.life();
+        life.frozen = true;
+        life.process.iter().for_each(Process::freeze);
     }
 
     pub(super) fn thaw(&self) {
-        self.life().process.iter().for_each(Process::thaw);
+        self.life().frozen = false;
+        self.set_scheduled(true);
+    }
+
+    /// Gives its process the processor, or takes it away. A frozen one stays frozen.
+    pub(super) fn set_scheduled(&self, is_scheduled: bool) {
+        let life = self.life();
+        let runs = is_scheduled && !life.frozen;
+        life.process.iter().for_each(if runs { Process::thaw } else { Process::freeze });
     }
 
     /// Whether it has a process, frozen or not. One that ended by itself is counted, and stays down.
@@ -181,6 +197,6 @@ impl Life {
 
     fn bury(&mut self) {
         self.spent = self.usage();
-        self.process = None;
+        (self.process, self.frozen) = (None, false);
     }
 }

@@ -27,17 +27,30 @@ pub(super) struct Weather {
     cuts: Vec<Vec<AtomicU32>>,
     /// How many times each node has forgotten its connections.
     lives: Vec<AtomicU32>,
+    /// By how many hundredths each node's links are longer than usual.
+    stretches: Vec<AtomicU32>,
 }
 
 impl Weather {
     pub(super) fn new(nodes: usize) -> Self {
         let zeros = || (0..nodes).map(|_| AtomicU32::new(0)).collect();
         let cuts = (0..nodes).map(|_| zeros()).collect();
-        Self { delaying: AtomicBool::new(false), cuts, lives: zeros() }
+        Self { delaying: AtomicBool::new(false), cuts, lives: zeros(), stretches: zeros() }
     }
 
     pub(super) fn start_delays(&self) {
         self.delaying.store(true, Relaxed);
+    }
+
+    /// Makes the node's links `factor` times as long as usual.
+    pub(super) fn stretch(&self, node: usize, factor: f64) {
+        self.stretches[node].store(((factor - 1.0) * 100.0) as u32, Relaxed);
+    }
+
+    /// How long a link between two nodes now takes one way.
+    fn delay(&self, usual: Duration, nodes: [usize; 2]) -> Duration {
+        let [a, b] = nodes.map(|node| self.stretches[node].load(Relaxed));
+        if self.delaying.load(Relaxed) { usual * (100 + a.max(b)) / 100 } else { Duration::ZERO }
     }
 
     pub(super) fn cut(&self, from: usize, to: usize) {
@@ -167,8 +180,7 @@ impl Proxy {
             })
         };
         let ends = [end(0, dialler)?, end(1, TcpStream::connect(destination)?)?];
-        let handshake =
-            if self.weather.delaying.load(Relaxed) { delay * 2 } else { Duration::ZERO };
+        let handshake = 2 * self.weather.delay(delay, nodes);
         self.connections.insert(Connection {
             ends,
             delay,
@@ -184,7 +196,7 @@ impl Proxy {
         };
         let [from, to] = ends.get_disjoint_mut([side, 1 - side]).expect("there are two sides");
         let weather = &*self.weather;
-        let delay = if weather.delaying.load(Relaxed) { *delay } else { Duration::ZERO };
+        let delay = weather.delay(*delay, [from.node, to.node]);
         let cut = weather.cuts[from.node][to.node].load(Relaxed) > 0;
         let now = Instant::now();
         loop {

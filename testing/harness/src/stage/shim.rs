@@ -29,9 +29,19 @@ pub(super) enum Ailment {
     MonotonicBack,
 }
 
-/// Where `monotonic_leaps` is in `struct ailments`, and the size of the whole.
+/// Where `monotonic_leaps` and `sync_microseconds` are in `struct ailments`, and the size of the whole.
 const LEAPS_OFFSET: u64 = 4;
-const AILMENTS_BYTES: u64 = 8;
+const SYNC_OFFSET: u64 = 8;
+const AILMENTS_BYTES: u64 = 12;
+
+/// Adds `delay` to each sync of the process that follows `file`.
+pub(super) fn delay_syncs(delay: Duration, file: &Path) -> io::Result<()> {
+    if !delay.is_zero() {
+        let microseconds = (delay.as_micros() as u32).to_ne_bytes();
+        File::options().write(true).open(file)?.write_all_at(&microseconds, SYNC_OFFSET)?;
+    }
+    Ailment::SlowDisk.set(!delay.is_zero(), file)
+}
 
 impl Ailment {
     pub(super) fn of(kind: FaultKind) -> Option<Self> {

@@ -75,7 +75,8 @@ fn every_kind_of_fault_strikes_and_breaks_no_promise() {
     let faults = report["faults"].as_array().unwrap().iter();
     let struck = faults.filter(|fault| !fault["nodes"].as_array().unwrap().is_empty());
     let kinds: BTreeSet<_> = struck.map(|fault| fault["kind"].as_str().unwrap()).collect();
-    assert_eq!(kinds, ["kill", "partition", "pause", "power_loss", "restore", "wipe"].into());
+    let all = "kill partition pause power_loss restore slow_disk slow_network slow_processor wipe";
+    assert_eq!(kinds, all.split(' ').collect());
     for promise in ["P6", "P8", "P11"] {
         assert!(
             report["promises"][promise]["checked_against"].is_string(),
