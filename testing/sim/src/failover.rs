@@ -8,11 +8,12 @@ mod scene;
 mod traffic;
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_cluster::NodeId;
 
-pub use self::scene::{Choices, Condition, Failure, Scene, Target};
+pub use self::scene::{Choices, Condition, Failure, Scene, Sequel, Target};
 use self::traffic::{STEP_MS, Traffic};
 use crate::dice::{Dice, ms};
 use crate::overload::pass;
@@ -24,6 +25,8 @@ const SETTLING_MS: u64 = 4000;
 const CALM_MS: u64 = 1000;
 const FAULT_MS: u64 = 10_000;
 const RECOVERY_MS: u64 = 6000;
+/// How long after the fault its [`Sequel`] comes, and the fault's stall is taken to be over.
+const SEQUEL_MS: u64 = 5000;
 
 /// What a [`Scene`] showed.
 #[derive(Debug, Clone)]
@@ -34,6 +37,12 @@ pub struct Outcome {
     pub stall: Duration,
     /// Whose send that was, and how many milliseconds after the fault it was made.
     pub slowest: (usize, i64),
+    /// The 99th percentile of the waits that began in the second half of the fault, and the longest.
+    pub later_waits: [Duration; 2],
+    /// How many dials phones made in that half.
+    pub later_dials: u64,
+    /// The longest wait that began after the fault had ended.
+    pub recovery: Duration,
     /// From the fault until a surviving node knew of a surviving leader for every shard.
     pub elected: Duration,
     /// Terms that began before the fault, or during it in a shard whose leader it spared.
@@ -54,6 +63,9 @@ impl fmt::Display for Outcome {
         let Self { scene, stall, slowest: (phone, at_ms), elected, .. } = self;
         let [stall, bound, elected] = [*stall, scene.bound(), *elected].map(|it| it.as_millis());
         write!(out, "{scene}: stall {stall} ms of {bound} (phone {phone} at {at_ms}); ")?;
+        let [p99, most] = self.later_waits.map(|it| it.as_millis());
+        write!(out, "later p99 {p99} ms, at most {most}, {} dials; ", self.later_dials)?;
+        write!(out, "recovery {} ms; ", self.recovery.as_millis())?;
         write!(out, "elected in {elected} ms, {} needlessly; ", self.needless_elections)?;
         let verdict = if self.passed() { "passed" } else { "FAILED" };
         write!(out, "{:.2} requests a message; {verdict}", self.requests_per_message)
@@ -65,6 +77,7 @@ impl Scene {
     pub fn run(self) -> Outcome {
         let mut shape = Shape::production(self.nodes, (6 * self.nodes).max(36));
         shape.layout.shards_per_region = self.nodes.div_ceil(6) as _;
+        shape.geography = self.geography;
         shape.rate_multiple += (self.hot_rate / 500) as u32;
         let world = &mut World::new(shape, Dice::new(self.seed));
         // Phones would shun the relays that they had found still starting.
@@ -78,41 +91,58 @@ impl Scene {
             world.freeze(server, pause);
         }
         let mut traffic = Traffic::new(world, self);
-        let victims = self.victims(world);
+        let mut victims = self.victims(world);
         let mut survivors = Vec::from_iter((0..self.nodes).filter(|it| !victims.contains(it)));
         world.dice.shuffle(&mut survivors);
         let witness = *survivors.last().expect("a majority survives");
         self.degrade(world, &survivors);
         traffic.run(world, SETTLING_MS);
         traffic.start_timing(world);
-        let before = leaderships(world, witness);
+        let mut before = leaderships(world, witness);
         let phase_ms = world.dice.between(0, 99) as u64;
         traffic.run(world, CALM_MS + phase_ms);
 
         let (struck_ms, mut elected) = (world.latest_ms(), Duration::ZERO);
-        let is_spared = |leader: Option<usize>| leader.is_some_and(|it| !victims.contains(&it));
+        let (mut needless_elections, mut dials) = (0, 0);
         world.narrate(format_args!("FAULT {:?} of nodes {victims:?}", self.failure));
-        victims.iter().for_each(|victim| self.strike(world, *victim, &survivors));
-        for _ in 0..FAULT_MS / STEP_MS {
+        victims.iter().for_each(|victim| self.strike(world, *victim, &survivors, ms(FAULT_MS)));
+        for step in 0..FAULT_MS / STEP_MS {
+            if step == SEQUEL_MS / STEP_MS {
+                dials = world.dials();
+                if let Some(sequel) = self.sequel {
+                    let now = leaderships(world, witness);
+                    needless_elections += elections(&before, &now, &victims);
+                    before = now;
+                    victims.extend(self.follow_up(world, sequel, &survivors));
+                }
+            }
             traffic.run(world, STEP_MS);
-            let has_leaders = leaderships(world, witness).iter().all(|it| is_spared(it.0));
+            let has_leaders = leaderships(world, witness).iter().all(|it| is_spared(it, &victims));
             if has_leaders && elected.is_zero() {
                 elected = ms(world.latest_ms() - struck_ms);
             }
         }
-        let terms = before.into_iter().zip(leaderships(world, witness));
-        let needless = terms.filter(|(old, _)| is_spared(old.0)).map(|(old, new)| new.1 - old.1);
-        let needless_elections = needless.sum();
+        needless_elections += elections(&before, &leaderships(world, witness), &victims);
+        let (later_dials, ended_ms) = (world.dials() - dials, world.latest_ms());
 
         world.narrate(format_args!("the fault ends"));
         world.hardware.heal();
         victims.iter().for_each(|victim| world.start(*victim));
         traffic.run(world, RECOVERY_MS);
-        let (stall, phone, sent_ms) = traffic.finish(world);
+        let waits = traffic.finish(world);
+        let (stall, phone, sent_ms) = waits.last().copied().unwrap_or_default();
+        let percentile = |sent_ms: Range<u64>, percent: usize| {
+            let waits = Vec::from_iter(waits.iter().filter(|it| sent_ms.contains(&it.2)));
+            let rank = (waits.len() * percent).div_ceil(100).saturating_sub(1);
+            waits.get(rank).map_or(Duration::ZERO, |it| it.0)
+        };
         Outcome {
             scene: self,
             stall,
             slowest: (phone, sent_ms as i64 - struck_ms as i64),
+            later_waits: [99, 100].map(|it| percentile(struck_ms + SEQUEL_MS..ended_ms, it)),
+            later_dials,
+            recovery: percentile(ended_ms..u64::MAX, 100),
             elected,
             needless_elections,
             requests_per_message: traffic.requests_per_message(world),
@@ -129,12 +159,36 @@ impl Scene {
                 nodes.truncate(1);
             }
             Target::Region => {
-                let region = world.shape.region(nodes[0]);
+                let region = self.region.map_or(world.shape.region(nodes[0]), usize::from);
                 nodes.retain(|it| world.shape.region(*it) == region);
             }
             Target::Minority => nodes.truncate((self.nodes - 1) / 2),
         }
         nodes
+    }
+
+    /// Returns its victim, if it has one. The last survivor is spared.
+    fn follow_up(self, world: &mut World, sequel: Sequel, survivors: &[usize]) -> Option<usize> {
+        let (witness, others) = survivors.split_last().expect("a majority survives");
+        let leaders = leaderships(world, *witness);
+        let leader = *others.iter().find(|it| leaders.iter().any(|led| led.0 == Some(**it)))?;
+        world.narrate(format_args!("SEQUEL {sequel:?}, of leader {leader}"));
+        match sequel {
+            Sequel::Leader if others.len() > self.nodes / 2 => {
+                let rest = Vec::from_iter(survivors.iter().copied().filter(|it| *it != leader));
+                self.strike(world, leader, &rest, ms(FAULT_MS - SEQUEL_MS));
+                return Some(leader);
+            }
+            Sequel::Leader => {}
+            Sequel::Pause => world.freeze(leader, scene::PAUSE),
+            Sequel::PauseOfAll => survivors.iter().for_each(|it| world.freeze(*it, scene::PAUSE)),
+            Sequel::LongerRoundTrips => {
+                world.shape.geography = self.geography.doubled();
+                let delays = world.shape.geography.delays(world.shape.layout.regions.into());
+                world.hardware.set_delay(delays);
+            }
+        }
+        None
     }
 
     fn degrade(self, world: &mut World, survivors: &[usize]) {
@@ -151,13 +205,13 @@ impl Scene {
         }
     }
 
-    fn strike(self, world: &mut World, victim: usize, survivors: &[usize]) {
+    fn strike(self, world: &mut World, victim: usize, survivors: &[usize], time: Duration) {
         match self.failure {
             Failure::Kill => world.stop(victim, End::Killed),
             Failure::PowerCut => world.stop(victim, End::PowerCut),
-            Failure::Pause => world.freeze(victim, ms(FAULT_MS)),
-            Failure::HungNode => world.hang(victim, Thread::Node, ms(FAULT_MS)),
-            Failure::HungConsensus => world.hang(victim, Thread::Consensus, ms(FAULT_MS)),
+            Failure::Pause => world.freeze(victim, time),
+            Failure::HungNode => world.hang(victim, Thread::Node, time),
+            Failure::HungConsensus => world.hang(victim, Thread::Consensus, time),
             Failure::Partition | Failure::Mute | Failure::Deaf => {
                 for other in survivors {
                     let (victim, other) = (NodeId(victim as u16), NodeId(*other as u16));
@@ -173,8 +227,21 @@ impl Scene {
     }
 }
 
-/// Each shard's leader and term, as a running server sees them.
-fn leaderships(world: &World, server: usize) -> Vec<(Option<usize>, u64)> {
+/// A shard's leader and term.
+type Leadership = (Option<usize>, u64);
+
+fn is_spared(leadership: &Leadership, victims: &[usize]) -> bool {
+    leadership.0.is_some_and(|leader| !victims.contains(&leader))
+}
+
+/// How many terms have begun in shards whose leaders were spared.
+fn elections(before: &[Leadership], after: &[Leadership], victims: &[usize]) -> u64 {
+    let spared = before.iter().zip(after).filter(|(old, _)| is_spared(old, victims));
+    spared.map(|(old, new)| new.1 - old.1).sum()
+}
+
+/// Each shard's, as a running server sees them.
+fn leaderships(world: &World, server: usize) -> Vec<Leadership> {
     let shards = world.servers[server].cluster().expect("it is running").status().shards;
     shards.into_iter().map(|it| (it.leader.map(|node| node.0.into()), it.term)).collect()
 }

@@ -22,6 +22,7 @@ mod dice;
 pub mod failover;
 mod faults;
 mod files;
+mod geography;
 mod harsh;
 mod operator;
 mod overload;

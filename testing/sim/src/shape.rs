@@ -11,6 +11,7 @@ use hawser_cluster::Timing;
 use hawser_relay::Layout;
 
 use crate::dice::{Dice, ms};
+use crate::geography::Geography;
 
 /// In place of production's 4,096, so that a stranger can found more groups than that in a cheap run.
 const SUBSCRIPTIONS: usize = 96;
@@ -77,6 +78,7 @@ pub(crate) struct Shape {
     /// Machines that the operator may add later.
     pub(crate) spares: usize,
     pub(crate) layout: Layout,
+    pub(crate) geography: Geography,
     pub(crate) gateways: usize,
     /// The most devices that a relay takes.
     pub(crate) connections: usize,
@@ -235,6 +237,7 @@ impl Shape {
             nodes,
             spares: 2,
             layout: Layout { regions, shards_per_region: dice.of([1, 1, 1, 2]) },
+            geography: Geography::default(),
             gateways: dice.of([1, 1, 2]),
             connections: 50_000,
             phones: match dice.one_in(25) {
@@ -266,12 +269,11 @@ impl Shape {
         NonZeroU8::MIN.saturating_add(self.nodes as u8 % 2 * 2)
     }
 
-    pub(crate) fn region(&self, index: usize) -> usize {
-        index % usize::from(self.layout.regions)
+    pub(crate) fn region(&self, server: usize) -> usize {
+        self.geography.region(server, self.layout.regions.into())
     }
-}
 
-/// The one-way time between two regions.
-pub(crate) fn distance(from: usize, to: usize) -> Duration {
-    ms([[1, 35, 40], [35, 1, 75], [40, 75, 1]][from][to])
+    pub(crate) fn phone_region(&self, phone: usize) -> usize {
+        phone % usize::from(self.layout.regions)
+    }
 }

@@ -190,6 +190,11 @@ impl Hardware {
         }
     }
 
+    /// Gives the links other lengths from now on. They keep their order.
+    pub fn set_delay(&mut self, delay: impl Fn(NodeId, NodeId) -> Duration + 'static) {
+        self.delay = Box::new(delay);
+    }
+
     /// The simulated time.
     pub fn now(&self) -> Instant {
         self.now

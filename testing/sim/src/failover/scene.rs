@@ -6,12 +6,15 @@ use std::time::Duration;
 use clap::ValueEnum;
 
 use crate::dice::{Dice, ms};
+use crate::geography::Geography;
 
 /// The longest wait for a processor on a busy machine, and on a slow one.
 pub(super) const BUSY: Duration = ms(30);
 pub(super) const SLOW: Duration = ms(300);
 /// A slow disk's sync.
 pub(super) const SYNC: Duration = ms(1000);
+/// A pause that must cause no outage.
+pub(super) const PAUSE: Duration = ms(400);
 
 /// What befalls the target.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -60,18 +63,46 @@ pub enum Condition {
     SlowDisks,
 }
 
+/// What else happens while the fault lasts, once its stall is over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Sequel {
+    /// A surviving leader fails in the same way, if a majority is then left.
+    Leader,
+    /// A surviving leader pauses for 0.4 s.
+    Pause,
+    /// Every surviving relay pauses for 0.4 s.
+    PauseOfAll,
+    /// Every round trip doubles, those of phones too.
+    LongerRoundTrips,
+}
+
 /// The parts of a [`Scene`] that are not to be drawn from its seed.
 #[derive(Debug, Clone, Copy, Default, clap::Args)]
 pub struct Choices {
     /// How many relays there are. Four cannot spare every region.
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
     pub nodes: Option<u16>,
+    /// Or how many each region has, as in 5,4,4.
+    #[arg(long, value_parser = triple, conflicts_with = "nodes")]
+    pub layout: Option<[u16; 3]>,
+    /// The round trips between regions 0 and 1, 0 and 2, and 1 and 2. The default is 70,80,150.
+    #[arg(long, value_parser = triple)]
+    pub rtt_ms: Option<[u16; 3]>,
+    /// That from a phone to its own region. The default is 20.
+    #[arg(long)]
+    pub client_rtt_ms: Option<u16>,
+    /// What else happens during the fault.
+    #[arg(long)]
+    pub then: Option<Sequel>,
     /// What befalls the target.
     #[arg(long)]
     pub failure: Option<Failure>,
     /// Which relays fail.
     #[arg(long)]
     pub target: Option<Target>,
+    /// Which region, if one fails.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..3))]
+    pub region: Option<u8>,
     /// What else is wrong.
     #[arg(long)]
     pub condition: Option<Condition>,
@@ -83,6 +114,11 @@ pub struct Choices {
     pub hot_rate: u64,
 }
 
+fn triple(text: &str) -> Result<[u16; 3], &'static str> {
+    let numbers: Option<Vec<u16>> = text.split(',').map(|it| it.parse().ok()).collect();
+    numbers.and_then(|it| it.try_into().ok()).ok_or("expected three numbers, as in 5,4,4")
+}
+
 impl Choices {
     /// Draws the rest.
     pub fn draw(self, seed: u64) -> Scene {
@@ -90,9 +126,17 @@ impl Choices {
             *dice.pick(T::value_variants()).expect("it has variants")
         }
         let dice = &mut Dice::new(!seed);
+        let (usual, laid_out) = (Geography::default(), self.layout.map(|it| it.iter().sum()));
         Scene {
             seed,
-            nodes: self.nodes.unwrap_or(dice.of([3, 5, 9, 11, 15])).into(),
+            nodes: self.nodes.or(laid_out).unwrap_or(dice.of([3, 5, 9, 11, 15])).into(),
+            geography: Geography {
+                sizes: self.layout,
+                rtt_ms: self.rtt_ms.unwrap_or(usual.rtt_ms),
+                client_rtt_ms: self.client_rtt_ms.unwrap_or(usual.client_rtt_ms),
+            },
+            sequel: self.then,
+            region: self.region,
             failure: self.failure.unwrap_or(any(dice)),
             target: self.target.unwrap_or(any(dice)),
             condition: self.condition.unwrap_or(any(dice)),
@@ -107,8 +151,11 @@ impl Choices {
 pub struct Scene {
     pub(super) seed: u64,
     pub(super) nodes: usize,
+    pub(super) geography: Geography,
+    pub(super) sequel: Option<Sequel>,
     pub(super) failure: Failure,
     pub(super) target: Target,
+    pub(super) region: Option<u8>,
     pub(super) condition: Condition,
     pub(super) rate: u64,
     pub(super) hot_rate: u64,
@@ -150,6 +197,7 @@ impl Scene {
 impl fmt::Display for Scene {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { seed, nodes, failure, target, condition, .. } = self;
-        write!(out, "seed {seed}, {failure:?} of a {target:?} among {nodes}, {condition:?}")
+        write!(out, "seed {seed}, {failure:?} of a {target:?} among {nodes}, {condition:?}")?;
+        self.sequel.map_or(Ok(()), |sequel| write!(out, ", then {sequel:?}"))
     }
 }

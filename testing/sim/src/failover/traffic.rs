@@ -22,6 +22,9 @@ const LONG_BYTES: usize = 5000;
 /// How long the last messages are waited for.
 const DRAIN_MS: u64 = 60_000;
 
+/// How long a message waited, whose it was, and when it was sent.
+pub(super) type Wait = (Duration, usize, u64);
+
 pub(super) struct Traffic {
     scene: Scene,
     /// Each phone has founded one, in its own region, and added the next two phones.
@@ -29,8 +32,7 @@ pub(super) struct Traffic {
     elapsed_ms: u64,
     /// When each unacknowledged message was sent.
     open: BTreeMap<(usize, GroupId, u64), u64>,
-    /// The longest wait, whose it was, and when it began.
-    longest: (Duration, usize, u64),
+    waits: Vec<Wait>,
     messages: u64,
     requests_before: u64,
 }
@@ -49,13 +51,13 @@ impl Traffic {
         }));
         pass(world, 3000);
         (0..phones).for_each(|phone| accept_requests(world, phone));
-        let (elapsed_ms, open, longest, messages, requests_before) = Default::default();
-        Self { scene, groups, elapsed_ms, open, longest, messages, requests_before }
+        let (elapsed_ms, open, waits, messages, requests_before) = Default::default();
+        Self { scene, groups, elapsed_ms, open, waits, messages, requests_before }
     }
 
     /// Forgets all earlier sends.
     pub(super) fn start_timing(&mut self, world: &World) {
-        (self.open, self.longest, self.messages) = Default::default();
+        (self.open, self.waits, self.messages) = Default::default();
         self.requests_before = world.requests_taken();
     }
 
@@ -78,14 +80,16 @@ impl Traffic {
         }
     }
 
-    /// Waits for the last records. Returns the longest wait, whose it was, and when it began.
-    pub(super) fn finish(&mut self, world: &mut World) -> (Duration, usize, u64) {
+    /// Waits for the last records. Returns every wait, the shortest first.
+    pub(super) fn finish(&mut self, world: &mut World) -> Vec<Wait> {
         let end_ms = self.elapsed_ms + DRAIN_MS;
         while !self.open.is_empty() && self.elapsed_ms < end_ms {
             self.step(world);
         }
         let lost = self.open.iter().map(|(key, at)| (ms(world.latest_ms() - at), key.0, *at));
-        lost.fold(self.longest, Ord::max)
+        self.waits.extend(lost);
+        self.waits.sort_unstable();
+        std::mem::take(&mut self.waits)
     }
 
     pub(super) fn requests_per_message(&self, world: &World) -> f64 {
@@ -107,7 +111,7 @@ impl Traffic {
                 if let Event::Group(group, GroupEvent::Saved { id, .. }) = event
                     && let Some(sent_ms) = self.open.remove(&(phone, group, id))
                 {
-                    self.longest = self.longest.max((ms(at_ms - sent_ms), phone, sent_ms));
+                    self.waits.push((ms(at_ms - sent_ms), phone, sent_ms));
                 }
             }
         }

@@ -10,7 +10,6 @@ use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 use super::servers::End;
 use super::{PhoneStep, ServerStep, Step, World};
 use crate::dice::ms;
-use crate::shape::distance;
 
 /// The device at one end of a link.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -47,7 +46,6 @@ impl World {
     }
 
     /// How many links have been dialled.
-    #[cfg(test)]
     pub(crate) fn dials(&self) -> u64 {
         self.links_made
     }
@@ -181,7 +179,9 @@ impl World {
     /// An attacker is as near to each server as anyone can be.
     fn one_way(&self, client: Client, server: usize) -> Duration {
         let Client::Phone(phone) = client else { return ms(1) };
-        ms(10) + distance(self.shape.region(phone), self.shape.region(server))
+        let (shape, geography) = (&self.shape, self.shape.geography);
+        ms(geography.client_rtt_ms.into()) / 2
+            + geography.distance(shape.phone_region(phone), shape.region(server))
     }
 
     fn links_where(&self, test: impl Fn(&Link) -> bool) -> Vec<u64> {

@@ -37,7 +37,7 @@ use crate::agenda::Agenda;
 use crate::check::Ledger;
 use crate::coverage::Coverage;
 use crate::dice::{DAWN_MS, Dice};
-use crate::shape::{Shape, distance};
+use crate::shape::Shape;
 use crate::violation::{Verdict, ensure};
 
 /// More steps than this at one instant mean that some core is spinning.
@@ -106,8 +106,7 @@ impl World {
     /// A world whose founding servers have just been started.
     pub(crate) fn new(shape: Shape, mut dice: Dice) -> Self {
         let regions = usize::from(shape.layout.regions);
-        let region = move |node: NodeId| usize::from(node.0) % regions;
-        let hardware = Hardware::new(dice.number(), move |a, b| distance(region(a), region(b)));
+        let hardware = Hardware::new(dice.number(), shape.geography.delays(regions));
         let authority = Authority::new(SigningKey::from_seed(&dice.seed()));
         let machines = 0..shape.nodes + shape.spares;
         let relay = |index| Relay {

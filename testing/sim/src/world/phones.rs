@@ -99,7 +99,7 @@ impl World {
     pub(crate) fn enrol(&mut self, invitation: Invitation) -> usize {
         let index = self.phones.len();
         let config = Config {
-            region: self.shape.region(index) as u32,
+            region: self.shape.phone_region(index) as u32,
             credit_bytes: self.shape.credit_bytes,
             reads_pages: true,
             prefetch_after_bytes: match crate::harsh::on("behind") {
