@@ -156,6 +156,7 @@ class Person:
             self.note(group, "wish", epoch=answers[0]["epoch"], **wish)
         elif answers_due and code not in answers_due:
             self.note(group, "wish", epoch=None, error=self.error, **wish)
+        return code
 
     def confirm(self, group):
         """Accepts a group that nobody known has vouched for."""

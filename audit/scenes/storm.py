@@ -31,8 +31,12 @@ def play(port, relays, draw):
         deeds |= {person: ["remove", target.name] for person, target in zip(removers, removed)}
         deeds |= {person: ["add", target.name] for person, target in zip(adders, outside)}
 
+        # If she leaves, her heir may be one of those who are to go, and is then rightly spared.
+        may_be_refused = removed + (removers if admin in [it.name for it in leavers] else [])
+        codes = {}
+
         def ask(person):
-            person.change(hall, *deeds[person], answers_due=[DONE, REFUSED] if person in removed else [DONE])
+            codes[person] = person.change(hall, *deeds[person], answers_due=[DONE, REFUSED] if person in may_be_refused else [DONE])
             person.send(hall)
 
         with ThreadPoolExecutor() as beside:
@@ -43,5 +47,9 @@ def play(port, relays, draw):
             time.sleep(draw.uniform(1, 4))
             relays.mend()
             storm.result()
-        inside, outside = inside[8:] + outside, inside[:8]
         port.settle(everyone)
+        spared = [target for person, target in zip(removers, removed) if codes[person] == REFUSED]
+        (heir,) = adders[0].must("policy", hall)[0]["admins"]
+        assert all(it.name == heir for it in spared), f"a removal was refused, though only {heir} is an admin"
+        gone = [it for it in inside[:8] if it not in spared]
+        inside, outside = inside[8:] + spared + outside, gone
