@@ -36,8 +36,6 @@ fn seed() {
     ];
     for (at, order) in orders.iter().enumerate() {
         let body = serde_json::to_string(order).unwrap();
-        let head = format!("POST /v1/order HTTP/1.1\r\nContent-Length: {}", body.len());
-        sow("orders", &format!("request-{at}"), format!("{head}\r\n\r\n{body}").as_bytes());
         sow("orders", &format!("body-{at}"), body.as_bytes());
     }
     sow("orders", "status", STATUS.as_bytes());

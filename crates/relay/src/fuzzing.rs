@@ -1,6 +1,5 @@
 //! The decoders around a gateway, and those that an operator reaches, for a fuzzer.
 
-use std::io::Read;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -13,7 +12,6 @@ use crate::config::Config;
 use crate::federation::Federation;
 use crate::node::datagram::Datagram;
 use crate::push::{EndpointPolicy, VapidKey, outcome};
-use crate::runtime::admin::http::Request;
 use crate::runtime::devices::{Site, upgrade, websocket};
 
 const LIMIT: usize = 300;
@@ -73,11 +71,8 @@ fn frames(data: &[u8], piece: usize) -> Vec<Vec<u8>> {
     frames
 }
 
-/// Reads the bytes as a request to the administrative port, and as an answer from it.
-pub fn administer(data: &[u8], trust: &Trust) {
-    let (request, (first, rest)) = (Request::read(&mut &*data).ok(), data.split_at(data.len() / 3));
-    assert_eq!(Request::read(&mut first.chain(rest)).ok(), request);
-    let body = request.as_ref().map_or(data, |request| &request.body);
+/// Reads the bytes as an order to the administrative port, and as an answer from it.
+pub fn administer(body: &[u8], trust: &Trust) {
     if let Ok(order) = serde_json::from_slice::<Order>(body) {
         let json = |order: &Order| serde_json::to_vec(order).expect("it is plain data");
         assert_eq!(

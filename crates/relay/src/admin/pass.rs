@@ -12,21 +12,25 @@ use crate::federation::Federation;
 
 /// A pass begins with this byte, as neither HTTP nor TLS does. Then come a length and the certificate.
 pub(crate) const FIRST_BYTE: u8 = 1;
+pub(crate) const HEAD_BYTES: usize = 3;
 pub(crate) const MOST_BYTES: usize = 2048;
 
 pub(super) fn encode(certificate: &[u8]) -> Vec<u8> {
     [&[FIRST_BYTE], &(certificate.len() as u16).to_be_bytes()[..], certificate].concat()
 }
 
+/// How much follows the head of a pass.
+pub(crate) fn certificate_len([first, length @ ..]: [u8; HEAD_BYTES]) -> io::Result<usize> {
+    let length = usize::from(u16::from_be_bytes(length));
+    let is_sound = first == FIRST_BYTE && HEAD_BYTES + length <= MOST_BYTES;
+    is_sound.then_some(length).ok_or(io::ErrorKind::InvalidData.into())
+}
+
 /// Takes a pass from a stream, and gives its generation if it is an operator's.
 pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Result<Option<u64>> {
-    let mut head = [0; 3];
+    let mut head = [0; HEAD_BYTES];
     stream.read_exact(&mut head)?;
-    let length = usize::from(u16::from_be_bytes([head[1], head[2]]));
-    if head[0] != FIRST_BYTE || head.len() + length > MOST_BYTES {
-        return Err(io::ErrorKind::InvalidData.into());
-    }
-    let mut certificate = vec![0; length];
+    let mut certificate = vec![0; certificate_len(head)?];
     stream.read_exact(&mut certificate)?;
     let chain = [CertificateDer::from(certificate)];
     Ok(credentials::operator_generation(federation, &chain))

@@ -208,8 +208,9 @@ impl Relay {
         let (name, gateways) = (&config.file.name, config.gateways());
         tracing::info!(name, devices = %listen.devices, admin = %listen.admin, gateways, "started");
         let port = admin::Port::new(config, certificate.clone(), &push_key);
-        threads.spawn("admin", move |shared| {
-            port.serve(admin, shared);
+        let (runtime, shared) = (admin::runtime()?, threads.shared.clone());
+        threads.spawn("admin", move |_| {
+            port.serve(admin, &runtime, &shared);
             Ok(())
         })?;
         Ok(Self { threads, certificate, restart_marker })

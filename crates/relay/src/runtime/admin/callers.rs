@@ -1,4 +1,4 @@
-//! Places for the callers of the administrative port, each of whom has a thread.
+//! Places for the callers of the administrative port, each of whom has a task.
 //!
 //! When none is free, a caller that has not finished its request makes way: one from the address that
 //! has most, one that has said nothing if there is one, and the oldest. So silent connections lock
@@ -22,8 +22,8 @@ const FEW: usize = 4;
 /// The places for callers with a pass.
 const RESERVED: usize = 16;
 
-#[derive(Default)]
-pub(super) struct Callers(Mutex<State>);
+#[derive(Clone, Default)]
+pub(super) struct Callers(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
@@ -43,13 +43,13 @@ struct Unfinished {
 }
 
 /// One caller's place, until it is dropped.
-pub(super) struct Caller<'a> {
-    callers: &'a Callers,
+pub(super) struct Caller {
+    callers: Callers,
     serial: u64,
 }
 
 impl Callers {
-    pub(super) fn enter(&self, socket: &Arc<TcpStream>, address: IpAddr) -> Option<Caller<'_>> {
+    pub(super) fn enter(&self, socket: &Arc<TcpStream>, address: IpAddr) -> Option<Caller> {
         let (mut state, is_local) = (self.lock(), address.to_canonical().is_loopback());
         let room = if is_local { CALLERS } else { CALLERS / 2 };
         let address = if is_local { address.to_canonical() } else { subscriber(address) };
@@ -76,14 +76,14 @@ impl Callers {
         let (serial, socket) = (state.serial, socket.clone());
         state.addresses.insert(serial, address);
         state.unfinished.insert(serial, Unfinished { socket, address, has_spoken: false });
-        Some(Caller { callers: self, serial })
+        Some(Caller { callers: self.clone(), serial })
     }
 
-    pub(super) fn enter_with_pass(&self) -> Option<Caller<'_>> {
+    pub(super) fn enter_with_pass(&self) -> Option<Caller> {
         let mut state = self.lock();
         state.serial += 1;
         let serial = state.serial;
-        state.reserve(serial).then(|| Caller { callers: self, serial })
+        state.reserve(serial).then(|| Caller { callers: self.clone(), serial })
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -104,7 +104,7 @@ impl State {
     }
 }
 
-impl Caller<'_> {
+impl Caller {
     pub(super) fn note_pass(&self) {
         self.callers.lock().reserve(self.serial);
     }
@@ -118,7 +118,7 @@ impl Caller<'_> {
     }
 }
 
-impl Drop for Caller<'_> {
+impl Drop for Caller {
     fn drop(&mut self) {
         let mut state = self.callers.lock();
         state.unfinished.remove(&self.serial);
@@ -153,7 +153,7 @@ mod tests {
                     operator = Some(call(operators_address, true));
                 }
                 silent.push(call(flood, flood_speaks));
-                // The thread of one that has been shut down ends.
+                // The task of one that has been shut down ends.
                 silent.retain(|(_, far, _)| is_open(far));
                 assert!(silent.len() <= CALLERS / 2);
             }

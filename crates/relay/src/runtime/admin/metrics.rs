@@ -1,6 +1,8 @@
 //! `/metrics`, in Prometheus's text format. A name that ends in `_total` is a counter's.
 
 use hawser_archive::{DiskSpace, SpaceLevel};
+use prometheus::TextEncoder;
+use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
 use super::report::Report;
 use crate::admin::{NodeState, NodeStatus, ShardStatus};
@@ -196,29 +198,26 @@ fn shards(report: &Report, test: impl Fn(&ShardStatus) -> bool) -> u64 {
 }
 
 pub(super) fn render(report: &Report) -> String {
-    let mut text = String::new();
-    let mut put = |name: &str, help: &str, samples: &[(String, u64)]| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        text += &format!("# HELP hawser_{name} {help}\n# TYPE hawser_{name} {kind}\n");
-        text.extend(
-            samples.iter().map(|(labels, value)| format!("hawser_{name}{labels} {value}\n")),
-        );
-    };
+    let mut families = Vec::new();
+    let mut put =
+        |name, help, samples: Vec<(Label, u64)>| families.push(scalars(name, help, samples));
+    let label = |name, value: &dyn ToString| Some((name, value.to_string()));
+    put("build_info", "Always 1.", vec![(label("version", &report.status.version), 1)]);
     for (name, help, value) in NODE {
-        put(name, help, &[(String::new(), value(report))]);
+        put(name, help, vec![(None, value(report))]);
     }
     for (name, help, value) in GATEWAYS {
-        put(name, help, &[(String::new(), report.gateways.iter().map(value).sum())]);
+        put(name, help, vec![(None, report.gateways.iter().map(value).sum())]);
     }
     let by_class = |value: fn(&Figures, usize) -> u64| {
-        Class::ALL.map(|class| {
+        Vec::from(Class::ALL.map(|class| {
             let total = report.gateways.iter().map(|it| value(it, class as usize)).sum();
-            (format!("{{class=\"{}\"}}", class.name()), total)
-        })
+            (label("class", &class.name()), total)
+        }))
     };
-    put("socket_writes_total", "Writes to devices.", &by_class(|it, class| it.writes[class]));
+    put("socket_writes_total", "Writes to devices.", by_class(|it, class| it.writes[class]));
     let bytes = by_class(|it, class| it.written_bytes[class]);
-    put("sent_bytes_total", "Bytes written to devices, before TLS.", &bytes);
+    put("sent_bytes_total", "Bytes written to devices, before TLS.", bytes);
     let mut refusals = Vec::from_iter(report.node.refusals.iter());
     for gateway in &report.gateways {
         refusals
@@ -226,39 +225,78 @@ pub(super) fn render(report: &Report) -> String {
             .zip(gateway.gateway.refusals.iter())
             .for_each(|(all, one)| all.1 += one.1);
     }
-    let labelled =
-        refusals.iter().map(|(reason, count)| (format!("{{reason=\"{reason}\"}}"), *count));
-    put("refusals_total", "Requests told to come back later.", &Vec::from_iter(labelled));
+    let labelled = refusals.iter().map(|(reason, count)| (label("reason", reason), *count));
+    put("refusals_total", "Requests told to come back later.", labelled.collect());
     let node = &report.node;
     let lags =
         [("consensus", node.consensus.lag), ("node", node.lag), ("gateway", node.gateway_lag)]
-            .map(|(thread, lag)| (format!("{{thread=\"{thread}\"}}"), lag.as_millis() as u64));
+            .map(|(thread, lag)| (label("thread", &thread), lag.as_millis() as u64));
     let help = "The longest that work has waited for each thread in the last five to ten seconds.";
-    put("thread_lag_milliseconds", help, &lags);
+    put("thread_lag_milliseconds", help, lags.into());
     for (name, help, value) in SHARDS {
-        let sample = |it: &ShardStatus| (format!("{{shard=\"{}\"}}", it.shard), value(it));
-        put(name, help, &report.status.shards.iter().map(sample).collect::<Vec<_>>());
+        let sample = |it: &ShardStatus| (label("shard", &it.shard), value(it));
+        put(name, help, report.status.shards.iter().map(sample).collect());
     }
-    text + &stages(report)
+    let (help, stages) = ("How long messages spend in each stage.", Stage::ALL);
+    let stages = stages.into_iter().map(|stage| histogram(report, stage)).collect();
+    families.push(family("stage_seconds", help, MetricType::HISTOGRAM, stages));
+    // The encoder refuses a family that has no sample.
+    families.retain(|family| !family.get_metric().is_empty());
+    TextEncoder::new().encode_to_string(&families).expect("each family has a name and a sample")
 }
 
-fn stages(report: &Report) -> String {
-    let name = "hawser_stage_seconds";
-    let mut text =
-        format!("# HELP {name} How long messages spend in each stage.\n# TYPE {name} histogram\n");
-    for stage in Stage::ALL {
-        let threads =
-            report.gateways.iter().map(|it| &it.latencies).chain([&report.node.latencies]);
-        let (histograms, label) =
-            (threads.map(|it| it.of(stage)), format!("stage=\"{}\"", stage.name()));
-        let bounds = BOUNDS_US.iter().map(|us| (*us as f64 / 1e6).to_string());
-        let mut count = 0;
-        for (bucket, bound) in bounds.chain(["+Inf".into()]).enumerate() {
-            count += histograms.clone().map(|it| it.counts[bucket]).sum::<u64>();
-            text += &format!("{name}_bucket{{{label},le=\"{bound}\"}} {count}\n");
-        }
-        let sum_s: f64 = histograms.map(|it| it.sum.as_secs_f64()).sum();
-        text += &format!("{name}_sum{{{label}}} {sum_s}\n{name}_count{{{label}}} {count}\n");
-    }
-    text
+/// A sample's one label, if it has any, as a name and a value.
+type Label = Option<(&'static str, String)>;
+
+fn scalars(name: &str, help: &str, samples: Vec<(Label, u64)>) -> MetricFamily {
+    let kind = if name.ends_with("_total") { MetricType::COUNTER } else { MetricType::GAUGE };
+    let samples = samples.into_iter().map(|(label, value)| {
+        let (mut counter, mut gauge) = (proto::Counter::default(), proto::Gauge::default());
+        counter.set_value(value as f64);
+        gauge.set_value(value as f64);
+        // The encoder reads the one that suits the family's kind.
+        let mut sample = labelled(label);
+        sample.set_counter(counter);
+        sample.set_gauge(gauge);
+        sample
+    });
+    family(name, help, kind, samples.collect())
+}
+
+fn histogram(report: &Report, stage: Stage) -> proto::Metric {
+    let threads = report.gateways.iter().map(|it| &it.latencies).chain([&report.node.latencies]);
+    let threads = Vec::from_iter(threads.map(|it| it.of(stage)));
+    let count_of = |buckets: usize| threads.iter().flat_map(|it| &it.counts[..buckets]).sum();
+    let buckets = BOUNDS_US.iter().enumerate().map(|(place, bound_us)| {
+        let mut bucket = proto::Bucket::default();
+        bucket.set_upper_bound(*bound_us as f64 / 1e6);
+        bucket.set_cumulative_count(count_of(place + 1));
+        bucket
+    });
+    let mut histogram = proto::Histogram::default();
+    histogram.set_bucket(buckets.collect());
+    histogram.set_sample_count(count_of(BOUNDS_US.len() + 1));
+    histogram.set_sample_sum(threads.iter().map(|it| it.sum.as_secs_f64()).sum());
+    let mut sample = labelled(Some(("stage", stage.name().into())));
+    sample.set_histogram(histogram);
+    sample
+}
+
+fn labelled(label: Label) -> proto::Metric {
+    let pairs = label.into_iter().map(|(name, value)| {
+        let mut pair = LabelPair::default();
+        pair.set_name(name.into());
+        pair.set_value(value);
+        pair
+    });
+    proto::Metric::from_label(pairs.collect())
+}
+
+fn family(name: &str, help: &str, kind: MetricType, samples: Vec<proto::Metric>) -> MetricFamily {
+    let mut family = MetricFamily::default();
+    family.set_name(format!("hawser_{name}"));
+    family.set_help(help.into());
+    family.set_field_type(kind);
+    family.set_metric(samples);
+    family
 }

@@ -10,21 +10,25 @@
 //! if either is stuck. Nor is it if a gateway's is, or the history's.
 
 mod callers;
-pub(crate) mod http;
+mod http;
 mod metrics;
 mod orders;
 mod report;
 mod revoked_operators;
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::thread;
+use std::time::Duration;
 
-use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use tokio::io::AsyncReadExt;
+use tokio::runtime::Runtime;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::TlsAcceptor;
 
 use self::callers::{Caller, Callers};
-use self::http::{Hurried, Request, Response};
+use self::http::{Request, Response};
 use self::report::Report;
 pub(super) use self::report::nodes;
 use self::revoked_operators::RevokedOperators;
@@ -37,6 +41,8 @@ use crate::credentials;
 
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
+/// How long a caller keeps its place at most, if it does not take its answer.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
 enum Rank {
@@ -49,7 +55,7 @@ enum Rank {
 pub(super) struct Port {
     config: Config,
     certificate: Arc<Certificate>,
-    tls: Arc<ServerConfig>,
+    tls: TlsAcceptor,
     push_key: Option<String>,
     revoked: RevokedOperators,
 }
@@ -58,37 +64,36 @@ impl Port {
     pub(super) fn new(config: Config, certificate: Arc<Certificate>, push_key: &[u8]) -> Self {
         let push_key = (!push_key.is_empty()).then(|| hex::encode(push_key));
         let revoked = RevokedOperators::load(&config);
-        Self { revoked, config, tls: certificate.for_operators(), certificate, push_key }
+        Self { revoked, config, tls: certificate.for_operators().into(), certificate, push_key }
     }
 
-    /// Answers each caller on a thread of its own, until the relay stops.
-    pub(super) fn serve(&self, mut listener: Listener, shared: &Shared) {
-        let callers = &Callers::default();
-        thread::scope(|scope| {
-            while !shared.is_stopped() {
-                let Some(socket) = listener.accept().map(Arc::new) else { continue };
-                let Ok(peer) = socket.peer_addr() else { continue };
-                let reserved =
-                    self.shows_pass(&socket).then(|| callers.enter_with_pass()).flatten();
-                let Some(caller) = reserved.or_else(|| callers.enter(&socket, peer.ip())) else {
-                    continue;
-                };
-                let attend = move || {
-                    if let Err(error) = self.attend(&socket, &caller, shared) {
-                        tracing::debug!(%error, "an administrative request failed");
-                    }
-                };
-                // If there is no thread for it, the caller is hung up on.
-                drop(thread::Builder::new().name("admin".into()).spawn_scoped(scope, attend));
-            }
-        });
+    /// Answers each caller in a task of its own, until the relay stops.
+    pub(super) fn serve(self, mut listener: Listener, runtime: &Runtime, shared: &Arc<Shared>) {
+        let (port, callers, mut calls) = (Arc::new(self), Callers::default(), JoinSet::new());
+        while !shared.is_stopped() {
+            while calls.try_join_next().is_some() {}
+            let Some(socket) = listener.accept().map(Arc::new) else { continue };
+            let Ok(peer) = socket.peer_addr() else { continue };
+            let reserved = port.shows_pass(&socket).then(|| callers.enter_with_pass()).flatten();
+            let Some(caller) = reserved.or_else(|| callers.enter(&socket, peer.ip())) else {
+                continue;
+            };
+            let (port, shared) = (port.clone(), shared.clone());
+            let call = async move {
+                let outcome = timeout(CALL_TIMEOUT, port.attend(&socket, &caller, &shared)).await;
+                if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
+                    tracing::debug!(%error, "an administrative request failed");
+                }
+            };
+            calls.spawn_on(call, runtime.handle());
+        }
+        runtime.block_on(calls.join_all());
     }
 
     /// Whether the operator's pass has arrived already, as it has after any wait to be accepted.
     fn shows_pass(&self, socket: &TcpStream) -> bool {
         let mut bytes = [0; pass::MOST_BYTES];
         let peeked = socket.set_nonblocking(true).and_then(|()| socket.peek(&mut bytes));
-        let peeked = socket.set_nonblocking(false).and(peeked);
         peeked.and_then(|len| self.read_pass(&mut &bytes[..len])).unwrap_or(false)
     }
 
@@ -97,43 +102,55 @@ impl Port {
         Ok(pass::read(stream, &self.config.federation)? >= Some(self.revoked.learn(0)))
     }
 
-    fn attend(&self, socket: &TcpStream, caller: &Caller<'_>, shared: &Shared) -> io::Result<()> {
-        let (local, mut socket) = (is_local(socket), Hurried::new(socket)?);
-        let open = local || self.config.file.listen.open_metrics;
+    async fn attend(
+        self: &Arc<Self>,
+        socket: &TcpStream,
+        caller: &Caller,
+        shared: &Arc<Shared>,
+    ) -> io::Result<()> {
+        let deadline = Instant::now() + http::REQUEST_TIMEOUT;
+        let open = is_local(socket) || self.config.file.listen.open_metrics;
         let rank = if open { Rank::Monitor } else { Rank::Stranger };
-        let mut first = socket.peek()?;
-        caller.note_first_byte();
-        if first == pass::FIRST_BYTE {
-            if self.read_pass(&mut socket)? {
-                caller.note_pass();
-            }
-            first = socket.peek()?;
+        let answer = |rank, request| {
+            caller.note_whole_request();
+            let (port, shared) = (self.clone(), shared.clone());
+            let stuck = || Response::text(503, "the node is not responding");
+            let answer = move || port.answer(&request, rank, &shared).unwrap_or_else(stuck);
+            async { Ok(spawn_blocking(answer).await?) }
+        };
+        socket.set_nodelay(true)?;
+        socket.set_nonblocking(true)?;
+        let mut socket = tokio::net::TcpStream::from_std(socket.try_clone()?)?;
+        if timeout_at(deadline, self.skip_pass(&mut socket, caller)).await?? != HANDSHAKE {
+            return http::converse(socket, deadline, |request| answer(rank, request)).await;
         }
-        if first != HANDSHAKE {
-            return self.converse(&mut socket, caller, rank, shared);
-        }
-        let mut tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
-        tls.complete_io(&mut socket)?;
-        let chain = tls.peer_certificates().unwrap_or_default();
+        let stream = timeout_at(deadline, self.tls.accept(socket)).await??;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let generation = credentials::operator_generation(&self.config.federation, chain);
-        let mut stream = StreamOwned::new(tls, socket);
         let rank = generation.map_or(rank, Rank::Operator);
-        self.converse(&mut stream, caller, rank, shared)?;
-        stream.conn.send_close_notify();
-        stream.flush()
+        http::converse(stream, deadline, |request| answer(rank, request)).await
     }
 
-    fn converse(
+    /// Takes the caller's pass, if it shows one, and peeks at the byte that comes next.
+    async fn skip_pass(
         &self,
-        stream: &mut (impl Read + Write),
-        caller: &Caller<'_>,
-        rank: Rank,
-        shared: &Shared,
-    ) -> io::Result<()> {
-        let request = Request::read(stream)?;
-        caller.note_whole_request();
-        let stuck = || Response::text(503, "the node is not responding");
-        self.answer(&request, rank, shared).unwrap_or_else(stuck).write(stream)
+        socket: &mut tokio::net::TcpStream,
+        caller: &Caller,
+    ) -> io::Result<u8> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        caller.note_first_byte();
+        if first == [pass::FIRST_BYTE] {
+            let mut head = [0; pass::HEAD_BYTES];
+            socket.read_exact(&mut head).await?;
+            let mut certificate = vec![0; pass::certificate_len(head)?];
+            socket.read_exact(&mut certificate).await?;
+            if self.read_pass(&mut Read::chain(&head[..], &certificate[..]))? {
+                caller.note_pass();
+            }
+            socket.peek(&mut first).await?;
+        }
+        Ok(first[0])
     }
 
     fn answer(&self, request: &Request, rank: Rank, shared: &Shared) -> Option<Response> {
@@ -175,6 +192,12 @@ impl Port {
             _ => Response::text(404, "try /healthz, /readyz, /status or /metrics"),
         })
     }
+}
+
+/// Where callers are attended, while the port's own thread waits for the next.
+pub(super) fn runtime() -> io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("admin").enable_all().build()
 }
 
 fn is_local(socket: &TcpStream) -> bool {
