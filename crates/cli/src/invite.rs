@@ -15,6 +15,7 @@ use crate::admin::{self, Invitee, invitation_id};
 use crate::output::say;
 
 const WEEK: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+const TERM: &str = "730days";
 
 /// Invite a new person, as the federation's authority
 ///
@@ -56,7 +57,7 @@ pub(crate) struct Wanted {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     expires_in: Option<Duration>,
     /// The device expires if it is unused for too long. It renews for this time whenever it connects with less than half left
-    #[arg(long, value_name = "TIME", default_value = "730days", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = TERM, value_parser = humantime::parse_duration)]
     valid_for: Duration,
 }
 
@@ -88,20 +89,31 @@ impl Wanted {
     }
 }
 
-/// An invitation as it is passed on: bare, or as a link to the app and its passcode, on a terminal
-/// under a QR code. With the text goes its form in JSON.
-pub(crate) fn present(invitation: &Invitation, app: Option<&str>) -> (Value, String) {
+/// A new person, on the default terms.
+pub(crate) fn usual(name: &str) -> Invitee<'_> {
+    let valid_for = humantime::parse_duration(TERM).expect("it is a duration");
+    Invitee { name, is_another_device: false, is_recovery: false, expires_in: WEEK, valid_for }
+}
+
+/// An invitation as it is passed on: bare, or as a link to the app and its passcode. With the text
+/// goes its form in JSON.
+pub(crate) fn lay_out(invitation: &Invitation, app: Option<&str>) -> (Value, String) {
     let code = invitation.to_code();
     let Some(app) = app else { return (json!({ "code": code }), code) };
     let (locked, passcode) = invitation.lock();
     // A browser sends no server what follows the `#`.
     let link = format!("{app}#{}", locked.to_code());
     let text = format!("{link}\nPasscode: {passcode}");
-    let object = json!({ "code": code, "link": link, "passcode": passcode });
-    if !stdout().is_terminal() {
+    (json!({ "code": code, "link": link, "passcode": passcode }), text)
+}
+
+/// The same, and on a terminal a link is under its QR code.
+pub(crate) fn present(invitation: &Invitation, app: Option<&str>) -> (Value, String) {
+    let (object, text) = lay_out(invitation, app);
+    let Some(link) = object["link"].as_str().filter(|_| stdout().is_terminal()) else {
         return (object, text);
-    }
-    let text = match QrCode::with_error_correction_level(&link, EcLevel::L) {
+    };
+    let text = match QrCode::with_error_correction_level(link, EcLevel::L) {
         Ok(qr) => format!("{}\n{text}", on_white(&qr.render::<Dense1x2>().build())),
         Err(_) => format!("This federation's invitations are too long for a QR code.\n{text}"),
     };

@@ -17,6 +17,7 @@ mod member;
 mod output;
 mod relay;
 mod size;
+mod start;
 
 use std::ffi::OsString;
 
@@ -48,6 +49,7 @@ enum Command {
     #[command(flatten)]
     Member(member::Command),
     Admin(admin::Args),
+    Start(start::Args),
     Init(init::Args),
     Invite(invite::Args),
     Relay(relay::Args),
@@ -117,6 +119,7 @@ fn run(command: Command, options: member::Options) -> Result<()> {
             let is_given = arguments().any(|it| it.as_encoded_bytes().starts_with(b"--timeout"));
             admin::run(args, options.json, options.timeout.filter(|_| is_given))
         }
+        Command::Start(args) => start::run(args, options.json),
         Command::Init(args) => init::run(args, options.json),
         Command::Invite(args) => invite::run(args, options.json),
         Command::Relay(args) => relay::run(args, options.json),

@@ -50,13 +50,21 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         let text = format!("{node} can start with {}.", args.config.display());
         return say(json, serde_json::json!({ "node": node, "warnings": warnings }), text);
     }
+    run_until_stopped(&config, || Ok(()))
+}
+
+/// Runs a relay, and once it has started runs `beside` too, whose failure stops it.
+pub(crate) fn run_until_stopped(
+    config: &Config,
+    beside: impl FnOnce() -> Result<()> + Send + 'static,
+) -> Result<()> {
     // Once an upgrade has replaced the file, the kernel no longer gives this path.
     let program = std::env::current_exe()?;
     logging::start(&config.file.log)?;
-    let outcome = serve(&config);
+    let outcome = serve(config, beside);
     let error = outcome.as_ref().err().and_then(|error| error.downcast_ref());
     if error.is_some_and(divergence::has_diverged) {
-        return start_afresh(&program, &config);
+        return start_afresh(&program, config);
     }
     logging::finish(outcome.is_err().into());
     outcome
@@ -73,7 +81,7 @@ fn start_afresh(program: &Path, config: &Config) -> Result<()> {
     Err(error).context("cannot start the relay again")
 }
 
-fn serve(config: &Config) -> Result<()> {
+fn serve(config: &Config, beside: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let _resets = resets::start().inspect_err(|error| {
@@ -99,9 +107,16 @@ fn serve(config: &Config) -> Result<()> {
             }
         }
     });
+    let (remote, (failed, failure)) = (relay.remote(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        if let Err(error) = beside() {
+            drop(failed.send(error));
+            remote.stop();
+        }
+    });
     relay.wait()?;
     tracing::info!("stopped");
-    Ok(())
+    failure.try_recv().map_or(Ok(()), Err)
 }
 
 /// Waits rather than exit, which would only be a crash loop. `None` if told to stop meanwhile.

@@ -119,6 +119,15 @@ impl Accounts {
         }
     }
 
+    /// The same for somebody who may have been invited before. `None` if they have used that.
+    pub(crate) fn invite_unless_enrolled(&self, invitee: &Invitee) -> Result<Option<Invitation>> {
+        let known = self.find(&AccountQuery::Handle(handle::normalize(invitee.name)))?;
+        if known.as_ref().is_some_and(|account| !account.devices.is_empty()) {
+            return Ok(None);
+        }
+        self.invite(&Invitee { is_another_device: known.is_some(), ..*invitee }).map(Some)
+    }
+
     pub(super) fn people(&self) -> Result<()> {
         let after = |last: &AccountReport| AccountQuery::After(Some(last.handle.clone()));
         self.each(AccountQuery::After(None), after, |it| self.console.say(shape(it), summary(it)))

@@ -13,8 +13,18 @@ use super::nodes::describe_delay;
 use super::{call_off, rollback, warnings};
 use crate::exit::Stop;
 
-const HEADINGS: [&str; 9] =
-    ["NODE", "ID", "REGION", "STANDING", "LEADS", "LAG", "DEVICES", "CERTIFICATE", "STATE"];
+const HEADINGS: [&str; 10] = [
+    "NODE",
+    "ID",
+    "REGION",
+    "STANDING",
+    "LEADS",
+    "LAG",
+    "DEVICES",
+    "CERTIFICATE",
+    "VERSION",
+    "STATE",
+];
 
 /// How long to wait for a verdict on history that is newer than the question, and between looks.
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -175,7 +185,7 @@ fn confirm(mut view: Status, asked: Instant, look: impl Fn() -> Option<Status>) 
     view
 }
 
-fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 9] {
+fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 10] {
     let figure = |of: &dyn Fn(&Status) -> String| own.map_or("-".into(), of);
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let state = match (own, node.live) {
@@ -195,13 +205,14 @@ fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 9] {
         figure(&|own| own.shards.iter().map(|shard| shard.lag).sum::<u64>().to_string()),
         figure(&|own| own.connections.to_string()),
         figure(&|own| format!("{} days", own.certificate_expires_s.saturating_sub(now_s) / 86_400)),
+        figure(&|own| own.version.clone()),
         state.into(),
     ]
 }
 
-fn table(rows: &[[String; 9]]) -> String {
+fn table(rows: &[[String; 10]]) -> String {
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let line = |row: &[String; 9]| {
+    let line = |row: &[String; 10]| {
         let cells = row.iter().enumerate().map(|(at, cell)| format!("{cell:0$}  ", width(at)));
         cells.collect::<String>().trim_end().to_owned() + "\n"
     };
