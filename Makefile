@@ -1,4 +1,4 @@
-.PHONY: demo web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises bugs
+.PHONY: demo dist web bindings test-bindings bench-bot test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises bugs
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -9,13 +9,20 @@ BROWSER_TESTS := scripts/setup browser && cd web && npm run -s lint && HAWSER=$(
 
 ## demo: three relays and a few dockworkers, left running for you to join (ONCE=1 exits instead)
 demo: setup
-	cargo build --locked -p hawser-cli
-	@[ -n "$(ONCE)" ] || scripts/build-web || echo "The demo goes on without the web app."
+	@[ -n "$(ONCE)" ] || scripts/build-web web-demo || echo "The demo goes on without the web app." & \
+		cargo build --locked -p hawser-cli; built=$$?; wait; exit $$built
 	@ONCE=$(ONCE) exec scripts/demo $(HAWSER) web/dist
 
 ## web: the web app, into web/dist
 web: setup
 	scripts/build-web
+
+## dist: a Debian package, a plain archive and the Python wheel, into target/dist (BIN=DIR packs what is built there)
+dist: web
+	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-ffi)
+	scripts/build-dist $(or $(BIN),$(TARGET)/release)/hawser $(TARGET)/dist
+	scripts/build-bindings $(or $(BIN),$(TARGET)/release)
+	scripts/build-wheel $(or $(BIN),$(TARGET)/release) $(TARGET)/dist
 
 ## bindings: the client library for Kotlin and Python, into target/release/bindings
 bindings: setup
