@@ -20,7 +20,7 @@ mod send;
 mod turns;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hawser_mls::Write;
 use hawser_protocol::wire::{Follow, Reason};
@@ -39,6 +39,7 @@ use changes::intents::{Grounds, Intents};
 use changes::name::Name;
 pub(crate) use changes::name::founding_texts;
 use changes::pending_commits::PendingCommits;
+use changes::pending_removals::PendingRemovals;
 use checks::senders::Senders;
 use log::breaker::Breaker;
 use log::feed::Feed;
@@ -89,13 +90,7 @@ pub(crate) struct Group {
     join_sent: bool,
     /// Whether the people who are being added are to be looked up again, on a new connection.
     looks_again: bool,
-    /// Devices that the log says are to be removed.
-    departing: BTreeSet<DeviceId>,
-    /// Whether they have outlasted a commit. The relay may then not count them, as when an earlier
-    /// release took an old Removal for a departure, and the device waits for a commit that nobody is going to make.
-    doubts_departure: bool,
-    /// Whether a member is among the devices whose revocation this one has asked for.
-    revoking: bool,
+    removals: PendingRemovals,
     /// From a break in the log until the tree that follows it is believed.
     unverified_rejoin: Option<Box<Known>>,
     /// From being added until the nodes have attested the adder, or else every member.
@@ -156,7 +151,7 @@ impl Group {
     }
 
     fn is_leaving(&self, me: DeviceId) -> bool {
-        self.departing.contains(&me) || self.intents.has_leave()
+        self.removals.is_departing(me) || self.intents.has_leave()
     }
 
     /// Has a blank take the place of a queued message.
@@ -189,7 +184,7 @@ impl Group {
         let is_in_vain = match intent {
             Intent::Leave => false,
             // A removal goes ahead of a leave that is still queued.
-            Intent::Remove(_) | Intent::RemovePeople(_) => self.departing.contains(&cx.device.id),
+            Intent::Remove(_) | Intent::RemovePeople(_) => self.removals.is_departing(cx.device.id),
             _ => self.is_leaving(cx.device.id),
         };
         if is_in_vain {
@@ -278,8 +273,7 @@ impl Group {
             self.ousted.get_or_insert_with(|| checks::ousted::Ousted::begin(cx));
         }
         self.fail_held(cx);
-        let is_other = |device: &DeviceId| *device != cx.device.id && self.has_member(*device);
-        self.revoking = cx.device.revoking.iter().any(is_other);
+        self.removals.review_revocations(self.membership.roster(), cx);
         if self.is_paused() {
             self.pause(cx);
         } else if cx.device.connected {
@@ -350,7 +344,7 @@ impl Group {
         };
         let grounds = Grounds {
             roster: &roster,
-            departing: &self.departing,
+            removals: &self.removals,
             first_pending_message: self.outbox.first_in_order(),
             keyed_epoch: roster.epoch() + u64::from(!self.pending_commits.is_empty()),
             is_held: true,
@@ -367,7 +361,7 @@ impl Group {
         let Membership::Member(member) = &self.membership else { return };
         let grounds = Grounds {
             roster: &member.roster,
-            departing: &self.departing,
+            removals: &self.removals,
             first_pending_message: self.outbox.first_in_order(),
             keyed_epoch: member.roster.epoch() + u64::from(!self.pending_commits.is_empty()),
             is_held: self.awaits_revocation() || self.awaits_attestation(),
@@ -528,10 +522,6 @@ impl Group {
     }
 
     fn roster(&self) -> Option<&Roster> {
-        match &self.membership {
-            Membership::Member(member) => Some(&member.roster),
-            Membership::Watching { roster, .. } => Some(roster),
-            Membership::Invited | Membership::Lost { .. } | Membership::Removed => None,
-        }
+        self.membership.roster()
     }
 }

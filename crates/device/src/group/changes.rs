@@ -8,5 +8,6 @@ pub(super) mod intents;
 pub(super) mod name;
 pub(super) mod newcomers;
 pub(super) mod pending_commits;
+pub(super) mod pending_removals;
 pub(super) mod targets;
 pub(super) mod upgrade;

@@ -261,7 +261,7 @@ impl Group {
             cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
         }
         // In a log that has been rolled back, this is how a leave is made.
-        if !self.departing.contains(&cx.device.id) && !self.feed.is_refused() {
+        if !self.removals.is_departing(cx.device.id) && !self.feed.is_refused() {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));

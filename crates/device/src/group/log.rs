@@ -13,24 +13,25 @@ pub(super) mod seat;
 pub(super) mod sent_ahead;
 pub(super) mod unread;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
 use hawser_protocol::rules::judge_warrants;
+use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
-    Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Warrants, Who, record::Body,
+    Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Warrants, Who,
 };
 use hawser_protocol::{DeviceId, Purpose, Window, names_another, sequence_in};
 
-use super::changes::intents::losses;
 use super::changes::pending_commits::PendingCommits;
 use super::checks::senders::Senders;
 use super::delayed_message::Heading;
+use super::membership::member::Member;
 use super::membership::unseating::Unseating;
 use super::send::content::Content;
 use super::send::outbox::Echo;
-use super::{Group, Member, Membership};
+use super::{Group, Membership};
 use crate::base::event::{GapCause, GroupEvent, Peer, RelayMisbehaviour, Via};
 use crate::context::Scope;
 use crate::directory::shelf::Shelf;
@@ -214,10 +215,7 @@ impl Group {
                 !self.has_current_keys() && change.reseated.binary_search(&me).is_err();
             self.evidence = self.evidence.filter(|_| is_left_out).map(|_| Evidence::new(epoch, cx));
         }
-        let is_plain = verdict.is_plain();
-        self.departing.retain(|it| verdict.next.contains(*it) && (!is_plain || *it == me));
-        self.doubts_departure = !self.departing.is_empty();
-        self.intents.forget_strikes(verdict, &self.departing, cx);
+        self.removals.note_commit(verdict, cx);
         match &mut self.membership {
             _ if change.reseated.binary_search(&me).is_ok() => {
                 self.take_new_leaf(record, body, verdict, shelf, cx);
@@ -280,24 +278,7 @@ impl Group {
         let Some(before) = self.roster().cloned() else { return };
         let (change, me) = (&verdict.change, cx.device.id);
         if self.intents.heed_losses() && !(change.removed.is_empty() && change.struck.is_empty()) {
-            let stays =
-                |it: &Peer| verdict.next.devices_of(it).any(|it| !self.departing.contains(&it));
-            let warrants = Warrants::carried_by(&verdict.commit);
-            // That a person goes is news even if her device was going already, as revoked.
-            let struck = BTreeSet::from_iter(change.struck.iter().map(|it| it.account));
-            let is_struck = |it: &Peer| {
-                struck.contains(&it.account) && !self.intents.striking.contains(&it.account)
-            };
-            let absent = change.struck.iter().filter(|it| before.is_vacant(it.account));
-            let absent = absent.cloned().map(Peer::absent).filter(is_struck);
-            let gone = change.removed.iter().filter_map(|it| before.peer(*it));
-            let gone = gone.filter(|it| is_struck(it) || !self.departing.contains(&it.device));
-            let is_own = change.committer == me;
-            let mut losses = losses(gone.chain(absent), stays, is_struck, &warrants, is_own, me);
-            let owners = BTreeSet::from_iter(change.newcomers.iter().map(|it| it.account));
-            for loss in &mut losses {
-                loss.is_replaced = is_own && owners.contains(&loss.peer.account);
-            }
+            let losses = self.removals.losses_in(verdict, &before, me);
             // A commit that this copy made itself says nothing of another copy.
             if change.committer != me || self.pending_commits.is_empty() {
                 self.intents.begin_traced(&losses, &before, record, cx);
@@ -385,20 +366,12 @@ impl Group {
         // The commit that carries out an expiry is judged by the device's idea of the log's time.
         cx.device.note_passed(record.time_ms);
         self.hear_of(&warrants.revocations, cx);
-        let news = Vec::from_iter(going.into_iter().filter(|it| self.departing.insert(*it)));
-        let news = news.into_iter().filter_map(|it| roster.peer(it));
-        let stays = |it: &Peer| roster.devices_of(it).any(|it| !self.departing.contains(&it));
-        let me = cx.device.id;
-        let losses_of =
-            |going: Vec<_>| losses(going.into_iter(), stays, Peer::is_absent, warrants, false, me);
-        let mut losses = losses_of(news.collect());
-        self.intents.note_last_devices(&losses, cx);
-        losses.extend(losses_of(self.intents.note_strikes(warrants, roster, &self.departing, cx)));
+        let losses = self.removals.note_departure(going, warrants, roster, cx);
         if self.intents.heed_losses() {
             self.intents.begin_traced(&losses, roster, record.number, cx);
             self.intents.note_losses(&losses, record.number, cx);
         }
-        if self.departing.len() == roster.public().member_count() {
+        if self.removals.departing().len() == roster.public().member_count() {
             self.intents.note_disbanding(roster.epoch() + 1, cx);
             self.unseat(roster.epoch() + 1, Unseating::Uncommitted, cx);
         }

@@ -31,3 +31,18 @@ pub(super) enum Membership {
     },
     Removed,
 }
+
+impl Membership {
+    pub(super) fn roster(&self) -> Option<&Roster> {
+        match self {
+            Self::Member(member) => Some(&member.roster),
+            Self::Watching { roster, .. } => Some(roster),
+            Self::Invited | Self::Lost { .. } | Self::Removed => None,
+        }
+    }
+
+    /// The keys, if the device may send with them.
+    pub(super) fn member(&self) -> Option<&Member> {
+        if let Self::Member(member) = self { Some(member) } else { None }
+    }
+}

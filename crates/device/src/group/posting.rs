@@ -21,7 +21,7 @@ impl Group {
         let facts = self.send_facts(cx.device);
         if let Membership::Member(member) = &mut self.membership {
             let may_post = facts.right >= Right::Post;
-            member.revoked.spread(&self.departing, may_post, &mut self.outbox, cx);
+            member.revoked.spread(self.removals.departing(), may_post, &mut self.outbox, cx);
             if may_queue(&facts, Class::Label { is_queued: false }) {
                 self.name.repeat(&member.roster, &mut self.outbox, cx);
             }
@@ -62,7 +62,7 @@ impl Group {
 
     /// Whether a member is revoked, or may be, or this device has asked for that.
     pub(super) fn awaits_revocation(&self) -> bool {
-        self.has_suspect() || self.revoking
+        self.has_suspect() || self.removals.is_revoking()
     }
 
     fn send_facts(&self, device: &Context) -> SendFacts {
@@ -80,7 +80,7 @@ impl Group {
             has_backlog: !self.is_caught_up(),
             may_be_copy: member.is_some_and(|it| it.metadata.copied),
             has_revoked_member: self.awaits_revocation(),
-            has_departing_member: !self.departing.is_empty(),
+            has_departing_member: !self.removals.departing().is_empty(),
             first_change: self.intents.first_hold(),
             is_checking_members: self.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
@@ -96,9 +96,7 @@ impl Group {
             Right::Moderate
         } else if policy.may_post(account) {
             Right::Post
-        } else if self.outbox.first().is_some()
-            && roster.may_come_to_post(&self.departing, &self.intents.striking)
-        {
+        } else if self.outbox.first().is_some() && self.removals.may_come_to_post(roster) {
             Right::Undecided
         } else {
             Right::None

@@ -253,8 +253,8 @@ impl Group {
     /// A device that has missed one departure cannot tell that another has ended the group.
     fn may_have_read_the_end(&self, cx: &Scope) -> bool {
         let is_old = cx.device.may_have_expired(self.read_ms);
-        self.departing.contains(&cx.device.id)
-            || (is_old && (self.is_blind() || !self.departing.is_empty()))
+        self.removals.is_departing(cx.device.id)
+            || (is_old && (self.is_blind() || !self.removals.departing().is_empty()))
     }
 
     /// Rejoins to be told its next number. That also shuts out every copy under the old ones.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::name::Name;
 use super::changes::pending_commits::PendingCommits;
+use super::changes::pending_removals::PendingRemovals;
 use super::log::breaker::Failures;
 use super::log::feed::Feed;
 use super::log::reseat::Evidence;
@@ -90,9 +91,7 @@ impl Group {
             (Part::Intent(id), _) => {
                 self.intents.pending.iter().find(|intent| intent.id == *id).map(encode)
             }
-            (Part::Striking, _) => {
-                Some(&self.intents.striking).filter(|it| !it.is_empty()).map(encode)
-            }
+            (Part::Striking, _) => self.removals.save_striking(),
             (Part::Sender(device), _) => self.senders.0.get(device).map(encode),
         }
     }
@@ -204,8 +203,7 @@ impl Group {
             feed: Feed::at(cursor),
             read_ms,
             current_ms,
-            doubts_departure: !departing.is_empty(),
-            departing,
+            removals: PendingRemovals::resume(departing),
             evidence,
             committer,
             ..Self::default()
@@ -248,7 +246,7 @@ impl Group {
                 Part::PendingCommits => group.pending_commits = PendingCommits::load(value)?,
                 Part::PendingMessage(_) => group.outbox.pending_messages.push_back(decode(value)?),
                 Part::Intent(_) => group.intents.pending.push(decode(value)?),
-                Part::Striking => group.intents.striking = decode(value)?,
+                Part::Striking => group.removals.load_striking(value)?,
                 Part::Sender(device) => drop(group.senders.0.insert(*device, decode(value)?)),
             }
         }
@@ -294,7 +292,7 @@ impl Group {
             counters: self.outbox.counters,
             last_intent: self.intents.last_id,
             is_failure_untold: self.intents.is_failure_untold,
-            departing: self.departing.clone(),
+            departing: self.removals.departing().clone(),
             evidence: self.evidence,
             committer: self.committer,
             consent: self.consent.clone(),

@@ -173,17 +173,18 @@ impl Group {
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
         let is_stale = self.intents.pending.is_empty()
             && self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
-        let has_departure = !(self.departing.is_empty() && self.intents.striking.is_empty());
+        let has_departure = !self.removals.is_empty();
         let (is_stale, tries) = (is_stale && has_departure, self.turns.repeat.tries());
         self.turns.has_offered |= is_stale && (tries >= OFFERS || self.turns.repeat.is_barred());
         let pending_commits = is_stale && !self.turns.has_offered;
         let is_held = (self.outbox.first().is_some() && has_departure)
-            || self.intents.await_departure(&member.roster, &self.departing, cx);
+            || self.intents.await_departure(&member.roster, &self.removals, cx);
         let awaits_departure = is_held || pending_commits;
         // A commit of its own shows whether the relay counts those departures. A bare offer comes
         // first, as the relay takes that even from a person who is suspended, and on full disks.
-        let due = due || (self.doubts_departure && (is_held || (pending_commits && tries > 0)));
-        let due = due && !self.departing.contains(&cx.device.id);
+        let due =
+            due || (self.removals.is_doubted() && (is_held || (pending_commits && tries > 0)));
+        let due = due && !self.removals.is_departing(cx.device.id);
         let additions = self.claims.additions(&self.intents, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.intents, &self.claims, due);
         let is_own = |it: &DeviceId| {
@@ -195,8 +196,8 @@ impl Group {
         agenda.remove.extend(impostors.map(|it| it.device));
         // A Post would make the same offer, but none is made while a device that is going could read it.
         let volunteers = (self.outbox.first().is_some() && !member.revoked.is_empty())
-            || (awaits_departure && !self.departing.contains(&cx.device.id));
-        let is_summoned = self.turns.summons.is_some() && !self.departing.contains(&cx.device.id);
+            || (awaits_departure && !self.removals.is_departing(cx.device.id));
+        let is_summoned = self.turns.summons.is_some() && !self.removals.is_departing(cx.device.id);
         let need = match agenda.need() {
             Need::Nothing if volunteers => Need::Departure,
             Need::Nothing if is_summoned => Need::Summoned,

@@ -237,8 +237,7 @@ impl<'a> GroupView<'a> {
 
     /// Whether the last admin is departing, so that the next commit may give anybody her rights.
     pub fn awaits_succession(&self) -> bool {
-        let Group { departing, intents, .. } = self.group;
-        self.group.roster().is_some_and(|it| it.may_come_to_post(departing, &intents.striking))
+        self.group.roster().is_some_and(|it| self.group.removals.may_come_to_post(it))
     }
 
     /// How many devices are members, in O(1).
@@ -283,7 +282,7 @@ impl<'a> GroupView<'a> {
 
     /// Whether the log says that this device is to be removed, and no commit has done so yet.
     pub fn is_departing(&self, device: DeviceId) -> bool {
-        self.group.departing.contains(&device)
+        self.group.removals.is_departing(device)
     }
 
     /// Whether this device is a member, and the log does not say that it is to be removed.
@@ -400,7 +399,7 @@ impl<'a> GroupView<'a> {
     /// Whether the device has read a removal's request in the log, so that the group takes no
     /// message until a member has committed it.
     pub fn is_removal_logged(&self, intent: IntentId) -> bool {
-        self.group.intents.is_logged(intent, &self.group.departing)
+        self.group.intents.is_logged(intent, &self.group.removals)
     }
 
     /// Whether messages are turned down with [`RemovalFailed`](crate::CommandError::RemovalFailed).

@@ -17,14 +17,13 @@ mod order;
 mod records;
 mod renames;
 
-use std::collections::BTreeSet;
-
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Reason};
-use hawser_protocol::{AccountId, Denial, DeviceId};
+use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::asked::Asked;
+use super::pending_removals::PendingRemovals;
 use super::targets::Entrants;
 use crate::base::absence::add_failure_of;
 use crate::base::event::{GroupEvent, MessageId};
@@ -34,7 +33,6 @@ use crate::store::Part;
 use crate::trust::roster::Roster;
 use early::{Early, SeatQueries};
 pub(in crate::group) use intent_kind::IntentKind;
-pub(in crate::group) use records::losses;
 
 /// The most intents that wait in one group.
 const INTENTS: usize = 4096;
@@ -95,8 +93,6 @@ pub(in crate::group) struct Intents {
     /// An operator's suspension has put off those up to this one. They stay queued, as a signed
     /// Addition cannot be taken back without a commit, but nothing waits for them.
     pub(in crate::group) suspended: IntentId,
-    /// The accounts whose places the log says are to end. The intents have been told of each.
-    pub(in crate::group) striking: BTreeSet<AccountId>,
     /// It becomes an intent whenever the last member that would refuse a successor has ceased to.
     pub(in crate::group) succession: Option<super::edit::Deferred>,
 }
@@ -104,7 +100,7 @@ pub(in crate::group) struct Intents {
 /// What an intent is judged against.
 pub(in crate::group) struct Grounds<'a> {
     pub(in crate::group) roster: &'a Roster,
-    pub(in crate::group) departing: &'a BTreeSet<DeviceId>,
+    pub(in crate::group) removals: &'a PendingRemovals,
     pub(in crate::group) first_pending_message: Option<MessageId>,
     /// The last epoch for which this device has already made a key.
     pub(in crate::group) keyed_epoch: u64,
@@ -187,10 +183,10 @@ impl Intents {
     }
 
     /// Whether the log says that all of a removal's targets are to go, and only its commit is missing.
-    pub(in crate::group) fn is_logged(&self, id: IntentId, departing: &BTreeSet<DeviceId>) -> bool {
+    pub(in crate::group) fn is_logged(&self, id: IntentId, removals: &PendingRemovals) -> bool {
         self.begun().filter(|it| it.id == id && it.partial_failure.is_none()).any(|intent| {
             matches!(&intent.aim, IntentKind::Remove(it)
-                if !it.is_empty() && it.devices.is_subset(departing) && it.accounts.is_subset(&self.striking))
+                if !it.is_empty() && removals.covers(&it.devices, &it.accounts))
         })
     }
 
@@ -211,29 +207,24 @@ impl Intents {
     pub(in crate::group) fn await_departure(
         &self,
         roster: &Roster,
-        departing: &BTreeSet<DeviceId>,
+        removals: &PendingRemovals,
         cx: &Scope,
     ) -> bool {
-        let succeeds = self.await_succession(roster, departing, cx);
-        self.pending
-            .iter()
-            .any(|it| it.begun.is_none() && it.awaits_departure(roster, departing, succeeds))
+        let succeeds = self.await_succession(roster, removals, cx);
+        self.pending.iter().any(|it| {
+            it.begun.is_none() && it.awaits_departure(roster, removals.departing(), succeeds)
+        })
     }
 
     /// Whether there are intents, and the last admin's departure may give this device the rights.
     /// Her closure can name any member.
-    fn await_succession(
-        &self,
-        roster: &Roster,
-        departing: &BTreeSet<DeviceId>,
-        cx: &Scope,
-    ) -> bool {
+    fn await_succession(&self, roster: &Roster, removals: &PendingRemovals, cx: &Scope) -> bool {
         let me = cx.device.identity.account();
         let has_successor =
             |next: Policy| next.admins.iter().any(|it| !roster.policy().is_admin(*it));
         !self.pending.is_empty()
             && !roster.policy().is_admin(me)
-            && roster.policy_after(departing, &self.striking).is_some_and(has_successor)
+            && removals.policy_after(roster).is_some_and(has_successor)
     }
 
     /// Whether an intent would be found to be so already, by a roster that may be older than the
@@ -274,7 +265,7 @@ impl Intents {
     /// Begins the intents that can begin, and ends those that cannot go on.
     pub(in crate::group) fn review(&mut self, grounds: &Grounds, cx: &mut Scope) {
         let (mut index, count) = (0, self.pending.len());
-        let succeeds = self.await_succession(grounds.roster, grounds.departing, cx);
+        let succeeds = self.await_succession(grounds.roster, grounds.removals, cx);
         while index < self.pending.len() {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let Some((intent, later)) = rest.split_first_mut() else { break };
@@ -288,7 +279,7 @@ impl Intents {
             };
             if intent.begun.is_none()
                 && !(must_wait || is_held)
-                && !intent.awaits_departure(grounds.roster, grounds.departing, succeeds)
+                && !intent.awaits_departure(grounds.roster, grounds.removals.departing(), succeeds)
             {
                 intent.refuse_if_stranding(grounds, cx);
                 intent.begin(grounds.roster, grounds.keyed_epoch, cx);
@@ -516,7 +507,7 @@ impl Pending {
             return Some(self.conclusion());
         }
         self.begun?;
-        let Grounds { roster, departing, .. } = *grounds;
+        let Grounds { roster, removals, .. } = *grounds;
         let (me, policy) = (cx.device.identity.account(), roster.policy());
         let refused = |why| Some(Outcome::Refused(Reason::Forbidden.because(why)));
         let is_protected = |device: &DeviceId| {
@@ -555,7 +546,7 @@ impl Pending {
             aim if aim.is_for_admins(roster) && !policy.is_admin(me) => {
                 refused("only admins may change the policy")
             }
-            IntentKind::Policy(edit) => match edit.apply(roster, departing) {
+            IntentKind::Policy(edit) => match edit.apply(roster, removals.departing()) {
                 Ok(draft) => {
                     self.draft = Some(draft);
                     None

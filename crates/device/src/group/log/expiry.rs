@@ -369,7 +369,7 @@ impl Group {
         self.stand(Membership::Lost { epoch }, cx);
         self.senders.seat(cx.device.id, seated, 0, cx);
         self.pending_commits.clear(cx);
-        self.departing.clear();
+        self.removals.forget_devices();
         self.restart_at(cursor);
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use hawser_mls::{GroupInfo, TreeSource, Welcome};
 use hawser_protocol::Denial;
 use hawser_protocol::limits::CURRENT_EPOCH;
-
 use hawser_protocol::wire::{Ask, Enter, Entry, Head, LabelTexts, Reason, Record, Seat};
 
 use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Via};
@@ -14,11 +13,12 @@ use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
 use crate::group::changes::name::Name;
 use crate::group::consent::marked_request;
+use crate::group::membership::member::Member;
 use crate::group::membership::provenance::Provenance;
 use crate::group::membership::unseating::Unseating;
 use crate::group::membership::unverified_rejoin::Known;
 use crate::group::recovery::escrow::Escrow;
-use crate::group::{Asked, Group, Member, Membership, NO_EPOCH};
+use crate::group::{Asked, Group, Membership, NO_EPOCH};
 use crate::store::Part;
 use crate::trust::roster::{Roster, Verdict};
 
@@ -299,10 +299,10 @@ impl Group {
     /// Ends everything that was waiting, and wipes the keys.
     pub(in crate::group) fn close(&mut self, epoch: u64, sent: &Failure, cx: &mut Scope) {
         self.outbox.fail_all(sent, &Failure::Moot, cx);
-        self.doubts_departure = false;
+
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
         self.pending_commits.clear(cx);
-        self.departing.clear();
+        self.removals.end(cx);
         self.remember(cx);
         self.stand(Membership::Removed, cx);
         self.recheck.end(cx);

@@ -152,7 +152,8 @@ impl Group {
         if let Membership::Member(member) = &self.membership
             && self.sent_ahead.generations.keys().any(|it| it.0 == epoch)
         {
-            let departing = self.departing.iter().copied().filter(|_| !self.doubts_departure);
+            let departing =
+                self.removals.departing().iter().copied().filter(|_| !self.removals.is_doubted());
             let mut going = departing.chain(member.revoked.announced());
             if let Some(device) = going.find(|it| member.roster.contains(*it)) {
                 cx.alarm(record, RelayMisbehaviour::IgnoredRemoval { device });

@@ -10,6 +10,7 @@ use hawser_protocol::wire::Reason;
 
 use super::{Grounds, IntentKind, Pending};
 use crate::base::intent::IntentId;
+
 use crate::context::Scope;
 use crate::trust::roster::Roster;
 
@@ -31,16 +32,17 @@ impl Pending {
             (false, false) => self.must_wait(earlier, later, grounds.first_pending_message),
         };
         is_queued_behind
-            || (grounds.is_summoned && is_last(cx.device.id, grounds.roster, grounds.departing))
+            || (grounds.is_summoned
+                && is_last(cx.device.id, grounds.roster, grounds.removals.departing()))
     }
 
     /// Refuses the last device's leave while people who have no device would lose the group by it.
     /// A person who may not remove them has no other way out, and so may leave.
     pub(super) fn refuse_if_stranding(&mut self, grounds: &Grounds, cx: &Scope) {
-        let Grounds { roster, departing, .. } = *grounds;
+        let Grounds { roster, removals, .. } = *grounds;
         if !matches!(self.aim, IntentKind::Leave)
             || self.may_be_sent
-            || !is_last(cx.device.id, roster, departing)
+            || !is_last(cx.device.id, roster, removals.departing())
         {
             return;
         }

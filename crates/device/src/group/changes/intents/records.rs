@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::roll::Place;
-use hawser_protocol::wire::{Reason, Warrants};
-use hawser_protocol::{AccountId, Denial, DeviceId};
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{Denial, DeviceId};
 
 use super::{IntentKind, Intents, Pending, overtaken};
 use crate::base::absence::add_failure_of;
@@ -16,83 +15,7 @@ use crate::group::changes::targets::Loss;
 use crate::store::Part;
 use crate::trust::roster::{Roster, Verdict};
 
-/// What the going of these members or absentees comes to. `stays` says whether an account has another
-/// device, and `is_struck` whether its place is known to end.
-pub(in crate::group) fn losses(
-    going: impl Iterator<Item = Peer>,
-    stays: impl Fn(&Peer) -> bool,
-    is_struck: impl Fn(&Peer) -> bool,
-    warrants: &Warrants,
-    is_own: bool,
-    me: DeviceId,
-) -> Vec<Loss> {
-    let revoked = warrants.revocations.iter().filter(|it| !it.is_own());
-    let revoked = BTreeSet::from_iter(revoked.map(|it| it.device));
-    let own = warrants.removals.iter().filter(|it| it.asker == me).flat_map(|removal| {
-        removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
-    });
-    let own = BTreeSet::from_iter(own);
-    let (mut people, mut own_people) = (BTreeSet::<&_>::new(), BTreeSet::<&_>::new());
-    for removal in &warrants.removals {
-        people.extend(&removal.accounts);
-        own_people.extend(removal.accounts.iter().filter(|_| removal.asker == me));
-    }
-    let loss = |peer: Peer| Loss {
-        is_last: is_struck(&peer)
-            || ((people.contains(&peer.account) || !revoked.contains(&peer.device))
-                && !stays(&peer)),
-        is_own_doing: is_own
-            || own.contains(&peer.device)
-            || (peer.is_absent() && own_people.contains(&peer.account)),
-        is_replaced: false,
-        peer,
-    };
-    going.map(loss).collect()
-}
-
 impl Intents {
-    /// Notes the places that end with these devices.
-    pub(in crate::group) fn note_last_devices(&mut self, losses: &[Loss], cx: &mut Scope) {
-        let news = losses.iter().filter(|it| it.is_last && self.striking.insert(it.peer.account));
-        news.for_each(|_| cx.touch(Part::Striking));
-    }
-
-    /// Notes the places that a departure is to end, and in which no device stays. Returns those that
-    /// are news. Nothing is checked, as believing it lets nobody in.
-    pub(in crate::group) fn note_strikes(
-        &mut self,
-        warrants: &Warrants,
-        roster: &Roster,
-        departing: &BTreeSet<DeviceId>,
-        cx: &mut Scope,
-    ) -> Vec<Peer> {
-        let asked = warrants
-            .removals
-            .iter()
-            .flat_map(|it| it.accounts.iter().map(|account| (*account, it.epoch)));
-        let closed =
-            warrants.revocations.iter().filter_map(|it| Some((it.closed_account()?, u64::MAX)));
-        let vacancy = |(account, epoch)| {
-            deserted_place(account, roster, departing).filter(|it| it.since <= epoch)
-        };
-        let news =
-            asked.chain(closed).filter_map(vacancy).filter(|it| self.striking.insert(it.account));
-        news.map(Peer::absent).inspect(|_| cx.touch(Part::Striking)).collect()
-    }
-
-    /// A commit that ends no place has shown that the relay counts none of them.
-    pub(in crate::group) fn forget_strikes(
-        &mut self,
-        verdict: &Verdict,
-        departing: &BTreeSet<DeviceId>,
-        cx: &mut Scope,
-    ) {
-        let is_moot = verdict.is_plain() && verdict.change.struck.is_empty();
-        let is_done = |it: &AccountId| deserted_place(*it, &verdict.next, departing).is_none();
-        let done = self.striking.extract_if(.., |it| is_moot || is_done(it));
-        done.for_each(|_| cx.touch(Part::Striking));
-    }
-
     /// Whether any intent could undo a removal, or repeat one.
     pub(in crate::group) fn heed_losses(&self) -> bool {
         let heeds = |it: &Pending| matches!(it.aim, IntentKind::Add(_) | IntentKind::Policy(_));
@@ -468,7 +391,7 @@ impl Intents {
             _ => Some(Outcome::Refused(denial.clone())),
         };
         self.end_if(judge, cx);
-        std::mem::take(&mut self.striking).iter().for_each(|_| cx.touch(Part::Striking));
+
         self.failed_removal = None;
     }
 
@@ -494,15 +417,6 @@ impl Pending {
 
 fn unseated() -> Denial {
     Reason::NotAMember.because("this device was out of the group by then")
-}
-
-/// An account's place, if it has no device or all of them are departing.
-fn deserted_place(
-    account: AccountId,
-    roster: &Roster,
-    departing: &BTreeSet<DeviceId>,
-) -> Option<Place> {
-    roster.roll().place(account).filter(|it| it.devices.iter().all(|it| departing.contains(it)))
 }
 
 /// Returns whether any was struck out.
