@@ -357,7 +357,7 @@ impl Group {
 
     /// Begins and ends intents, and asks for what the additions among them lack.
     fn review_intents(&mut self, cx: &mut Scope) {
-        self.give_up_invalid(cx);
+        self.answers().give_up_invalid(cx);
         let Membership::Member(member) = &self.membership else { return };
         let grounds = Grounds {
             roster: &member.roster,
@@ -373,15 +373,11 @@ impl Group {
             self.intents.look_again(&member.roster, cx);
         }
         self.fail_held(cx);
-        let barred = self.intents.additions().flat_map(|entrants| entrants.barred());
-        let barred = Vec::from_iter(barred.filter(|device| !self.claims.is_denied(device)));
-        if barred.is_empty() {
-            return self.claims.advance(&self.intents, cx);
+        if self.answers().give_up_barred(cx) {
+            self.review_intents(cx)
+        } else {
+            self.claims.advance(&self.intents, cx)
         }
-        barred
-            .into_iter()
-            .for_each(|device| self.give_up(device, changes::intents::overtaken(), cx));
-        self.review_intents(cx);
     }
 
     /// Whether the device is reading the log, and has all that it held on connecting.

@@ -3,22 +3,16 @@
 //! They are hints. One may hasten a repeat or end an intent, but none ends a seat whose log can
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
-use std::collections::BTreeSet;
-
-use hawser_mls::KeyPackage;
-use hawser_protocol::wire::{
-    Certificate, Claimed, Found, Queued, Reason, Refusal, Reservation, Subject,
-};
-use hawser_protocol::{AccountId, Denial, DeviceId, Ending};
+use hawser_protocol::wire::{Claimed, Found, Queued, Reason, Refusal, Subject};
+use hawser_protocol::{Denial, DeviceId};
 
 use super::changes::agenda::Agenda;
-use super::changes::claims::{Claims, Question, has_expired};
+use super::changes::claims::Claims;
+use super::changes::claims::answers::Answers;
 use super::membership::unseating::Unseating;
 use super::{Group, Membership, NO_EPOCH};
-use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Trouble};
-use crate::base::intent::IntentId;
+use crate::base::event::{Failure, GapCause, GroupEvent, Trouble};
 use crate::context::Scope;
-use crate::directory::{self, Answer};
 use crate::trust::roster::Roster;
 
 /// A node that denies a seat may only be behind, but not for this many repeats.
@@ -44,41 +38,6 @@ impl Group {
         self.outbox.queued(queued, cx);
     }
 
-    pub(crate) fn handle_claimed(&mut self, claimed: &Claimed, cx: &mut Scope) {
-        let Some(Question::Package(device)) = self.claims.answered(claimed.id) else { return };
-        match self.check_package(device, &claimed.key_package, cx) {
-            Ok(package) => {
-                let owner = Certificate::in_leaf(&package.leaf_node);
-                self.intents.learn_owner(device, owner.handle(), cx);
-                self.claims.hold(device, package);
-            }
-            // The device may have slept on the answer, so it claims once more.
-            Err(denial) if denial.reason == Reason::Expired && self.claims.excuse(device) => {}
-            Err(denial) if denial.reason == Reason::Expired && self.is_added_by_name(device) => {
-                self.leave_for_later(device, &claimed.key_package, cx);
-            }
-            Err(denial) => self.give_up(device, denial, cx),
-        }
-    }
-
-    fn is_added_by_name(&self, device: DeviceId) -> bool {
-        self.intents.additions().all(|it| !(it.named().is_empty() && it.devices.contains(&device)))
-    }
-
-    /// A valid device has been away for longer than its packages last. Its owner gets a place without it.
-    fn leave_for_later(&mut self, device: DeviceId, package: &[u8], cx: &mut Scope) {
-        let Some((roster, package)) = self.roster().zip(KeyPackage::from_bytes(package).ok())
-        else {
-            return;
-        };
-        let grant = Certificate::in_leaf(&package.leaf_node).grant;
-        if roster.roll().place(grant.account).is_none_or(|it| it.devices.is_empty()) {
-            let fallback = (grant.handle.clone(), Reservation { grant, is_spent: true });
-            self.intents.reserve_instead(device, fallback, cx);
-        }
-        self.claims.deny(device, None);
-    }
-
     /// The messages that were held for a device's revocation must not go to that device.
     pub(crate) fn revocation_refused(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
         if device != cx.device.id && self.roster().is_none_or(|it| it.contains(device)) {
@@ -86,91 +45,6 @@ impl Group {
             self.outbox.withdraw_if(|pending| pending.fingerprints.is_empty(), &why, cx);
             self.intents.refuse_renames(|_, _| true, &why, cx);
         }
-    }
-
-    /// Gives up adding the devices that a majority of the nodes does not show as valid.
-    pub(super) fn give_up_invalid(&mut self, cx: &mut Scope) {
-        for device in self.claims.take_invalid(cx) {
-            let denial = match cx.device.revoked.contains(&device) {
-                true => Ending::Revoked.denial(device),
-                false => Reason::BadCredential
-                    .because("its owner's device list does not show it as valid"),
-            };
-            self.give_up(device, denial, cx);
-        }
-    }
-
-    /// Gives up adding a device, though not before any Addition for it has been taken back.
-    pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
-        let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.account());
-        if self.roster().is_some_and(may_sign) {
-            self.claims.deny(device, Some(denial));
-        } else {
-            self.claims.spend(&[device]);
-            self.intents.give_up(device, Some(&denial), cx);
-        }
-    }
-
-    /// Something that carried these intents was refused for good.
-    pub(super) fn strike(&mut self, carried: &[IntentId], denial: &Denial, cx: &mut Scope) {
-        for device in self.intents.strike(carried, denial, cx) {
-            self.give_up(device, denial.clone(), cx);
-        }
-    }
-
-    /// Checks whose package this claims to be. Its signatures are checked when it is used.
-    fn check_package(
-        &self,
-        device: DeviceId,
-        bytes: &[u8],
-        cx: &mut Scope,
-    ) -> Result<KeyPackage, Denial> {
-        let named = |package: KeyPackage| {
-            let certificate = Certificate::in_leaf(&package.leaf_node);
-            (certificate.device() == device).then_some((package, certificate))
-        };
-        let Some((package, certificate)) = KeyPackage::from_bytes(bytes).ok().and_then(named)
-        else {
-            cx.alarm(self.feed.cursor, RelayMisbehaviour::WrongKeyPackage { device });
-            return Err(Reason::BadCredential.because("the relay offered another's key package"));
-        };
-        cx.device.note_stocked(&package);
-        if has_expired(&package, cx) {
-            return Err(Reason::Expired.because("its key packages have expired"));
-        }
-        let allowed = |roster: &Roster| {
-            roster.policy().may_add(cx.device.identity.account(), certificate.account())
-        };
-        if self.roster().is_some_and(allowed) {
-            Ok(package)
-        } else {
-            Err(Reason::Forbidden.because("only admins may add other people"))
-        }
-    }
-
-    pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
-        let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
-        let known = self.claims.revocations_known.remove(&person);
-        let is_overtaken = known != Some(cx.device.revoked.latest());
-        let Answer { listing, is_false, reservation, newcomer } =
-            directory::read(found, &person, false, cx.device);
-        if is_false && is_overtaken {
-            // News of a revocation may have overtaken a true answer, so the person is looked up again.
-            return;
-        } else if is_false {
-            cx.alarm(self.feed.cursor, RelayMisbehaviour::FalseDeviceList);
-        }
-        let Membership::Member(member) = &self.membership else { return };
-        let has_member = |it: &Reservation| {
-            member.roster.roll().place(it.grant.account).is_some_and(|it| !it.devices.is_empty())
-        };
-        let reservation = reservation.filter(|it| !has_member(it));
-        let may_add = member.roster.policy().may_add_others(cx.device.identity.account());
-        let newcomer = newcomer.filter(|(_, it)| may_add && !has_member(it));
-        self.claims.fallbacks.extend(newcomer.map(|(device, it)| (device, (person.clone(), it))));
-        let absence = listing.absence.filter(|_| reservation.is_none());
-        let result = absence.map_or(Ok(listing.devices), |it| Err(it.denial(&person)));
-        self.intents.resolve(&person, &result, reservation.as_ref(), &member.roster, cx);
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
@@ -210,7 +84,7 @@ impl Group {
                 self.seat_refused(refusal, denial, cx);
             }
             (Subject::Claim | Subject::Lookup, true) => {
-                self.question_refused(refusal.number, denial, cx)
+                self.answers().handle_refusal(refusal.number, denial, cx)
             }
             (Subject::Claim | Subject::Lookup, false) => {
                 cx.device.put_off(refusal, &mut self.claims.repeat)
@@ -222,7 +96,7 @@ impl Group {
             (Subject::Ask, true) if denial.reason != Reason::Forbidden => {
                 let carried =
                     Agenda::new(cx.device.id, &self.intents, &self.claims, false).removals;
-                self.strike(&carried, &denial, cx);
+                self.answers().strike(&carried, &denial, cx);
             }
             (Subject::Ask, true) if !self.is_caught_up() => {
                 if let Some(roster) = self.roster().cloned() {
@@ -360,31 +234,6 @@ impl Group {
         }
     }
 
-    fn question_refused(&mut self, id: u64, denial: Denial, cx: &mut Scope) {
-        match (self.claims.answered(id), &self.membership) {
-            (Some(Question::Package(device)), _) => match self.claims.fallbacks.remove(&device) {
-                Some(fallback) if denial.reason == Reason::NoKeyPackage => {
-                    self.intents.reserve_instead(device, fallback, cx);
-                    self.claims.deny(device, None);
-                }
-                _ => self.give_up(device, denial, cx),
-            },
-            (Some(Question::Devices(person)), Membership::Member(member)) => {
-                self.intents.resolve(&person, &Err(denial), None, &member.roster, cx);
-            }
-            _ => {}
-        }
-    }
-
-    /// Gives up adding these people, who have blocked the user, so that the rest can go on. Returns
-    /// whether any was being added.
-    fn leave_out(&mut self, blockers: &[AccountId], cx: &mut Scope) -> bool {
-        let blockers = BTreeSet::from_iter(blockers.iter().copied());
-        let devices = self.claims.held_for(&blockers);
-        devices.iter().for_each(|device| self.give_up(*device, Denial::blocked(), cx));
-        self.intents.note_blockers(&blockers) || !devices.is_empty()
-    }
-
     fn offer_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
         let only = self.pending_commits.held().commits.len() == 1;
         let offer = match refusal.subject() {
@@ -396,12 +245,25 @@ impl Group {
             let (epoch, commit) = (upload.epoch, only.then_some(commit));
             cx.event(GroupEvent::CommitRefused { epoch, commit, denial: denial.clone() });
         }
-        if denial.reason == Reason::Blocked && self.leave_out(&refusal.blockers, cx) {
+        if denial.reason == Reason::Blocked && self.answers().leave_out(&refusal.blockers, cx) {
             return self.turns.rewind();
         }
         // Claiming again shows which device, if any, can no longer be added.
         self.claims = Claims::default();
-        self.strike(&upload.intents, &denial, cx);
+        self.answers().strike(&upload.intents, &denial, cx);
         cx.device.put_off(refusal, &mut self.turns.repeat);
+    }
+
+    pub(crate) fn handle_claimed(&mut self, claimed: &Claimed, cx: &mut Scope) {
+        self.answers().handle_claimed(claimed, cx);
+    }
+
+    pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
+        self.answers().handle_found(found, cx);
+    }
+
+    pub(in crate::group) fn answers(&mut self) -> Answers<'_> {
+        let (roster, may_send) = (self.membership.roster(), self.membership.member().is_some());
+        self.claims.serving(&mut self.intents, roster, may_send, self.feed.cursor)
     }
 }

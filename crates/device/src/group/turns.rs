@@ -3,7 +3,6 @@
 //! Nothing is built until the relay invites it, so a storm costs each device one proposal or one
 //! commit, and never a lost race.
 
-use hawser_mls::{Error, Violation};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
@@ -253,19 +252,21 @@ impl Group {
                 }
                 Err(Pass::Unfit(devices)) => {
                     self.turns.turn = Some(turn);
-                    return self.answer_without(devices, cx);
+                    self.answers().give_up_unfit(devices, cx);
+                    return self.advance(cx);
                 }
                 Err(Pass::Failed(denial)) => {
                     let carried = own.intents.clone();
                     pass(cx);
-                    self.strike(&carried, &denial, cx);
+                    self.answers().strike(&carried, &denial, cx);
                     return self.advance(cx);
                 }
             }
         } else if collect && agenda.need() == Need::Proposal {
             if let Err(devices) = member.propose(&agenda, &mut self.pending_commits, cx) {
                 self.turns.collect = Some(epoch);
-                return self.answer_without(devices, cx);
+                self.answers().give_up_unfit(devices, cx);
+                return self.advance(cx);
             }
         } else if collect {
             // This leaves the queue, so whatever needs a turn of its own is asked for again.
@@ -296,26 +297,6 @@ impl Group {
             agenda = Agenda { remove, ..Agenda::default() };
         }
         self.turns.ask(Need::Nothing, &agenda, Vec::new(), epoch, cx);
-    }
-
-    /// Gives up adding these devices, and answers the same invitation again.
-    fn answer_without(&mut self, devices: Vec<(DeviceId, Error)>, cx: &mut Scope) {
-        use Violation::{CredentialRefused, KeyPackageSignature, LeafSignature, Lifetime};
-        for (device, error) in devices {
-            if matches!(
-                error,
-                Error::Invalid(CredentialRefused | KeyPackageSignature | LeafSignature)
-            ) {
-                cx.alarm(self.feed.cursor, RelayMisbehaviour::WrongKeyPackage { device });
-            }
-            // The time may have been set since the claim. Claiming once more puts that right.
-            if matches!(error, Error::Invalid(Lifetime)) && self.claims.excuse(device) {
-                self.claims.spend(&[device]);
-            } else {
-                self.give_up(device, error.into(), cx);
-            }
-        }
-        self.advance(cx);
     }
 
     fn rejoin(&mut self, cx: &mut Scope) {

@@ -6,6 +6,8 @@
 //! away. Only a new leaf key takes that back, so a device that cannot be added is first *denied*,
 //! and its intent is refused once the key has been replaced.
 
+pub(in crate::group) mod answers;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::KeyPackage;
@@ -46,9 +48,9 @@ pub(in crate::group) struct Claims {
     /// With no reason if its owner's place is reserved instead, so that the intent does not fail.
     denied: BTreeMap<DeviceId, Option<Denial>>,
     /// For devices that may have no key packages yet: their owners' names and Reservations.
-    pub(in crate::group) fallbacks: BTreeMap<DeviceId, (String, Reservation)>,
+    fallbacks: BTreeMap<DeviceId, (String, Reservation)>,
     /// For each person, the latest revocation that was known when they were last looked up.
-    pub(in crate::group) revocations_known: BTreeMap<String, u64>,
+    revocations_known: BTreeMap<String, u64>,
     /// Whether the open questions have been put on this connection.
     sent: bool,
     pub(in crate::group) repeat: RetryTimer,
@@ -135,7 +137,7 @@ impl Claims {
         untold.map(sign).collect()
     }
 
-    pub(in crate::group) fn deny(&mut self, device: DeviceId, denial: Option<Denial>) {
+    fn deny(&mut self, device: DeviceId, denial: Option<Denial>) {
         self.spend(&[device]);
         self.denied.insert(device, denial);
     }
@@ -145,7 +147,7 @@ impl Claims {
         self.denied.retain(|device, _| intents.additions().any(|it| it.devices.contains(device)));
     }
 
-    pub(in crate::group) fn is_denied(&self, device: &DeviceId) -> bool {
+    pub(super) fn is_denied(&self, device: &DeviceId) -> bool {
         self.denied.contains_key(device)
     }
 
@@ -160,24 +162,24 @@ impl Claims {
     }
 
     /// Takes the question that an answer belongs to.
-    pub(in crate::group) fn answered(&mut self, id: u64) -> Option<Question> {
+    fn answered(&mut self, id: u64) -> Option<Question> {
         self.open.remove(&id).inspect(|_| self.repeat.progress())
     }
 
-    pub(in crate::group) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
+    fn hold(&mut self, device: DeviceId, package: KeyPackage) {
         self.packages.insert(device, package);
         self.unattested.insert(device);
     }
 
     /// These people's devices, of which it has packages.
-    pub(in crate::group) fn held_for(&self, people: &BTreeSet<AccountId>) -> Vec<DeviceId> {
+    fn held_for(&self, people: &BTreeSet<AccountId>) -> Vec<DeviceId> {
         let is_theirs =
             |it: &KeyPackage| people.contains(&Certificate::in_leaf(&it.leaf_node).account());
         self.packages.iter().filter(|(_, it)| is_theirs(it)).map(|(device, _)| *device).collect()
     }
 
     /// Notes an expired package, and returns whether it is this device's first.
-    pub(in crate::group) fn excuse(&mut self, device: DeviceId) -> bool {
+    fn excuse(&mut self, device: DeviceId) -> bool {
         self.excused.insert(device)
     }
 
@@ -210,7 +212,7 @@ impl Claims {
     }
 
     /// Asks for the verdicts that are lacking, and returns the devices that turn out not to be valid.
-    pub(in crate::group) fn take_invalid(&mut self, cx: &mut Scope) -> Vec<DeviceId> {
+    fn take_invalid(&mut self, cx: &mut Scope) -> Vec<DeviceId> {
         let (mut invalid, mut awaited) = (Vec::new(), 0);
         self.unattested.retain(|device| {
             let Some(package) = self.packages.get(device) else { return false };
@@ -223,7 +225,7 @@ impl Claims {
     }
 }
 
-pub(in crate::group) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
+fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
     package.lifetime().is_some_and(|lifetime| lifetime.not_after < unix_time(cx.device.log_ms()))
 }
 
