@@ -40,7 +40,9 @@ use changes::name::Name;
 pub(crate) use changes::name::founding_texts;
 use changes::pending_commits::PendingCommits;
 use changes::pending_removals::PendingRemovals;
+use checks::MemberChecks;
 use checks::senders::Senders;
+use checks::unverified_rejoin::TreeDoubt;
 use log::breaker::Breaker;
 use log::feed::Feed;
 use log::prefetch::Prefetch;
@@ -49,7 +51,6 @@ use log::reseat::Evidence;
 use log::sent_ahead::SentAhead;
 use membership::Membership;
 use membership::member::Member;
-use membership::unverified_rejoin::Known;
 use recovery::delayed::Delayed;
 use recovery::escrow::Escrow;
 pub(crate) use send::content::Content;
@@ -91,11 +92,6 @@ pub(crate) struct Group {
     /// Whether the people who are being added are to be looked up again, on a new connection.
     looks_again: bool,
     removals: PendingRemovals,
-    /// From a break in the log until the tree that follows it is believed.
-    unverified_rejoin: Option<Box<Known>>,
-    /// From being added until the nodes have attested the adder, or else every member.
-    provenance: Option<Box<membership::provenance::Provenance>>,
-    recheck: checks::recheck::Recheck,
     /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
     wants_oldest_tree: bool,
     /// Why it may reseat the others, until it sees a reseat that leaves it with keys.
@@ -106,7 +102,8 @@ pub(crate) struct Group {
     /// Whether it waits for its turn in an [`Isolation`](crate::connection::isolation::Isolation).
     suspected: bool,
     senders: Senders,
-    ousted: Option<checks::ousted::Ousted>,
+    checks: MemberChecks,
+    doubt: TreeDoubt,
     escrow: Escrow,
     delayed: Delayed,
     /// When either of those next has something to do.
@@ -270,7 +267,7 @@ impl Group {
         self.absorb_sent_ahead(cx);
         self.feed.report(cx);
         if self.roster().is_some() {
-            self.ousted.get_or_insert_with(|| checks::ousted::Ousted::begin(cx));
+            self.checks.follow_log(cx);
         }
         self.fail_held(cx);
         self.removals.review_revocations(self.membership.roster(), cx);
@@ -302,7 +299,7 @@ impl Group {
         if previous_ms / SAVE_MS != self.current_ms / SAVE_MS {
             cx.touch(crate::store::Part::Header);
         }
-        self.ask_user(cx);
+        self.doubt.ask_user(self.membership.roster(), cx);
         if self.skipped.is_none()
             && self.roster().is_some_and(|it| self.intents.need_fresh_roster(it))
         {
@@ -310,7 +307,7 @@ impl Group {
             self.feed.restart();
             return self.feed.advance(cx);
         }
-        if self.unverified_rejoin.is_some() {
+        if self.doubt.is_open() {
             self.review_removals(cx);
             return self.stand_aside(cx);
         }
@@ -364,7 +361,7 @@ impl Group {
             removals: &self.removals,
             first_pending_message: self.outbox.first_in_order(),
             keyed_epoch: member.roster.epoch() + u64::from(!self.pending_commits.is_empty()),
-            is_held: self.awaits_revocation() || self.awaits_attestation(),
+            is_held: self.awaits_revocation() || self.checks.awaits_attestation(),
             is_put_off: self.is_put_off(),
             is_summoned: self.turns.summons.is_some(),
         };
@@ -399,7 +396,7 @@ impl Group {
     /// Whether the user is waiting for something here, and not the other way round.
     pub(crate) fn has_operations(&self) -> bool {
         let queued = self.outbox.first().is_some() || !self.intents.pending.is_empty();
-        let can_go = !self.is_unconfirmed() || self.intents.has_removal();
+        let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
             || matches!(&self.membership, Membership::Member(member) if member.metadata.creating)
     }
@@ -418,19 +415,14 @@ impl Group {
                 Membership::Member(_) | Membership::Watching { .. } if self.feed.is_refused() => {
                     true
                 }
-                Membership::Member(_)
-                    if self.provenance.as_ref().is_some_and(|it| it.awaits_adder())
-                        && self.unverified_rejoin.is_none() =>
-                {
+                Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
                     false
                 }
-                Membership::Member(_)
-                    if self.seating.is_under_way() && self.unverified_rejoin.is_none() =>
-                {
+                Membership::Member(_) if self.seating.is_under_way() && !self.doubt.is_open() => {
                     false
                 }
                 Membership::Member(_) => self.is_caught_up() && !self.turns.is_asking(),
-                Membership::Watching { .. } if self.is_unconfirmed() => {
+                Membership::Watching { .. } if self.doubt.is_unconfirmed() => {
                     self.is_caught_up() && !self.turns.is_asking()
                 }
                 Membership::Invited | Membership::Removed => self.seats.is_empty(),

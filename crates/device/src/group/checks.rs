@@ -1,8 +1,135 @@
 //! What a member keeps in order to catch a dead credential, a greedy sender or a lying relay.
 
 pub(super) mod ousted;
-pub(super) mod recheck;
+mod provenance;
+mod recheck;
 pub(super) mod revoked;
 pub(super) mod senders;
+pub(super) mod seniority;
 pub(super) mod skips;
 pub(super) mod unlisted;
+pub(super) mod unverified_rejoin;
+
+use hawser_mls::{Extensions, GroupInfo};
+use hawser_protocol::wire::Found;
+
+use crate::context::Scope;
+use crate::store::{LoadError, Part, decode, encode};
+use crate::trust::roster::{Roster, Verdict};
+use ousted::Ousted;
+use provenance::{CHECKED_EXTENSION, Provenance};
+use recheck::Recheck;
+
+/// The questions about the members that the nodes must answer before anything is encrypted, and
+/// what the device remembers in order to judge whom it seats. All of it outlasts the keys.
+#[derive(Default)]
+pub(super) struct MemberChecks {
+    /// From being added until the nodes have attested the adder, or else every member.
+    provenance: Option<Box<Provenance>>,
+    recheck: Recheck,
+    ousted: Option<Ousted>,
+}
+
+impl MemberChecks {
+    /// The device has been added. The GroupInfo is its Welcome's, if that has opened.
+    pub(super) fn begin_seat(&mut self, info: Option<&GroupInfo>, roster: &Roster, cx: &mut Scope) {
+        self.provenance.iter().for_each(|it| it.end(cx));
+        self.provenance = Some(Provenance::new(info, roster));
+        cx.touch(Part::Provenance);
+    }
+
+    pub(super) fn end_seat(&mut self, cx: &mut Scope) {
+        self.recheck.end(cx);
+    }
+
+    /// The device sees every commit from now on, if it did not already.
+    pub(super) fn follow_log(&mut self, cx: &mut Scope) {
+        self.ousted.get_or_insert_with(|| Ousted::begin(cx));
+    }
+
+    /// It no longer does.
+    pub(super) fn leave_log(&mut self, cx: &mut Scope) {
+        self.ousted.take().inspect(|_| cx.touch(Part::Ousted));
+    }
+
+    pub(super) fn note_commit(&mut self, verdict: &Verdict, before: &Roster, cx: &mut Scope) {
+        self.ousted.iter_mut().for_each(|it| it.note(verdict, before, cx));
+    }
+
+    pub(super) fn ousted(&self) -> Option<&Ousted> {
+        self.ousted.as_ref()
+    }
+
+    /// Asks what is due. The last record that the device has read is of `read_ms`.
+    pub(super) fn advance(
+        &mut self,
+        roster: &Roster,
+        is_writing: bool,
+        read_ms: u64,
+        cx: &mut Scope,
+    ) {
+        self.recheck.advance(roster, is_writing, read_ms, cx);
+        if let Some(passed) = self.provenance.take_if(|it| it.advance(roster, is_writing, cx)) {
+            passed.end(cx);
+        }
+    }
+
+    /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
+    pub(super) fn is_inquiring(&self, id: u64) -> bool {
+        self.recheck.lookup() == Some(id)
+    }
+
+    pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
+        self.recheck.handle_attested(found, cx);
+    }
+
+    /// Whether nothing may be encrypted until the nodes have spoken.
+    pub(super) fn awaits_attestation(&self) -> bool {
+        self.provenance.is_some() || self.recheck.is_under_way()
+    }
+
+    pub(super) fn awaits_adder(&self) -> bool {
+        self.provenance.as_ref().is_some_and(|it| it.awaits_adder())
+    }
+
+    pub(super) fn has_invalid_member(&self) -> bool {
+        self.provenance.as_ref().is_some_and(|it| it.has_invalid_member())
+    }
+
+    /// A number that changes as the daily check goes on, while that lasts.
+    pub(super) fn progress(&self) -> Option<u64> {
+        self.recheck.answered().map(|it| it.high)
+    }
+
+    /// The extensions that tell newcomers whether this device's check has passed.
+    pub(super) fn welcome_extensions(&self) -> Extensions {
+        match self.provenance {
+            None => Extensions::default().with(CHECKED_EXTENSION, Vec::new()),
+            Some(_) => Extensions::default(),
+        }
+    }
+
+    pub(super) fn save(&self, part: &Part) -> Option<Vec<u8>> {
+        match part {
+            Part::Provenance => self.provenance.as_ref().map(encode),
+            Part::Attested(page) => self.provenance.as_ref()?.save_page(*page),
+            Part::Recheck => self.recheck.save(),
+            Part::Ousted => self.ousted.as_ref().map(encode),
+            _ => None,
+        }
+    }
+
+    pub(super) fn load(&mut self, part: &Part, value: &[u8]) -> Result<(), LoadError> {
+        match part {
+            Part::Provenance => self.provenance = Some(decode(value)?),
+            // Parts come in order, so the check has been loaded.
+            Part::Attested(_) => {
+                self.provenance.iter_mut().try_for_each(|it| it.load_page(value))?
+            }
+            Part::Recheck => self.recheck = decode(value)?,
+            Part::Ousted => self.ousted = Some(decode(value)?),
+            _ => return Err(LoadError::Damaged),
+        }
+        Ok(())
+    }
+}

@@ -2,12 +2,14 @@
 
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
-use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::notice::Kind;
+use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::membership::unseating::Unseating;
 use super::{Group, Membership, Status};
 use crate::base::consent::Consent;
+use crate::base::error::CommandError;
 use crate::base::event::{Failure, GroupEvent};
 use crate::base::peer::Peer;
 use crate::context::{Context, Scope};
@@ -285,7 +287,7 @@ impl Group {
         self.consent = Consent::Withdrawn { hidden, confirmed };
         if hidden {
             self.name = <_>::default();
-            self.believe_if(|_| true, cx);
+            self.doubt.forget(cx);
         }
         epoch.filter(|_| !confirmed)
     }
@@ -326,5 +328,9 @@ impl Group {
                 .retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
             turn.newcomers.clear();
         }
+    }
+
+    pub(crate) fn confirm(&mut self, number: u32, cx: &mut Scope) -> Result<(), CommandError> {
+        self.doubt.confirm(number, cx)
     }
 }

@@ -13,11 +13,9 @@ pub(super) mod seat;
 pub(super) mod sent_ahead;
 pub(super) mod unread;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
-use hawser_protocol::rules::judge_warrants;
 use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
     Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Warrants, Who,
@@ -26,6 +24,7 @@ use hawser_protocol::{DeviceId, Purpose, Window, names_another, sequence_in};
 
 use super::changes::pending_commits::PendingCommits;
 use super::checks::senders::Senders;
+use super::checks::seniority::Seniority;
 use super::delayed_message::Heading;
 use super::membership::member::Member;
 use super::membership::unseating::Unseating;
@@ -141,7 +140,8 @@ impl Group {
             content.map(|it| (me(cx), it, false))
         } else if let Some(member) = member {
             let content = member.read(record, message, self.read_ms, &mut self.senders, cx);
-            content.inspect(|_| self.weigh_message(message.sender, cx))
+            content
+                .inspect(|_| self.doubt.weigh_message(message.sender, self.membership.roster(), cx))
         } else {
             self.hold_message(record, message, cx);
             None
@@ -171,16 +171,19 @@ impl Group {
         if let Some(lookahead) = &mut self.prefetch.lookahead {
             lookahead.follow(std::slice::from_ref(record), &self.pending_commits, shelf, cx);
         }
-        self.weigh_commit(verdict, cx);
-        if self.rests_on_old_removal(verdict) {
+        self.doubt.weigh_commit(verdict, cx);
+        if self
+            .roster()
+            .is_some_and(|it| Seniority::new(it, &self.senders).rests_on_old_removal(verdict))
+        {
             cx.alarm(record.number, RelayMisbehaviour::OldRemoval);
         }
         if !change.removed.is_empty() {
             self.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
         self.senders.note(verdict, cx);
-        if let Some((before, ousted)) = self.roster().cloned().zip(self.ousted.as_mut()) {
-            ousted.note(verdict, &before, cx);
+        if let Some(before) = self.membership.roster() {
+            self.checks.note_commit(verdict, before, cx);
         }
         let keyed = match &self.membership {
             Membership::Member(member) => Some(member),
@@ -302,61 +305,13 @@ impl Group {
         self.claims.forget_denials(&self.intents);
     }
 
-    /// Whether a device has been added since this epoch. The tree shows that to a late joiner too.
-    fn has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
-        let member = self.roster().and_then(|it| it.member(device));
-        member.is_some_and(|it| it.since().0 > epoch) || self.senders.has_outlived(device, epoch)
-    }
-
-    /// Whether a commit removes a device by a request that was about an earlier seat of it.
-    fn rests_on_old_removal(&self, verdict: &Verdict) -> bool {
-        if self.has_outlived_sibling(&verdict.siblings) {
-            return true;
-        }
-        let is_sibling =
-            |it: &DeviceId| verdict.siblings.binary_search_by_key(it, |it| it.0).is_ok();
-        let gone = verdict.change.removed.iter().copied().filter(|it| !is_sibling(it));
-        let mut latest: BTreeMap<DeviceId, Option<u64>> =
-            gone.filter(|it| self.has_outlived(*it, 0)).map(|it| (it, None)).collect();
-        if latest.is_empty() {
-            return false;
-        }
-        let warrants = Warrants::carried_by(&verdict.commit);
-        warrants.revocations.iter().for_each(|it| _ = latest.remove(&it.device));
-        for removal in &warrants.removals {
-            // A committer that may remove anyone needs no warrant, so the verdict lists no Sibling.
-            let siblings = removal.siblings.iter().map(|it| it.device);
-            let place = |it| self.roster().and_then(|of| of.roll().place(of.peer(it)?.account));
-            let stayed = |it: &DeviceId| place(*it).is_some_and(|it| it.since <= removal.epoch);
-            siblings.filter(stayed).for_each(|it| _ = latest.remove(&it));
-            for target in &removal.targets {
-                latest.entry(*target).and_modify(|epoch| *epoch = Some(removal.epoch).max(*epoch));
-            }
-        }
-        latest
-            .into_iter()
-            .any(|(device, epoch)| epoch.is_some_and(|epoch| self.has_outlived(device, epoch)))
-    }
-
-    /// Whether any of these devices' accounts has been added again since its Removal's epoch. The rules
-    /// check that themselves, unless release 0.1.0 signed the Removal.
-    fn has_outlived_sibling(&self, siblings: &[(DeviceId, u64)]) -> bool {
-        siblings.iter().any(|(device, epoch)| self.senders.account_has_outlived(*device, *epoch))
-    }
-
     /// When every member is to be removed, nobody is left to commit that, and the group is over.
     fn take_departure(&mut self, record: &Record, warrants: &Warrants, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
         let roster = &roster;
-        let asked = warrants.removals.iter().flat_map(|removal| {
-            let meant = |device: &&DeviceId| !self.has_outlived(**device, removal.epoch);
-            let siblings = removal.siblings.iter();
-            removal.targets.iter().filter(meant).chain(siblings.map(|it| &it.device))
-        });
-        let revoked = warrants.revocations.iter().map(|revocation| &revocation.device);
-        let going: Vec<_> =
-            asked.chain(revoked).copied().filter(|device| roster.contains(*device)).collect();
-        if !self.is_warranted(&going, warrants, record.time_ms, cx) {
+        let seniority = Seniority::new(roster, &self.senders);
+        let going = seniority.going(warrants);
+        if !seniority.is_warranted(&going, warrants, record.time_ms, cx) {
             // After records were skipped, the roster may be too old to judge by.
             if self.skipped.is_none() {
                 cx.alarm(record.number, RelayMisbehaviour::UnwarrantedRemoval);
@@ -381,26 +336,6 @@ impl Group {
         if let Some(member) = self.keys_mut() {
             member.hear_of(revocations, cx);
         }
-    }
-
-    /// Whether members really asked for these devices to be removed from their present seats.
-    pub(super) fn is_warranted(
-        &self,
-        going: &[DeviceId],
-        warrants: &Warrants,
-        time_ms: u64,
-        cx: &Scope,
-    ) -> bool {
-        let Some(roster) = self.roster().filter(|_| !going.is_empty()) else { return true };
-        judge_warrants(&cx.device.trust, roster.public(), warrants, going, time_ms).is_ok_and(
-            |grounds| {
-                !self.has_outlived_sibling(&grounds.siblings)
-                    && !grounds
-                        .warranted
-                        .iter()
-                        .any(|(device, epoch)| self.has_outlived(*device, *epoch))
-            },
-        )
     }
 }
 

@@ -2,10 +2,8 @@
 
 pub(super) mod member;
 pub(super) mod next_seat;
-pub(super) mod provenance;
 pub(super) mod seating;
 pub(super) mod unseating;
-pub(super) mod unverified_rejoin;
 
 use crate::trust::roster::Roster;
 use member::Member;

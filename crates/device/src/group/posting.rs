@@ -5,6 +5,7 @@
 
 use hawser_protocol::GroupId;
 
+use super::membership::member::Member;
 use super::send::permit::{Blocked, Class, Right, SendFacts, may_queue, permit};
 use super::{Group, Membership};
 use crate::base::event::MessageId;
@@ -62,7 +63,10 @@ impl Group {
 
     /// Whether a member is revoked, or may be, or this device has asked for that.
     pub(super) fn awaits_revocation(&self) -> bool {
-        self.has_suspect() || self.removals.is_revoking()
+        let has_suspect = |it: &Member| {
+            !(it.revoked.is_empty() && it.unlisted.is_empty()) || self.checks.has_invalid_member()
+        };
+        self.membership.member().is_some_and(has_suspect) || self.removals.is_revoking()
     }
 
     fn send_facts(&self, device: &Context) -> SendFacts {
@@ -74,15 +78,15 @@ impl Group {
             is_offline: !device.connected || device.is_relay_silent,
             is_paused: self.is_paused(),
             is_rolled_back: self.feed.is_refused(),
-            is_unconfirmed: self.is_unconfirmed(),
+            is_unconfirmed: self.doubt.is_unconfirmed(),
             is_creating: member.is_some_and(|it| it.metadata.creating),
-            lacks_keys: member.is_none() || self.unverified_rejoin.is_some(),
+            lacks_keys: member.is_none() || self.doubt.is_open(),
             has_backlog: !self.is_caught_up(),
             may_be_copy: member.is_some_and(|it| it.metadata.copied),
             has_revoked_member: self.awaits_revocation(),
             has_departing_member: !self.removals.departing().is_empty(),
             first_change: self.intents.first_hold(),
-            is_checking_members: self.awaits_attestation(),
+            is_checking_members: self.checks.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
             right: self.right(device),
             may_lose_right: self.is_restricting_posts(),
@@ -101,5 +105,17 @@ impl Group {
         } else {
             Right::None
         }
+    }
+
+    /// Brings up to date what is known against the members, before anything is encrypted for them.
+    pub(super) fn check_members(&mut self, cx: &mut Scope) {
+        let Membership::Member(member) = &mut self.membership else { return };
+        member.revoked.refresh(&member.roster, cx);
+        let is_writing = self.outbox.first().is_some()
+            || self.escrow.due(cx.device.now_ms).is_some()
+            || self.name.deadline().is_some()
+            || self.intents.renames().next().is_some();
+        member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor, cx);
+        self.checks.advance(&member.roster, is_writing, self.read_ms, cx);
     }
 }

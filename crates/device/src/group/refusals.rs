@@ -266,4 +266,12 @@ impl Group {
         let (roster, may_send) = (self.membership.roster(), self.membership.member().is_some());
         self.claims.serving(&mut self.intents, roster, may_send, self.feed.cursor)
     }
+
+    pub(crate) fn is_inquiring(&self, id: u64) -> bool {
+        self.checks.is_inquiring(id)
+    }
+
+    pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
+        self.checks.handle_attested(found, cx);
+    }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::changes::name::Name;
 use super::changes::pending_commits::PendingCommits;
 use super::changes::pending_removals::PendingRemovals;
+use super::checks::unverified_rejoin::TreeDoubt;
 use super::log::breaker::Failures;
 use super::log::feed::Feed;
 use super::log::reseat::Evidence;
@@ -64,12 +65,11 @@ impl Group {
                 Some(roster.public().to_checkpoint())
             }
             (Part::Watched | Part::Keys(_) | Part::EarlyGap, _) => None,
-            (Part::Provenance, _) => self.provenance.as_ref().map(encode),
-            (Part::Attested(page), _) => self.provenance.as_ref()?.save_page(*page),
-            (Part::Recheck, _) => self.recheck.save(),
-            (Part::Ousted, _) => self.ousted.as_ref().map(encode),
+            (Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted, _) => {
+                self.checks.save(part)
+            }
             (Part::Succession, _) => self.intents.succession.as_ref().map(encode),
-            (Part::Known, _) => self.unverified_rejoin.as_ref().map(encode),
+            (Part::Known, _) => self.doubt.save(),
             (
                 Part::Epochs(_)
                 | Part::Debts(_)
@@ -219,16 +219,12 @@ impl Group {
                 Part::Header => return Err(LoadError::Damaged),
                 Part::Keys(key) => keys.push((key, value)),
                 Part::Watched => watched = value,
-                Part::Provenance => group.provenance = Some(decode(value)?),
-                // Parts come in order, so the check has been loaded.
-                Part::Attested(_) => {
-                    group.provenance.iter_mut().try_for_each(|it| it.load_page(value))?
+                Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted => {
+                    group.checks.load(part, value)?
                 }
-                Part::Recheck => group.recheck = decode(value)?,
                 Part::EarlyGap => {}
-                Part::Ousted => group.ousted = Some(decode(value)?),
                 Part::Succession => group.intents.succession = Some(decode(value)?),
-                Part::Known => group.unverified_rejoin = Some(decode(value)?),
+                Part::Known => group.doubt = TreeDoubt::load(value)?,
                 Part::Epochs(_)
                 | Part::Debts(_)
                 | Part::Want(_)

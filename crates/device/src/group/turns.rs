@@ -9,6 +9,7 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 use super::changes::agenda::Agenda;
 use super::changes::newcomers::{is_clock_in_the_way, keep_attested, keep_owed};
 use super::changes::targets::sign_removal;
+use super::checks::seniority::Seniority;
 use super::draft::{Pass, external_commit};
 use super::{Group, Membership};
 use crate::base::event::RelayMisbehaviour;
@@ -111,7 +112,7 @@ impl Group {
     /// they ask again.
     pub(crate) fn handle_tree_wanted(&mut self, epoch: u64, cx: &mut Scope) {
         // A GroupInfo is signed, and so would vouch for a tree that this device has not yet verified.
-        if let (Membership::Member(member), None) = (&self.membership, &self.unverified_rejoin)
+        if let Some(member) = self.membership.member().filter(|_| !self.doubt.is_open())
             && member.roster.epoch() == epoch
         {
             cx.device.output.request(member.creation(cx.group).into());
@@ -207,7 +208,7 @@ impl Group {
             // To answer without that device would let the queued messages pass it by.
             let is_whole =
                 is_whole && !(self.outbox.first().is_some() && is_clock_in_the_way(&attested, cx));
-            keep_owed(&mut attested, &member.roster, self.ousted.as_ref(), cx);
+            keep_owed(&mut attested, &member.roster, self.checks.ousted(), cx);
             // No removal waits for a verdict.
             let is_urgent = !(offered.remove.is_empty()
                 && agenda.remove.is_empty()
@@ -224,16 +225,24 @@ impl Group {
             {
                 *offered_in = Some(epoch + 1);
             }
+            let seniority = Seniority::new(&member.roster, &self.senders);
             let empty = Agenda::default();
             let own = if turn.removals_only { &empty } else { &agenda };
             let answer = match turn.reseat.is_empty() {
-                _ if !self.is_warranted(&turn.remove, &turn.warrants, cx.device.log_ms(), cx) => {
+                _ if !seniority.is_warranted(
+                    &turn.remove,
+                    &turn.warrants,
+                    cx.device.log_ms(),
+                    cx,
+                ) =>
+                {
                     // An expiry may only seem early, if the device slept before it read the Ready.
-                    let is_early = self.is_warranted(&turn.remove, &turn.warrants, u64::MAX, cx);
+                    let is_early =
+                        seniority.is_warranted(&turn.remove, &turn.warrants, u64::MAX, cx);
                     Err(if is_early { Pass::Idle } else { Pass::Unwarranted })
                 }
                 true => {
-                    let welcome = self.mark_request(self.mark_checked());
+                    let welcome = self.mark_request(self.checks.welcome_extensions());
                     let welcome = self.escrow.add_to_welcome(welcome, &member.keys);
                     let gifts = (&welcome, &self.name);
                     member.commit(gifts, own, &turn, &mut self.pending_commits, cx)
@@ -288,7 +297,7 @@ impl Group {
         if collect || turn.is_some() {
             pass(cx);
         }
-        if self.unverified_rejoin.is_some() {
+        if self.doubt.is_open() {
             agenda.take_on_removals(me, &self.intents, &self.claims);
         }
         if agenda.removals.is_empty() {

@@ -64,7 +64,7 @@ impl Group {
 
     pub(super) fn status(&self) -> Status {
         match &self.membership {
-            _ if self.is_unconfirmed() => Status::Unconfirmed,
+            _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
             Membership::Member(member) if member.metadata.creating => Status::Creating,
             Membership::Member(_) => Status::Member,
             Membership::Watching { .. } | Membership::Lost { .. } => Status::Rejoining,
@@ -129,7 +129,7 @@ impl<'a> GroupView<'a> {
 
     /// A number that changes as the daily check of its members goes on, while that lasts.
     pub fn check_progress(&self) -> Option<u64> {
-        self.group.recheck.answered().map(|it| it.high)
+        self.group.checks.progress()
     }
 
     /// What it is for, which the relay does not know either. It may be empty.
@@ -144,7 +144,7 @@ impl<'a> GroupView<'a> {
 
     /// What the user is to judge, while the status is [`Status::Unconfirmed`].
     pub fn unverified_rejoin(&self) -> Option<UnverifiedRejoin> {
-        self.group.unverified_rejoin()
+        self.group.doubt.question(self.group.roster())
     }
 
     /// Who added the device, if that was a stranger and the user has yet to answer.

@@ -15,7 +15,7 @@ use crate::trust::roster::Roster;
 
 /// Its saved times are by the device's own clock, which no relay can hold back.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::group) struct Recheck {
+pub(super) struct Recheck {
     /// When the last whole pass over the members began, or else when the device joined.
     checked_ms: Option<u64>,
     pass: Option<Box<Pass>>,
@@ -37,32 +37,32 @@ struct Pass {
 }
 
 impl Recheck {
-    pub(in crate::group) fn save(&self) -> Option<Vec<u8>> {
+    pub(super) fn save(&self) -> Option<Vec<u8>> {
         self.checked_ms.map(|_| encode(self))
     }
 
-    pub(in crate::group) fn end(&mut self, cx: &mut Scope) {
+    pub(super) fn end(&mut self, cx: &mut Scope) {
         *self = Self::default();
         cx.touch(Part::Recheck);
     }
 
     /// Whether messages must wait.
-    pub(in crate::group) fn is_under_way(&self) -> bool {
+    pub(super) fn is_under_way(&self) -> bool {
         self.pass.is_some()
     }
 
     /// The last member that the nodes have answered for, in a pass that is under way.
-    pub(in crate::group) fn answered(&self) -> Option<DeviceId> {
+    pub(super) fn answered(&self) -> Option<DeviceId> {
         self.pass.as_ref()?.answered
     }
 
-    pub(in crate::group) fn lookup(&self) -> Option<LookupId> {
+    pub(super) fn lookup(&self) -> Option<LookupId> {
         Some(self.pass.as_ref()?.asked?.0)
     }
 
     /// Begins a pass if one is due and there is something to write, and takes it a step further.
     /// The last record that the device has read is of `read_ms`.
-    pub(in crate::group) fn advance(
+    pub(super) fn advance(
         &mut self,
         roster: &Roster,
         is_writing: bool,
@@ -102,7 +102,7 @@ impl Recheck {
         may_be_old || now_ms.abs_diff(checked_ms) >= DAY_MS
     }
 
-    pub(in crate::group) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
+    pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         if let Some(pass) = &mut self.pass
             && let Some((_, last)) = pass.asked.take_if(|(id, _)| *id == found.id)
         {

@@ -362,7 +362,7 @@ impl Group {
 
     pub(in crate::group) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
         self.intents.suspend(cx);
-        self.remember(cx);
+        self.doubt.remember(self.membership.roster(), &self.senders, cx);
         self.wants_oldest_tree = false;
         // Otherwise it could take a Removal from before its seat for its own departure.
         let seated = self.senders.seated(cx.device.id);

@@ -14,9 +14,7 @@ use crate::directory::shelf::{KeyOrigin, Shelf};
 use crate::group::changes::name::Name;
 use crate::group::consent::marked_request;
 use crate::group::membership::member::Member;
-use crate::group::membership::provenance::Provenance;
 use crate::group::membership::unseating::Unseating;
-use crate::group::membership::unverified_rejoin::Known;
 use crate::group::recovery::escrow::Escrow;
 use crate::group::{Asked, Group, Membership, NO_EPOCH};
 use crate::store::Part;
@@ -172,14 +170,13 @@ impl Group {
                 return None;
             }
         };
-        let is_old = |known: &Known| entry.epoch < known.epoch() + u64::from(!lost);
-        if self.unverified_rejoin.as_deref().is_some_and(is_old) {
+        if self.doubt.since().is_some_and(|known| entry.epoch < known + u64::from(!lost)) {
             let denial = Reason::Invalid.because("it is older than what this device has seen");
             self.reject(entry.record, RelayMisbehaviour::BadEntry(denial), cx);
             return None;
         }
-        self.believe_if(|known| known.accepts(entry, &roster), cx);
-        if lost && self.unverified_rejoin.is_some() && entry.asked == CURRENT_EPOCH {
+        self.doubt.weigh_entry(entry, &roster, cx);
+        if lost && self.doubt.is_open() && entry.asked == CURRENT_EPOCH {
             self.wants_oldest_tree = true;
             self.restart_at(self.feed.cursor);
             return None;
@@ -204,9 +201,7 @@ impl Group {
         let since = roster.roll().place(cx.device.identity.account()).map_or(0, |it| it.since);
         self.senders.seat(cx.device.id, entry.epoch, since, cx);
         let opened = open_welcome(&entry.welcome, &roster, entry.time_ms, false, shelf, cx);
-        self.provenance.iter().for_each(|it| it.end(cx));
-        self.provenance = Some(Provenance::new(opened.as_ref().map(|(_, info)| info), &roster));
-        cx.touch(Part::Provenance);
+        self.checks.begin_seat(opened.as_ref().map(|(_, info)| info), &roster, cx);
         let adder = roster.peer(entry.adder).or_else(|| signer.clone());
         let adder =
             adder.filter(|it| since == entry.epoch && it.account != cx.device.identity.account());
@@ -303,9 +298,9 @@ impl Group {
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
         self.pending_commits.clear(cx);
         self.removals.end(cx);
-        self.remember(cx);
+        self.doubt.remember(self.membership.roster(), &self.senders, cx);
         self.stand(Membership::Removed, cx);
-        self.recheck.end(cx);
+        self.checks.end_seat(cx);
         self.intents.succession.take().inspect(|_| cx.touch(Part::Succession));
         self.feed.finish(cx);
         // The stamp shows whether the relays lose the end of this seat.
@@ -360,7 +355,7 @@ impl Group {
                 _ => self.end_epoch_recovery(cx),
             }
             self.senders.clear(cx);
-            self.ousted.take().inspect(|_| cx.touch(Part::Ousted));
+            self.checks.leave_log(cx);
             self.prefetch.clear(cx);
         }
         self.claims = crate::group::Claims::default();

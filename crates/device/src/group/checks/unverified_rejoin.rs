@@ -8,15 +8,15 @@
 
 use hawser_mls::wire::LeafSource;
 use hawser_mls::{GroupInfo, Member};
+use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::base::error::CommandError;
 use crate::base::event::{GroupEvent, UnverifiedRejoin};
 use crate::context::Scope;
-use crate::group::Group;
 use crate::group::checks::senders::Senders;
-use crate::store::Part;
+use crate::store::{LoadError, Part, decode, encode};
 use crate::trust::roster::{Roster, Verdict};
 
 /// Half of a signature key. A device's id would not do, as a leaked invitation can certify two.
@@ -24,7 +24,7 @@ type Print = [u8; 16];
 
 /// The group as the device last had grounds to believe it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::group) struct Known {
+struct Known {
     epoch: u64,
     /// The members that had been seen to act in it, sorted. Any of them can vouch.
     witnesses: Vec<Print>,
@@ -47,10 +47,6 @@ impl Known {
         Self { epoch: roster.epoch(), witnesses, silent, asked: None }
     }
 
-    pub(in crate::group) fn epoch(&self) -> u64 {
-        self.epoch
-    }
-
     fn is_witness(&self, member: &Member) -> bool {
         self.witnesses.binary_search(&print(member)).is_ok()
     }
@@ -60,7 +56,7 @@ impl Known {
     }
 
     /// Whether a witness signed an Entry, or its tree holds no stranger.
-    pub(in crate::group) fn accepts(&self, entry: &Entry, roster: &Roster) -> bool {
+    fn accepts(&self, entry: &Entry, roster: &Roster) -> bool {
         let public = roster.public();
         let is_vouched = |info: GroupInfo| {
             public.verify_group_info(&info).is_ok_and(|signer| self.is_witness(signer))
@@ -71,25 +67,54 @@ impl Known {
     }
 }
 
-impl Group {
+/// Whether the tree that follows a break in the log has yet to be believed.
+#[derive(Default)]
+pub(in crate::group) struct TreeDoubt {
+    known: Option<Box<Known>>,
+}
+
+impl TreeDoubt {
+    pub(in crate::group) fn save(&self) -> Option<Vec<u8>> {
+        self.known.as_ref().map(encode)
+    }
+
+    pub(in crate::group) fn load(value: &[u8]) -> Result<Self, LoadError> {
+        Ok(Self { known: Some(decode(value)?) })
+    }
+
+    pub(in crate::group) fn is_open(&self) -> bool {
+        self.known.is_some()
+    }
+
+    /// The last epoch that was believed, while the doubt lasts.
+    pub(in crate::group) fn since(&self) -> Option<u64> {
+        self.known.as_ref().map(|it| it.epoch)
+    }
+
+    pub(in crate::group) fn weigh_entry(&mut self, entry: &Entry, roster: &Roster, cx: &mut Scope) {
+        self.believe_if(|known| known.accepts(entry, roster), cx);
+    }
+
+    /// Nothing is left of the group to compare a later tree with.
+    pub(in crate::group) fn forget(&mut self, cx: &mut Scope) {
+        self.believe_if(|_| true, cx);
+    }
+
     /// The log breaks off here. A tree that was itself in doubt teaches nothing.
-    pub(in crate::group) fn remember(&mut self, cx: &mut Scope) {
-        let known = || Some(Box::new(Known::new(self.roster()?, &self.senders)));
-        self.unverified_rejoin = match self.unverified_rejoin {
-            Some(_) => self.unverified_rejoin.take(),
-            None => known(),
-        };
-        self.unverified_rejoin.iter_mut().for_each(|known| known.asked = None);
+    pub(in crate::group) fn remember(
+        &mut self,
+        roster: Option<&Roster>,
+        senders: &Senders,
+        cx: &mut Scope,
+    ) {
+        self.known = self.known.take().or_else(|| Some(Box::new(Known::new(roster?, senders))));
+        self.known.iter_mut().for_each(|known| known.asked = None);
         cx.touch(Part::Known);
     }
 
     /// Ends the doubt if it passes this test.
-    pub(in crate::group) fn believe_if(
-        &mut self,
-        test: impl FnOnce(&Known) -> bool,
-        cx: &mut Scope,
-    ) {
-        if self.unverified_rejoin.take_if(|known| test(known)).is_some() {
+    fn believe_if(&mut self, test: impl FnOnce(&Known) -> bool, cx: &mut Scope) {
+        if self.known.take_if(|known| test(known)).is_some() {
             cx.touch(Part::Known);
         }
     }
@@ -104,42 +129,45 @@ impl Group {
     /// So is a message that has proved authentic.
     pub(in crate::group) fn weigh_message(
         &mut self,
-        sender: hawser_protocol::DeviceId,
+        sender: DeviceId,
+        roster: Option<&Roster>,
         cx: &mut Scope,
     ) {
-        if self.unverified_rejoin.is_some()
-            && let Some(sender) = self.roster().and_then(|it| it.member(sender)).cloned()
+        if self.known.is_some()
+            && let Some(sender) = roster.and_then(|it| it.member(sender)).cloned()
         {
             self.believe_if(|known| known.is_witness(&sender), cx);
         }
     }
 
     /// The whole log has shown no witness, so the user is asked, once for each tree.
-    pub(in crate::group) fn ask_user(&mut self, cx: &mut Scope) {
-        if let Some(known) = self.unverified_rejoin.as_mut().filter(|known| known.asked.is_none()) {
+    pub(in crate::group) fn ask_user(&mut self, roster: Option<&Roster>, cx: &mut Scope) {
+        if let Some(known) = self.known.as_mut().filter(|known| known.asked.is_none()) {
             known.asked = Some(cx.device.rng.below(1_000_000) as u32);
             cx.touch(Part::Known);
-            self.unverified_rejoin()
-                .into_iter()
-                .for_each(|unverified_rejoin| cx.event(GroupEvent::Unconfirmed(unverified_rejoin)));
+            self.question(roster).into_iter().for_each(|it| cx.event(GroupEvent::Unconfirmed(it)));
         }
     }
 
     pub(in crate::group) fn is_unconfirmed(&self) -> bool {
-        self.unverified_rejoin.as_ref().is_some_and(|known| known.asked.is_some())
+        self.known.as_ref().is_some_and(|known| known.asked.is_some())
     }
 
-    pub(in crate::group) fn unverified_rejoin(&self) -> Option<UnverifiedRejoin> {
-        let (known, roster) = (self.unverified_rejoin.as_ref()?, self.roster()?);
+    pub(in crate::group) fn question(&self, roster: Option<&Roster>) -> Option<UnverifiedRejoin> {
+        let (known, roster) = (self.known.as_ref()?, roster?);
         let number = known.asked?;
         let strangers = roster.public().members().filter(|member| !known.has_met(member));
         let strangers = strangers.filter_map(|member| roster.peer(member.id().into()));
         Some(UnverifiedRejoin { number, strangers: strangers.collect() })
     }
 
-    pub(crate) fn confirm(&mut self, number: u32, cx: &mut Scope) -> Result<(), CommandError> {
+    pub(in crate::group) fn confirm(
+        &mut self,
+        number: u32,
+        cx: &mut Scope,
+    ) -> Result<(), CommandError> {
         self.believe_if(|known| known.asked == Some(number), cx);
-        if self.unverified_rejoin.is_none() { Ok(()) } else { Err(CommandError::OtherRejoin) }
+        if self.known.is_none() { Ok(()) } else { Err(CommandError::OtherRejoin) }
     }
 }
 
