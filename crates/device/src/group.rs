@@ -8,6 +8,7 @@ mod changes;
 mod checks;
 mod consent;
 mod delayed_message;
+mod dispatch;
 mod draft;
 mod log;
 mod membership;
@@ -35,19 +36,19 @@ use crate::context::Scope;
 use crate::trust::roster::Roster;
 pub(crate) use changes::asked::Asked;
 use changes::claims::Claims;
-use changes::intents::{Grounds, Intents};
+use changes::intents::Intents;
 use changes::name::Name;
 pub(crate) use changes::name::founding_texts;
 use changes::pending_commits::PendingCommits;
 use changes::pending_removals::PendingRemovals;
 use checks::MemberChecks;
+use checks::blame::Blame;
 use checks::senders::Senders;
 use checks::unverified_rejoin::TreeDoubt;
 use log::breaker::Breaker;
 use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
-use log::reseat::Evidence;
 use log::sent_ahead::SentAhead;
 use membership::Membership;
 use membership::member::Member;
@@ -89,15 +90,10 @@ pub(crate) struct Group {
     may_have_next_seat: bool,
     /// Whether the Create or Enter that is needed has been sent on this connection.
     join_sent: bool,
-    /// Whether the people who are being added are to be looked up again, on a new connection.
-    looks_again: bool,
     removals: PendingRemovals,
     /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
     wants_oldest_tree: bool,
-    /// Why it may reseat the others, until it sees a reseat that leaves it with keys.
-    evidence: Option<Evidence>,
-    /// Who began the current epoch, and so made the GroupInfo that a rejoin would use.
-    committer: Option<DeviceId>,
+    blame: Blame,
     breaker: Breaker,
     /// Whether it waits for its turn in an [`Isolation`](crate::connection::isolation::Isolation).
     suspected: bool,
@@ -225,8 +221,8 @@ impl Group {
         self.prefetch.reconnect();
         self.feed.sent_ahead_stamp = self.sent_ahead.stamp();
         self.seating.end();
-        self.intents.note_follow();
-        (self.looks_again, self.turns.has_offered) = (true, false);
+        self.intents.reconnect();
+        self.turns.reconnect();
         self.rewind();
         self.repeats().into_iter().for_each(RetryTimer::reset);
         self.breaker.expire(cx.device.now_ms);
@@ -331,49 +327,6 @@ impl Group {
         self.take_turns(cx);
         if hawser_protocol::planted("fork") {
             self.take_own_commit_for_granted(cx);
-        }
-    }
-
-    /// Begins and ends the removals, which need neither keys nor belief in the tree.
-    fn review_removals(&mut self, cx: &mut Scope) {
-        let Some(roster) = self.roster().filter(|_| self.skipped.is_none()).cloned() else {
-            return;
-        };
-        let grounds = Grounds {
-            roster: &roster,
-            removals: &self.removals,
-            first_pending_message: self.outbox.first_in_order(),
-            keyed_epoch: roster.epoch() + u64::from(!self.pending_commits.is_empty()),
-            is_held: true,
-            is_put_off: false,
-            is_summoned: false,
-        };
-        self.intents.review_removals(&grounds, cx);
-        self.fail_held(cx);
-    }
-
-    /// Begins and ends intents, and asks for what the additions among them lack.
-    fn review_intents(&mut self, cx: &mut Scope) {
-        self.answers().give_up_invalid(cx);
-        let Membership::Member(member) = &self.membership else { return };
-        let grounds = Grounds {
-            roster: &member.roster,
-            removals: &self.removals,
-            first_pending_message: self.outbox.first_in_order(),
-            keyed_epoch: member.roster.epoch() + u64::from(!self.pending_commits.is_empty()),
-            is_held: self.awaits_revocation() || self.checks.awaits_attestation(),
-            is_put_off: self.is_put_off(),
-            is_summoned: self.turns.summons.is_some(),
-        };
-        self.intents.review(&grounds, cx);
-        if std::mem::take(&mut self.looks_again) {
-            self.intents.look_again(&member.roster, cx);
-        }
-        self.fail_held(cx);
-        if self.answers().give_up_barred(cx) {
-            self.review_intents(cx)
-        } else {
-            self.claims.advance(&self.intents, cx)
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a member keeps in order to catch a dead credential, a greedy sender or a lying relay.
 
+pub(super) mod blame;
 pub(super) mod ousted;
 mod provenance;
 mod recheck;

@@ -30,17 +30,6 @@ pub(super) fn marked_request(extensions: &Extensions) -> Option<Peer> {
 }
 
 impl Group {
-    /// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new
-    /// device of the same person.
-    pub(super) fn mark_request(&self, extensions: Extensions) -> Extensions {
-        let Some(request) = self.consent.request() else { return extensions };
-        let Peer { device: adder, account, person: handle } = request.adder;
-        extensions.with(
-            REQUEST_EXTENSION,
-            Seat { adder, account, handle, ..Seat::default() }.encode_to_vec(),
-        )
-    }
-
     /// Whose doing it is that the device has just entered, if this member committed that. `None` if the
     /// roll gives no better answer than the offer did.
     pub(crate) fn responsible_for_seat(&self, committer: Peer, cx: &Context) -> Option<Peer> {
@@ -317,20 +306,28 @@ impl Group {
         (has_entered && !unconfirmed).then_some((rank, cursor))
     }
 
-    /// A device commits no other member's addition in a group that is only a request. Otherwise a
-    /// stranger could have it add its own contacts, to whom it would look like this user's doing.
-    pub(super) fn drop_additions_unless_wanted(&self, turn: &mut Turn) {
-        if matches!(self.consent, Consent::Pending(_)) {
-            let is_add = |message: PublicMessage| {
-                matches!(message.content.content, Content::Proposal(Proposal::Add(_)))
-            };
-            turn.proposals
-                .retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
-            turn.newcomers.clear();
-        }
-    }
-
     pub(crate) fn confirm(&mut self, number: u32, cx: &mut Scope) -> Result<(), CommandError> {
         self.doubt.confirm(number, cx)
+    }
+}
+
+/// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new
+/// device of the same person.
+pub(super) fn mark_request(consent: &Consent, extensions: Extensions) -> Extensions {
+    let Some(request) = consent.request() else { return extensions };
+    let Peer { device: adder, account, person: handle } = request.adder;
+    extensions
+        .with(REQUEST_EXTENSION, Seat { adder, account, handle, ..Seat::default() }.encode_to_vec())
+}
+
+/// A device commits no other member's addition in a group that is only a request. Otherwise a
+/// stranger could have it add its own contacts, to whom it would look like this user's doing.
+pub(super) fn drop_additions_unless_wanted(consent: &Consent, turn: &mut Turn) {
+    if matches!(consent, Consent::Pending(_)) {
+        let is_add = |message: PublicMessage| {
+            matches!(message.content.content, Content::Proposal(Proposal::Add(_)))
+        };
+        turn.proposals.retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
+        turn.newcomers.clear();
     }
 }

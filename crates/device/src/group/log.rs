@@ -36,7 +36,6 @@ use crate::context::Scope;
 use crate::directory::shelf::Shelf;
 use crate::store::Part;
 use crate::trust::roster::{Verdict, peer};
-use reseat::Evidence;
 
 impl Group {
     pub(crate) fn handle_record(&mut self, record: &Record, shelf: &mut Shelf, cx: &mut Scope) {
@@ -97,7 +96,7 @@ impl Group {
             && std::mem::take(&mut member.metadata.creating)
         {
             member.announce(record.number, record.time_ms, Via::Founding, cx);
-            self.committer = Some(cx.device.id);
+            self.blame.note_committer(Some(cx.device.id));
         }
     }
 
@@ -213,10 +212,9 @@ impl Group {
             self.claims = super::Claims::default();
         }
         if !change.reseated.is_empty() {
-            // A reseat that leaves a victim without keys is ground for another, against its author.
             let is_left_out =
                 !self.has_current_keys() && change.reseated.binary_search(&me).is_err();
-            self.evidence = self.evidence.filter(|_| is_left_out).map(|_| Evidence::new(epoch, cx));
+            self.blame.note_reseat(epoch, is_left_out, cx);
         }
         self.removals.note_commit(verdict, cx);
         match &mut self.membership {
@@ -249,7 +247,7 @@ impl Group {
             reader.metadata.window.advance(record.time_ms, verdict.closes_window);
         }
         self.note_epoch(record.time_ms, Some((verdict, exit)), shelf, cx);
-        self.committer = Some(change.committer);
+        self.blame.note_committer(Some(change.committer));
         self.pending_commits.clear(cx);
         self.turns.next_epoch();
     }
@@ -264,15 +262,10 @@ impl Group {
     ) {
         let (mut authors, committer) = (Vec::new(), verdict.change.committer);
         if cause == GapCause::Unreadable {
-            self.evidence = Some(Evidence::new(verdict.next.epoch(), cx));
+            authors = self.blame.accuse(verdict, cx);
             if committer == cx.device.id {
                 self.intents.refuse_rotations(cx);
             }
-            // A bad GroupInfo shows only in the rejoin that uses it.
-            let earlier =
-                self.committer.filter(|it| verdict.commit.is_external() && *it != committer);
-            let devices = [committer].into_iter().chain(earlier);
-            authors.extend(devices.filter_map(|device| verdict.next.peer(device)));
         }
         self.watch(verdict.next.clone(), record.number, cause, authors, cx);
     }

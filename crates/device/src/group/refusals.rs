@@ -71,7 +71,7 @@ impl Group {
             self.note_refusal(refusal);
         }
         if denial == Denial::suspended_by_operator() {
-            self.turns.must_leave_without_keys |= self.intents.has_leave();
+            self.turns.note_suspension(&self.intents);
             if !self.intents.pending.is_empty() {
                 self.intents.suspended = self.intents.last_id;
                 self.breaker.note_stuck(Trouble::Refused(denial.detail.clone()));

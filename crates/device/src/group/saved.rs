@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::changes::name::Name;
 use super::changes::pending_commits::PendingCommits;
 use super::changes::pending_removals::PendingRemovals;
+use super::checks::blame::Blame;
 use super::checks::unverified_rejoin::TreeDoubt;
 use super::log::breaker::Failures;
 use super::log::feed::Feed;
-use super::log::reseat::Evidence;
 use super::membership::member::{Member, MemberMetadata};
 use super::send::outbox::Counters;
 use super::{Group, Membership};
@@ -36,8 +36,7 @@ struct Header {
     last_intent: IntentId,
     is_failure_untold: bool,
     departing: BTreeSet<DeviceId>,
-    evidence: Option<Evidence>,
-    committer: Option<DeviceId>,
+    blame: Blame,
     failures: Option<Box<Failures>>,
     consent: Consent,
     past: Past,
@@ -186,8 +185,7 @@ impl Group {
             last_intent,
             is_failure_untold,
             departing,
-            evidence,
-            committer,
+            blame,
             failures,
             consent,
             past,
@@ -204,8 +202,7 @@ impl Group {
             read_ms,
             current_ms,
             removals: PendingRemovals::resume(departing),
-            evidence,
-            committer,
+            blame,
             ..Self::default()
         };
         (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
@@ -289,8 +286,7 @@ impl Group {
             last_intent: self.intents.last_id,
             is_failure_untold: self.intents.is_failure_untold,
             departing: self.removals.departing().clone(),
-            evidence: self.evidence,
-            committer: self.committer,
+            blame: self.blame,
             consent: self.consent.clone(),
             past: self.past,
             escrow_since: self.escrow.since,

@@ -3,19 +3,28 @@
 //! Nothing is built until the relay invites it, so a storm costs each device one proposal or one
 //! commit, and never a lost race.
 
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
+use hawser_mls::{Error, Extensions};
+use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn};
+use hawser_protocol::{Denial, DeviceId};
 
 use super::changes::agenda::Agenda;
+use super::changes::claims::Claims;
+use super::changes::intents::Intents;
+use super::changes::name::Name;
 use super::changes::newcomers::{is_clock_in_the_way, keep_attested, keep_owed};
+use super::changes::pending_commits::PendingCommits;
+use super::changes::pending_removals::PendingRemovals;
 use super::changes::targets::sign_removal;
+use super::checks::ousted::Ousted;
+use super::checks::senders::Senders;
 use super::checks::seniority::Seniority;
 use super::draft::{Pass, external_commit};
-use super::{Group, Membership};
+use super::membership::member::Member;
 use crate::base::event::RelayMisbehaviour;
 use crate::base::intent::IntentId;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
+use crate::trust::roster::Roster;
 
 /// How often a device with nothing to send asks to commit a departure. Commands wait meanwhile.
 const OFFERS: u8 = 3;
@@ -32,12 +41,39 @@ pub(super) struct Turns {
     /// Whether that turn is for this epoch, and waits for the nodes to attest whom it adds.
     awaits_verdicts: bool,
     /// Whether such offers have come to nothing on this connection.
-    pub(super) has_offered: bool,
+    has_offered: bool,
     /// Set once the relay has asked for a committer, with the epoch in which this device has offered.
-    pub(super) summons: Option<Option<u64>>,
+    summons: Option<Option<u64>>,
     /// Whether an operator's suspension has barred a rejoin in this epoch, since a leave was asked for.
-    pub(super) must_leave_without_keys: bool,
+    must_leave_without_keys: bool,
     pub(super) repeat: RetryTimer,
+}
+
+/// What a member's answer to an invitation depends on.
+pub(super) struct TurnFacts<'a> {
+    pub(super) member: &'a Member,
+    pub(super) intents: &'a Intents,
+    pub(super) removals: &'a PendingRemovals,
+    pub(super) senders: &'a Senders,
+    pub(super) ousted: Option<&'a Ousted>,
+    pub(super) name: &'a Name,
+    /// Makes the extensions of a commit's Welcome.
+    pub(super) welcome: &'a dyn Fn() -> Extensions,
+    /// Whether the device has evidence of its own that a reseat is needed.
+    pub(super) may_reseat: bool,
+    /// How many messages are in the outbox.
+    pub(super) queued: usize,
+    /// The next record to read, and the time of the last that was.
+    pub(super) cursor: u64,
+    pub(super) read_ms: u64,
+}
+
+/// Why an invitation could not be answered. The group gives up what was in the way, and tries again.
+pub(super) enum Setback {
+    /// These devices' key packages cannot be used. The invitation is kept.
+    Unfit(Vec<(DeviceId, Error)>),
+    /// No commit can carry these intents. The turn has been given back.
+    Failed(Vec<IntentId>, Denial),
 }
 
 impl Turns {
@@ -63,7 +99,7 @@ impl Turns {
     }
 
     /// Asks, unless the relay has been asked for just this.
-    pub(super) fn ask(
+    fn ask(
         &mut self,
         need: Need,
         agenda: &Agenda,
@@ -95,98 +131,76 @@ impl Turns {
     }
 
     /// Takes the invitations for this epoch, and drops those for earlier ones.
-    pub(super) fn invitations(&mut self, epoch: u64) -> (bool, Option<Box<Turn>>) {
+    fn invitations(&mut self, epoch: u64) -> (bool, Option<Box<Turn>>) {
         self.awaits_verdicts = false;
         let collect = self.collect.take_if(|invited| *invited <= epoch);
         let turn = self.turn.take_if(|turn| turn.epoch <= epoch);
         (collect == Some(epoch), turn.filter(|turn| turn.epoch == epoch))
     }
-}
 
-impl Group {
-    pub(crate) fn handle_collect(&mut self, epoch: u64) {
-        self.turns.collect = Some(epoch);
+    pub(super) fn handle_collect(&mut self, epoch: u64) {
+        self.collect = Some(epoch);
     }
 
-    /// Gives the relays the public tree that they have lost. If this device is at another epoch,
-    /// they ask again.
-    pub(crate) fn handle_tree_wanted(&mut self, epoch: u64, cx: &mut Scope) {
-        // A GroupInfo is signed, and so would vouch for a tree that this device has not yet verified.
-        if let Some(member) = self.membership.member().filter(|_| !self.doubt.is_open())
-            && member.roster.epoch() == epoch
-        {
-            cx.device.output.request(member.creation(cx.group).into());
-        }
+    pub(super) fn handle_turn(&mut self, turn: Turn) {
+        self.turn = Some(Box::new(turn));
     }
 
-    pub(crate) fn handle_seated(&mut self, epoch: u64) {
-        self.seating.handle_seated(epoch);
+    /// The relay has asked for a committer.
+    pub(super) fn summon(&mut self) {
+        self.summons.get_or_insert_default();
     }
 
-    pub(crate) fn handle_turn(&mut self, mut turn: Turn) {
-        self.drop_additions_unless_wanted(&mut turn);
-        self.turns.turn = Some(Box::new(turn));
+    pub(super) fn is_summoned(&self) -> bool {
+        self.summons.is_some()
     }
 
-    /// A device that is behind can take no turn, but its removals do not wait for that.
-    pub(super) fn send_removals_early(&mut self, cx: &mut Scope) {
-        let roster = match &self.membership {
-            Membership::Member(member) if !member.metadata.creating => &member.roster,
-            Membership::Watching { roster, .. } => roster,
-            _ => return,
-        };
-        if self.feed.has_head() {
-            let first_pending = self.outbox.first_in_order();
-            self.intents.send_early(roster, first_pending, self.turns.summons.is_some(), cx);
-        }
+    pub(super) fn reconnect(&mut self) {
+        self.has_offered = false;
     }
 
-    pub(crate) fn has_unconfirmed_removal(&self) -> bool {
-        self.intents.has_unconfirmed_removal()
+    /// An operator's suspension has refused a request.
+    pub(super) fn note_suspension(&mut self, intents: &Intents) {
+        self.must_leave_without_keys |= intents.has_leave();
     }
 
-    pub(crate) fn awaits_leave(&self) -> bool {
-        self.intents.awaits_leave()
-    }
-
-    pub(crate) fn look_for_members(&mut self, people: Vec<String>) {
-        self.intents.queries.look_for(people);
-    }
-
-    pub(crate) fn handle_seat_list(&mut self, list: &SeatList, cx: &mut Scope) {
-        self.intents.note_listed_seats(list, cx);
-        if let Some(roster) = self.roster().cloned() {
-            self.intents.handle_seat_list(list, &roster, self.feed.cursor, cx);
-        }
+    pub(super) fn must_leave_without_keys(&self, intents: &Intents) -> bool {
+        self.must_leave_without_keys && intents.has_leave()
     }
 
     /// Answers an invitation, and asks for whatever is still wanted.
-    pub(super) fn take_turns(&mut self, cx: &mut Scope) {
-        let Membership::Member(member) = &self.membership else { return self.rejoin(cx) };
+    pub(super) fn take(
+        &mut self,
+        facts: &TurnFacts,
+        claims: &mut Claims,
+        pending_commits: &mut PendingCommits,
+        cx: &mut Scope,
+    ) -> Result<(), Setback> {
+        let TurnFacts { member, intents, removals, name, .. } = *facts;
+        let (has_messages, is_departing) = (facts.queued > 0, removals.is_departing(cx.device.id));
         let epoch = member.roster.epoch();
-        let (collect, mut turn) = self.turns.invitations(epoch);
+        let (collect, mut turn) = self.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
-        let due = due || (member.metadata.copied && self.outbox.first().is_some());
+        let due = due || (member.metadata.copied && has_messages);
         // Nobody has committed a departure from before this connection, and the relay may not look
         // for somebody again before it ends. A device with intents stays, and may do both in one
         // commit.
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
-        let is_stale = self.intents.pending.is_empty()
-            && self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
-        let has_departure = !self.removals.is_empty();
-        let (is_stale, tries) = (is_stale && has_departure, self.turns.repeat.tries());
-        self.turns.has_offered |= is_stale && (tries >= OFFERS || self.turns.repeat.is_barred());
-        let pending_commits = is_stale && !self.turns.has_offered;
-        let is_held = (self.outbox.first().is_some() && has_departure)
-            || self.intents.await_departure(&member.roster, &self.removals, cx);
-        let awaits_departure = is_held || pending_commits;
+        let is_stale = intents.pending.is_empty()
+            && facts.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
+        let has_departure = !removals.is_empty();
+        let (is_stale, tries) = (is_stale && has_departure, self.repeat.tries());
+        self.has_offered |= is_stale && (tries >= OFFERS || self.repeat.is_barred());
+        let offers = is_stale && !self.has_offered;
+        let is_held = (has_messages && has_departure)
+            || intents.await_departure(&member.roster, removals, cx);
+        let awaits_departure = is_held || offers;
         // A commit of its own shows whether the relay counts those departures. A bare offer comes
         // first, as the relay takes that even from a person who is suspended, and on full disks.
-        let due =
-            due || (self.removals.is_doubted() && (is_held || (pending_commits && tries > 0)));
-        let due = due && !self.removals.is_departing(cx.device.id);
-        let additions = self.claims.additions(&self.intents, &member.roster, &member.keys, cx);
-        let mut agenda = Agenda::new(cx.device.id, &self.intents, &self.claims, due);
+        let due = due || (removals.is_doubted() && (is_held || (offers && tries > 0)));
+        let due = due && !is_departing;
+        let additions = claims.additions(intents, &member.roster, &member.keys, cx);
+        let mut agenda = Agenda::new(cx.device.id, intents, claims, due);
         let is_own = |it: &DeviceId| {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };
@@ -195,9 +209,9 @@ impl Group {
         let impostors = member.unlisted.impostors().filter(|it| policy.may_remove(me, it.account));
         agenda.remove.extend(impostors.map(|it| it.device));
         // A Post would make the same offer, but none is made while a device that is going could read it.
-        let volunteers = (self.outbox.first().is_some() && !member.revoked.is_empty())
-            || (awaits_departure && !self.removals.is_departing(cx.device.id));
-        let is_summoned = self.turns.summons.is_some() && !self.removals.is_departing(cx.device.id);
+        let volunteers =
+            (has_messages && !member.revoked.is_empty()) || (awaits_departure && !is_departing);
+        let is_summoned = self.summons.is_some() && !is_departing;
         let need = match agenda.need() {
             Need::Nothing if volunteers => Need::Departure,
             Need::Nothing if is_summoned => Need::Summoned,
@@ -206,26 +220,23 @@ impl Group {
         if let Some(offered) = turn.take() {
             let (mut attested, is_whole) = keep_attested(&offered, cx);
             // To answer without that device would let the queued messages pass it by.
-            let is_whole =
-                is_whole && !(self.outbox.first().is_some() && is_clock_in_the_way(&attested, cx));
-            keep_owed(&mut attested, &member.roster, self.checks.ousted(), cx);
+            let is_whole = is_whole && !(has_messages && is_clock_in_the_way(&attested, cx));
+            keep_owed(&mut attested, &member.roster, facts.ousted, cx);
             // No removal waits for a verdict.
             let is_urgent = !(offered.remove.is_empty()
                 && agenda.remove.is_empty()
                 && agenda.strike.is_empty());
             match is_whole || is_urgent {
                 true => turn = Some(attested),
-                false => (self.turns.turn, self.turns.awaits_verdicts) = (Some(offered), true),
+                false => (self.turn, self.awaits_verdicts) = (Some(offered), true),
             }
         }
         if let Some(turn) = turn {
             // A lost phone's replacement is seated by the commit after its removal.
-            if let Some(offered_in) =
-                self.turns.summons.as_mut().filter(|_| !turn.remove.is_empty())
-            {
+            if let Some(offered_in) = self.summons.as_mut().filter(|_| !turn.remove.is_empty()) {
                 *offered_in = Some(epoch + 1);
             }
-            let seniority = Seniority::new(&member.roster, &self.senders);
+            let seniority = Seniority::new(&member.roster, facts.senders);
             let empty = Agenda::default();
             let own = if turn.removals_only { &empty } else { &agenda };
             let answer = match turn.reseat.is_empty() {
@@ -241,107 +252,97 @@ impl Group {
                         seniority.is_warranted(&turn.remove, &turn.warrants, u64::MAX, cx);
                     Err(if is_early { Pass::Idle } else { Pass::Unwarranted })
                 }
-                true => {
-                    let welcome = self.mark_request(self.checks.welcome_extensions());
-                    let welcome = self.escrow.add_to_welcome(welcome, &member.keys);
-                    let gifts = (&welcome, &self.name);
-                    member.commit(gifts, own, &turn, &mut self.pending_commits, cx)
-                }
-                false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
-                false => member.reseat(&self.name, &turn, &mut self.pending_commits, cx),
+                true => member.commit((&(facts.welcome)(), name), own, &turn, pending_commits, cx),
+                false if !facts.may_reseat => Err(Pass::Idle),
+                false => member.reseat(name, &turn, pending_commits, cx),
             };
             match answer {
                 // The commit says all that an Ask would, but for a leave.
                 Ok(()) if agenda.remove.contains(&cx.device.id) => {}
-                Ok(()) => self.turns.asked = Some((need, agenda.removals.clone())),
+                Ok(()) => self.asked = Some((need, agenda.removals.clone())),
                 Err(Pass::Idle) => pass(cx),
                 Err(Pass::Unwarranted) => {
-                    cx.alarm(self.feed.cursor, RelayMisbehaviour::UnwarrantedRemoval);
+                    cx.alarm(facts.cursor, RelayMisbehaviour::UnwarrantedRemoval);
                     pass(cx);
                 }
                 Err(Pass::Unfit(devices)) => {
-                    self.turns.turn = Some(turn);
-                    self.answers().give_up_unfit(devices, cx);
-                    return self.advance(cx);
+                    self.turn = Some(turn);
+                    return Err(Setback::Unfit(devices));
                 }
                 Err(Pass::Failed(denial)) => {
-                    let carried = own.intents.clone();
                     pass(cx);
-                    self.answers().strike(&carried, &denial, cx);
-                    return self.advance(cx);
+                    return Err(Setback::Failed(own.intents.clone(), denial));
                 }
             }
         } else if collect && agenda.need() == Need::Proposal {
-            if let Err(devices) = member.propose(&agenda, &mut self.pending_commits, cx) {
-                self.turns.collect = Some(epoch);
-                self.answers().give_up_unfit(devices, cx);
-                return self.advance(cx);
+            if let Err(devices) = member.propose(&agenda, pending_commits, cx) {
+                self.collect = Some(epoch);
+                return Err(Setback::Unfit(devices));
             }
         } else if collect {
             // This leaves the queue, so whatever needs a turn of its own is asked for again.
             cx.device
                 .output
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
-            self.turns.rewind();
+            self.rewind();
         }
-        self.turns.held = if has_departure { self.outbox.pending_messages.len() as u32 } else { 0 };
-        self.turns.ask(need, &agenda, additions, epoch, cx);
+        self.held = if has_departure { facts.queued as u32 } else { 0 };
+        self.ask(need, &agenda, additions, epoch, cx);
+        Ok(())
     }
 
     /// Declines every invitation, as a device that is in doubt or may not rejoin must. It can leave.
     /// One in doubt first has others removed, as a Removal is signed over no tree.
-    pub(super) fn stand_aside(&mut self, cx: &mut Scope) {
-        let Some(roster) = self.roster().cloned() else { return };
-        let (epoch, me, mut agenda) = (roster.epoch(), cx.device.id, Agenda::default());
-        let (collect, turn) = self.turns.invitations(epoch);
+    pub(super) fn stand_aside(
+        &mut self,
+        is_in_doubt: bool,
+        intents: &mut Intents,
+        claims: &Claims,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) {
+        let (collect, turn) = self.invitations(roster.epoch());
         if collect || turn.is_some() {
             pass(cx);
         }
-        if self.doubt.is_open() {
-            agenda.take_on_removals(me, &self.intents, &self.claims);
+        let mut agenda = Agenda::default();
+        if is_in_doubt {
+            agenda.take_on_removals(cx.device.id, intents, claims);
         }
         if agenda.removals.is_empty() {
-            self.intents.begin_leaves(&roster, cx);
-            let remove = self.intents.has_leave().then_some(me).into_iter().collect();
+            intents.begin_leaves(roster, cx);
+            let remove = intents.has_leave().then_some(cx.device.id).into_iter().collect();
             agenda = Agenda { remove, ..Agenda::default() };
         }
-        self.turns.ask(Need::Nothing, &agenda, Vec::new(), epoch, cx);
+        self.ask(Need::Nothing, &agenda, Vec::new(), roster.epoch(), cx);
     }
 
-    fn rejoin(&mut self, cx: &mut Scope) {
-        if self.turns.must_leave_without_keys && self.intents.has_leave() {
-            // What is queued before the leave cannot be sent, and fails when the seat ends.
-            return self.stand_aside(cx);
+    /// Answers a Turn with an external commit. If it has, returns the number of the device's next message.
+    pub(super) fn answer_rejoin(
+        &mut self,
+        roster: &Roster,
+        name: &Name,
+        pending_commits: &mut PendingCommits,
+        cx: &mut Scope,
+    ) -> Option<u64> {
+        let turn = self.invitations(roster.epoch()).1?;
+        if external_commit(roster, name, &turn, pending_commits, cx).is_ok() {
+            return Some(turn.sequence);
         }
-        let Membership::Watching { roster, blind, .. } = &mut self.membership else { return };
-        if let (_, Some(turn)) = self.turns.invitations(roster.epoch()) {
-            match external_commit(roster, &self.name, &turn, &mut self.pending_commits, cx) {
-                Ok(()) if std::mem::take(blind) => {
-                    self.outbox.taken_unseen(
-                        turn.sequence.saturating_sub(1),
-                        cx.device.log_ms(),
-                        cx,
-                    );
-                }
-                Ok(()) => {}
-                // It was given a member's turn, and giving that back leaves the queue.
-                Err(_) if turn.group_info.is_empty() => {
-                    pass(cx);
-                    self.turns.rewind();
-                }
-                Err(_) => pass(cx),
-            }
+        pass(cx);
+        // It was given a member's turn, and giving that back leaves the queue.
+        if turn.group_info.is_empty() {
+            self.rewind();
         }
-        let mut agenda =
-            Agenda { unreadable: self.evidence.and_then(|it| it.epoch(cx)), ..Agenda::default() };
-        if self.skipped.is_none() {
-            agenda.take_on_removals(cx.device.id, &self.intents, &self.claims);
-        }
-        self.turns.ask(Need::Rejoin, &agenda, Vec::new(), roster.epoch(), cx);
+        None
+    }
+
+    pub(super) fn ask_to_rejoin(&mut self, agenda: &Agenda, epoch: u64, cx: &mut Scope) {
+        self.ask(Need::Rejoin, agenda, Vec::new(), epoch, cx);
     }
 }
 
 /// Gives back a turn. Whatever the device still needs, it asks for again after a while.
-pub(super) fn pass(cx: &mut Scope) {
+fn pass(cx: &mut Scope) {
     cx.device.output.request(Ask { group: cx.group, ..Ask::default() }.into());
 }

@@ -90,6 +90,8 @@ pub(in crate::group) struct Intents {
     /// in the belief that it is still queued may be sent.
     pub(in crate::group) is_failure_untold: bool,
     pub(in crate::group) queries: SeatQueries,
+    /// Whether the people who are being added are to be looked up again, on a new connection.
+    looks_again: bool,
     /// An operator's suspension has put off those up to this one. They stay queued, as a signed
     /// Addition cannot be taken back without a commit, but nothing waits for them.
     pub(in crate::group) suspended: IntentId,
@@ -417,6 +419,18 @@ impl Intents {
         }
         cx.touch(Part::Intent(id));
         aim.is_users().then(|| cx.event(GroupEvent::Ended { intent: id, outcome }));
+    }
+
+    pub(in crate::group) fn reconnect(&mut self) {
+        self.note_follow();
+        self.looks_again = true;
+    }
+
+    /// Has the people who are being added looked up again, once on each connection.
+    pub(in crate::group) fn look_again_if_new(&mut self, roster: &Roster, cx: &mut Scope) {
+        if std::mem::take(&mut self.looks_again) {
+            self.look_again(roster, cx);
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! its record. Seats, sequence numbers and the policy carry on.
 //!
 //! That puts every leaf under a last-resort key, whose secret is kept for months. So a device does
-//! it only with [`Evidence`] of its own, and never on the relay's word.
+//! it only with [evidence](crate::group::checks::blame) of its own, and never on the relay's word.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,6 @@ use bytes::Bytes;
 use hawser_mls::{CommitRequest, KeyPackage, LeafIndex, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{Certificate, CommitBody, Record, Turn};
-use serde::{Deserialize, Serialize};
 
 use super::seat::{open_welcome, unopened};
 use crate::base::event::Via;
@@ -21,35 +20,12 @@ use crate::directory::shelf::Shelf;
 use crate::group::changes::name::Name;
 use crate::group::changes::pending_commits::PendingCommits;
 use crate::group::draft::{Draft, Pass};
-use crate::group::{Group, Member, Membership};
+use crate::group::membership::member::Member;
+use crate::group::{Group, Membership};
 use crate::trust::roster::Verdict;
 
 /// One package that expired on the way to the relay would have the whole commit refused.
 const MARGIN_MS: u64 = 10 * 60 * 1000;
-
-/// How long evidence is acted on, by the device's own clock. Recovery takes seconds, and a relay
-/// must not be able to save a reseat for a moment of its choosing.
-const EVIDENCE_MS: u64 = 60 * 60 * 1000;
-
-/// That this device could not use a commit, though it had the keys to and a member had signed every
-/// byte, or was then left out of a reseat. It justifies one reseat, by anyone.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(in crate::group) struct Evidence {
-    /// The epoch that the commit began.
-    epoch: u64,
-    found_ms: u64,
-}
-
-impl Evidence {
-    pub(in crate::group) fn new(epoch: u64, cx: &Scope) -> Self {
-        Self { epoch, found_ms: cx.device.now_ms }
-    }
-
-    /// The epoch that could not be entered, unless that was too long ago.
-    pub(in crate::group) fn epoch(self, cx: &Scope) -> Option<u64> {
-        (cx.device.now_ms.abs_diff(self.found_ms) < EVIDENCE_MS).then_some(self.epoch)
-    }
-}
 
 impl Member {
     /// Answers a Turn that holds the other members' key packages.
@@ -152,8 +128,7 @@ impl Group {
             let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
             let mut authors = Vec::new();
             if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
-                self.evidence = Some(Evidence::new(roster.epoch(), cx));
-                authors.extend(roster.peer(verdict.change.committer));
+                authors = self.blame.accuse_of_welcome(verdict, cx);
             }
             let cause = unopened(record.time_ms, &roster, shelf, cx);
             return self.watch(roster, record.number, cause, authors, cx);

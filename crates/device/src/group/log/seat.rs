@@ -62,7 +62,7 @@ impl Group {
         if self.roster().is_some() {
             self.feed.handle_head(head);
             if head.wants_committer && self.consent.request().is_none() {
-                self.turns.summons.get_or_insert_default();
+                self.turns.summon();
             }
             if head.has_seats_due && self.consent.request().is_none() {
                 self.seating.begin();
@@ -186,7 +186,7 @@ impl Group {
         (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
         self.name.learn(&LabelTexts::default(), cx.group, &roster);
         let signer = roster.signer_of(&entry.group_info);
-        self.committer = signer.as_ref().map(|signer| signer.device);
+        self.blame.note_committer(signer.as_ref().map(|signer| signer.device));
         if lost {
             if let Membership::Lost { epoch } = self.membership
                 && epoch != entry.epoch

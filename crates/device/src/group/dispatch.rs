@@ -1,0 +1,5 @@
+//! Takes each of a group's inputs to the owners that it concerns, and acts on what they return.
+//!
+//! A rule that needs only one owner's state belongs in that owner.
+
+mod turns;
