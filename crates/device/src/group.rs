@@ -23,7 +23,6 @@ mod view;
 
 use std::collections::BTreeMap;
 
-use hawser_mls::Write;
 use hawser_protocol::wire::{Follow, Reason};
 use hawser_protocol::{Denial, DeviceId};
 
@@ -50,8 +49,7 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
-use membership::Membership;
-use membership::member::Member;
+use membership::{Membership, Standing};
 use recovery::delayed::Delayed;
 use recovery::escrow::Escrow;
 pub(crate) use send::content::Content;
@@ -67,12 +65,7 @@ pub(crate) struct Group {
     name: Name,
     pub(crate) consent: Consent,
     past: Past,
-    membership: Membership,
-    /// While it is watching, the keys that it can still read with. It encrypts nothing with them.
-    reader: Option<Box<Member>>,
-    /// Set from skipping records that have expired until it is known whether a commit was among
-    /// them. If one was, the log is taken up again at this record.
-    skipped: Option<u64>,
+    standing: Standing,
     feed: Feed,
     pub(crate) prefetch: Prefetch,
     sent_ahead: SentAhead,
@@ -111,8 +104,6 @@ pub(crate) struct Group {
     turns: Turns,
     seating: membership::seating::Seating,
     pending_commits: PendingCommits,
-    /// Deletions for the keys of a seat that has ended, until the next batch.
-    erased: Vec<Write>,
 }
 
 impl Group {
@@ -154,7 +145,7 @@ impl Group {
 
     /// Whether another copy of the device may have sent a message, in records that this one has not read.
     pub(crate) fn may_be_sent_by_copy(&self, id: MessageId) -> bool {
-        let has_read_all = matches!(self.membership, Membership::Member(_)) && self.is_caught_up();
+        let has_read_all = self.standing.member().is_some() && self.is_caught_up();
         self.outbox.is_shared(id) && !has_read_all
     }
 
@@ -226,10 +217,10 @@ impl Group {
         self.rewind();
         self.repeats().into_iter().for_each(RetryTimer::reset);
         self.breaker.expire(cx.device.now_ms);
-        match &self.membership {
+        match self.standing.membership() {
             _ if self.is_paused() || !has_room => None,
             Membership::Member(member) if member.metadata.creating => None,
-            Membership::Member(_) | Membership::Watching { .. } => Some(self.feed.follow(cx)),
+            Membership::Member(_) | Membership::Watching(_) => Some(self.feed.follow(cx)),
             Membership::Invited | Membership::Lost { .. } | Membership::Removed => None,
         }
     }
@@ -266,7 +257,7 @@ impl Group {
             self.checks.follow_log(cx);
         }
         self.fail_held(cx);
-        self.removals.review_revocations(self.membership.roster(), cx);
+        self.removals.review_revocations(self.standing.roster(), cx);
         if self.is_paused() {
             self.pause(cx);
         } else if cx.device.connected {
@@ -295,8 +286,8 @@ impl Group {
         if previous_ms / SAVE_MS != self.current_ms / SAVE_MS {
             cx.touch(crate::store::Part::Header);
         }
-        self.doubt.ask_user(self.membership.roster(), cx);
-        if self.skipped.is_none()
+        self.doubt.ask_user(self.standing.roster(), cx);
+        if self.standing.skipped().is_none()
             && self.roster().is_some_and(|it| self.intents.need_fresh_roster(it))
         {
             self.intents.note_follow();
@@ -307,12 +298,12 @@ impl Group {
             self.review_removals(cx);
             return self.stand_aside(cx);
         }
-        if let Membership::Watching { roster, .. } = &self.membership {
+        if let Some(roster) = self.standing.watched() {
             let keyed_epoch = roster.epoch() + u64::from(!self.pending_commits.is_empty());
             self.intents.begin_rotations(roster, keyed_epoch, cx);
             self.review_removals(cx);
         }
-        if let Membership::Member(member) = &mut self.membership {
+        if let Some(member) = self.standing.member_mut() {
             self.turns.review_summons(member.roster.epoch());
             if self.seating.advance(member.roster.epoch(), self.outbox.last_sequence(), cx) {
                 self.outbox.rewind();
@@ -332,18 +323,20 @@ impl Group {
 
     /// Whether the device is reading the log, and has all that it held on connecting.
     pub(crate) fn is_caught_up(&self) -> bool {
-        match &self.membership {
+        match self.standing.membership() {
             // This relay lags behind the one through which messages were sent ahead.
             _ if self.sent_ahead.epoch() > self.roster().map(Roster::epoch) => false,
             Membership::Member(member) => !member.metadata.creating && self.feed.is_caught_up(),
-            Membership::Watching { .. } => self.skipped.is_none() && self.feed.is_caught_up(),
+            Membership::Watching(_) => {
+                self.standing.skipped().is_none() && self.feed.is_caught_up()
+            }
             Membership::Invited | Membership::Lost { .. } | Membership::Removed => false,
         }
     }
 
     /// Whether the device has only heard of the group, and has nothing of its own in it.
     pub(crate) fn is_blank(&self) -> bool {
-        matches!(self.membership, Membership::Invited) && !self.has_operations()
+        matches!(self.standing.membership(), Membership::Invited) && !self.has_operations()
     }
 
     /// Whether the user is waiting for something here, and not the other way round.
@@ -351,7 +344,7 @@ impl Group {
         let queued = self.outbox.first().is_some() || !self.intents.pending.is_empty();
         let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
-            || matches!(&self.membership, Membership::Member(member) if member.metadata.creating)
+            || matches!(self.standing.membership(), Membership::Member(member) if member.metadata.creating)
     }
 
     /// Whether there is nothing to wait for: the group is idle, or has been set aside.
@@ -364,10 +357,8 @@ impl Group {
     /// Whether nothing is needed from the relay.
     fn is_idle(&self) -> bool {
         !(self.has_operations() || self.gap_notes.is_reading() || self.feed.has_turned_back)
-            && match self.membership {
-                Membership::Member(_) | Membership::Watching { .. } if self.feed.is_refused() => {
-                    true
-                }
+            && match *self.standing.membership() {
+                Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
                     false
                 }
@@ -375,17 +366,17 @@ impl Group {
                     false
                 }
                 Membership::Member(_) => self.is_caught_up() && !self.turns.is_asking(),
-                Membership::Watching { .. } if self.doubt.is_unconfirmed() => {
+                Membership::Watching(_) if self.doubt.is_unconfirmed() => {
                     self.is_caught_up() && !self.turns.is_asking()
                 }
                 Membership::Invited | Membership::Removed => self.seats.is_empty(),
-                Membership::Watching { .. } | Membership::Lost { .. } => false,
+                Membership::Watching(_) | Membership::Lost { .. } => false,
             }
     }
 
     /// When [`Self::expire`] next has something to do.
     pub(crate) fn deadline(&mut self, now_ms: u64) -> Option<u64> {
-        let member_ms = match &self.membership {
+        let member_ms = match self.standing.membership() {
             Membership::Member(member) => {
                 let checks = [member.revoked.deadline(), member.unlisted.deadline()];
                 let times = [member.rotate_ms, self.epoch_recovery_ms, self.name.deadline()]
@@ -445,24 +436,7 @@ impl Group {
         ]
     }
 
-    /// The keys to read with, whether or not it may send.
-    fn keys_mut(&mut self) -> Option<&mut Member> {
-        match &mut self.membership {
-            Membership::Member(member) => Some(member),
-            _ => self.reader.as_deref_mut(),
-        }
-    }
-
-    /// Whether it can read the latest epoch that it knows of.
-    fn has_current_keys(&self) -> bool {
-        let keyed = self.reader.as_ref().map(|reader| reader.roster.epoch());
-        match &self.membership {
-            Membership::Watching { roster, .. } => keyed == Some(roster.epoch()),
-            membership => matches!(membership, Membership::Member(_)),
-        }
-    }
-
     fn roster(&self) -> Option<&Roster> {
-        self.membership.roster()
+        self.standing.roster()
     }
 }

@@ -47,7 +47,7 @@ impl Group {
 
     /// Whether this is the Entry of the next membership that is on offer.
     pub(super) fn is_offered(&self, entry: &Entry) -> bool {
-        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+        let is_outside = self.standing.is_outside();
         // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
         let is_welcomed = !entry.welcome.is_empty() || entry.record == 0;
         is_outside
@@ -94,7 +94,7 @@ impl Group {
 
     /// Whether the device has left or been removed, and has not been added again.
     pub(crate) fn is_over(&self) -> bool {
-        matches!(self.membership, Membership::Removed) && self.seats.is_empty()
+        matches!(self.standing.membership(), Membership::Removed) && self.seats.is_empty()
     }
 
     /// Whether it is a request of which nothing has been fetched or saved.
@@ -104,17 +104,17 @@ impl Group {
 
     /// Whether the next thing that it needs is an Entry, and that is not in trouble.
     pub(crate) fn is_fetching_tree(&self) -> bool {
-        let needs_tree = match self.membership {
+        let needs_tree = match *self.standing.membership() {
             Membership::Invited | Membership::Removed => !self.seats.is_empty(),
             Membership::Lost { .. } => true,
-            Membership::Member(_) | Membership::Watching { .. } => self.needs_current_epoch(),
+            Membership::Member(_) | Membership::Watching(_) => self.needs_current_epoch(),
         };
         needs_tree && !self.breaker.is_open() && self.breaker.trouble().is_none()
     }
 
     /// Whether this offer begins something that the user has not consented to yet.
     pub(crate) fn needs_consent_for(&self, seat: &Seat) -> bool {
-        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+        let is_outside = self.standing.is_outside();
         let is_first = is_outside && self.seats.is_empty();
         !self.knows_seat(seat.record)
             && match self.consent {

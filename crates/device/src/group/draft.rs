@@ -19,12 +19,12 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
-use super::Member;
 use super::changes::agenda::Agenda;
 use super::changes::name::Name;
 use super::changes::newcomers::seatings;
 use super::changes::pending_commits::{PendingCommits, SentCommit};
 use super::changes::targets::sign_removal;
+use super::membership::member::Member;
 use crate::base::event::Upload;
 use crate::base::intent::IntentId;
 use crate::context::Scope;

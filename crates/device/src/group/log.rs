@@ -15,27 +15,20 @@ pub(super) mod unread;
 
 use std::sync::Arc;
 
-use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{
-    Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Warrants, Who,
-};
-use hawser_protocol::{DeviceId, Purpose, Window, names_another, sequence_in};
+use hawser_protocol::wire::{CommitBody, MessageBody, Record, Warrants};
 
-use super::changes::pending_commits::PendingCommits;
-use super::checks::senders::Senders;
+use super::Group;
 use super::checks::seniority::Seniority;
 use super::delayed_message::Heading;
-use super::membership::member::Member;
 use super::membership::unseating::Unseating;
 use super::send::content::Content;
 use super::send::outbox::Echo;
-use super::{Group, Membership};
-use crate::base::event::{GapCause, GroupEvent, Peer, RelayMisbehaviour, Via};
+use crate::base::event::{GapCause, GroupEvent, RelayMisbehaviour, Via};
 use crate::context::Scope;
 use crate::directory::shelf::Shelf;
 use crate::store::Part;
-use crate::trust::roster::{Verdict, peer};
+use crate::trust::roster::Verdict;
 
 impl Group {
     pub(crate) fn handle_record(&mut self, record: &Record, shelf: &mut Shelf, cx: &mut Scope) {
@@ -51,13 +44,15 @@ impl Group {
             }
             return;
         }
-        let is_later = |it: &CommitBody| self.skipped.is_some() && it.epoch > roster.epoch() + 1;
-        let mut is_ahead = self.is_reading_ahead();
+        let is_later =
+            |it: &CommitBody| self.standing.skipped().is_some() && it.epoch > roster.epoch() + 1;
+        let mut is_ahead = self.standing.is_reading_ahead();
         match &record.body {
             Some(Body::Commit(commit)) if is_ahead || is_later(commit) => {
-                self.reader
-                    .iter_mut()
-                    .for_each(|it| it.metadata.window.advance(record.time_ms, false));
+                self.standing
+                    .read_keys_mut()
+                    .into_iter()
+                    .for_each(|it| it.pass_commit(record.time_ms, false));
                 is_ahead = true;
             }
             Some(Body::Message(message)) if !is_ahead || message.sender != cx.device.id => {
@@ -79,20 +74,14 @@ impl Group {
         self.feed.pass(record);
         self.read_ms = record.time_ms;
         cx.touch(Part::Header);
-        if let Some(member) = self.keys_mut() {
-            let oldest = Epoch(member.metadata.window.oldest(record.time_ms));
-            member.keys.forget_epochs_before(oldest);
-            if member.keys.epoch() < oldest {
-                self.drop_reader();
-            }
-        }
-        if is_ahead && self.reader.is_none() {
+        self.standing.forget_old_epochs(record.time_ms);
+        if is_ahead && self.standing.read_keys().is_none() {
             self.break_off(cx);
         }
     }
 
     fn take_creation(&mut self, record: &Record, cx: &mut Scope) {
-        if let Membership::Member(member) = &mut self.membership
+        if let Some(member) = self.standing.member_mut()
             && std::mem::take(&mut member.metadata.creating)
         {
             member.announce(record.number, record.time_ms, Via::Founding, cx);
@@ -101,30 +90,25 @@ impl Group {
     }
 
     fn take_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
-        if !self.is_reading_ahead() {
-            self.skipped = self.skipped.and(Some(record.number + 1));
+        if self.standing.skipped().is_some() && !self.standing.is_reading_ahead() {
+            self.standing.skip_to(record.number + 1);
         }
-        let is_current = self.has_current_keys() && self.skipped.is_none();
-        let member = match &mut self.membership {
-            Membership::Member(member) => Some(member),
-            _ => self.reader.as_mut().filter(|it| is_current || message.epoch <= it.roster.epoch()),
-        };
         let content = if message.sender == cx.device.id {
             self.check_sent_ahead(record.number, message.epoch, cx);
             let Echo { content, sealed_here } = self.outbox.acknowledge(record, message, cx);
             if content.is_none() {
                 self.intents.note_unknown_own_message(cx);
             }
-            match &mut self.membership {
-                Membership::Watching { blind, unreadable, .. } => {
-                    (*blind, *unreadable) = (false, *unreadable && sealed_here);
-                }
-                Membership::Member(member) if !sealed_here => {
-                    // Another copy of this device has used keys that this one would use again.
-                    let roster = member.roster.clone();
-                    self.watch(roster, record.number, GapCause::Restored, Vec::new(), cx);
-                }
-                _ => {}
+            self.standing.note_own_message(sealed_here);
+            if let Some(member) = self.standing.member().filter(|_| !sealed_here) {
+                // Another copy of this device has used keys that this one would use again.
+                self.watch(
+                    member.roster.clone(),
+                    record.number,
+                    GapCause::Restored,
+                    Vec::new(),
+                    cx,
+                );
             }
             let me = |cx: &Scope| cx.device.identity.certificate().clone().into();
             if let Some(Content::Payload(payload)) = &content
@@ -137,10 +121,10 @@ impl Group {
             }
             let content = content.filter(|it| matches!(it, Content::Answer(_)));
             content.map(|it| (me(cx), it, false))
-        } else if let Some(member) = member {
-            let content = member.read(record, message, self.read_ms, &mut self.senders, cx);
+        } else if let Some(reader) = self.standing.reader_for(message.epoch) {
+            let content = reader.read(record, message, self.read_ms, &mut self.senders, cx);
             content
-                .inspect(|_| self.doubt.weigh_message(message.sender, self.membership.roster(), cx))
+                .inspect(|_| self.doubt.weigh_message(message.sender, self.standing.roster(), cx))
         } else {
             self.hold_message(record, message, cx);
             None
@@ -162,7 +146,7 @@ impl Group {
         cx: &mut Scope,
     ) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
-        if self.skipped.take().is_some() {
+        if self.standing.end_skip() {
             self.join_sent = false;
         }
         self.prefetch.saved.forget_through(epoch, cx);
@@ -178,17 +162,13 @@ impl Group {
             cx.alarm(record.number, RelayMisbehaviour::OldRemoval);
         }
         if !change.removed.is_empty() {
-            self.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
+            self.standing.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
         self.senders.note(verdict, cx);
-        if let Some(before) = self.membership.roster() {
+        if let Some(before) = self.standing.roster() {
             self.checks.note_commit(verdict, before, cx);
         }
-        let keyed = match &self.membership {
-            Membership::Member(member) => Some(member),
-            _ => self.reader.as_ref().filter(|it| it.roster.epoch() + 1 == epoch),
-        };
-        self.name.note_commit(verdict, keyed.map(|it| &it.keys), cx);
+        self.standing.open_name(&mut self.name, verdict, cx);
         self.tell_intents(verdict, record.number, cx);
         // A relay serves no device that has expired, so this one has not.
         if verdict.expired.binary_search(&me).is_ok() {
@@ -205,7 +185,7 @@ impl Group {
         self.escrow.note_commit(verdict, cx);
         let rejoiner = [change.committer];
         self.delayed.note_entries(if verdict.is_rejoin { &rejoiner } else { &change.added }, cx);
-        let exit = self.exit();
+        let exit = self.standing.exit();
         self.claims.spend(&change.added);
         if change.policy.is_some() {
             // Whom this device may add was judged when each package came.
@@ -213,38 +193,37 @@ impl Group {
         }
         if !change.reseated.is_empty() {
             let is_left_out =
-                !self.has_current_keys() && change.reseated.binary_search(&me).is_err();
+                !self.standing.has_current_keys() && change.reseated.binary_search(&me).is_err();
             self.blame.note_reseat(epoch, is_left_out, cx);
         }
         self.removals.note_commit(verdict, cx);
-        match &mut self.membership {
+        match self.standing.member_mut() {
             _ if change.reseated.binary_search(&me).is_ok() => {
                 self.take_new_leaf(record, body, verdict, shelf, cx);
             }
-            Membership::Member(member) => {
-                match member.follow(record, verdict, &self.pending_commits) {
-                    Ok(()) => {
-                        if change.updated.contains(&me) {
-                            self.intents.note_new_key(epoch, cx);
-                            for (device, denial) in self.claims.rekeyed() {
-                                self.intents.give_up(device, denial.as_ref(), cx);
-                            }
-                            member.metadata.last_resort = false;
-                            member.metadata.copied &= self.pending_commits.copied;
-                            member.rotated(cx.device.now_ms, cx);
+            Some(member) => match member.follow(record, verdict, &self.pending_commits) {
+                Ok(()) => {
+                    if change.updated.contains(&me) {
+                        self.intents.note_new_key(epoch, cx);
+                        for (device, denial) in self.claims.rekeyed() {
+                            self.intents.give_up(device, denial.as_ref(), cx);
                         }
-                        self.outbox.rewind_before(member.metadata.window.oldest(record.time_ms));
-                        let via = Via::Commit(Arc::clone(change));
-                        member.announce(record.number, record.time_ms, via, cx);
+                        member.metadata.last_resort = false;
+                        member.metadata.copied &= self.pending_commits.copied;
+                        member.rotated(cx.device.now_ms, cx);
                     }
-                    Err(cause) => self.fall_behind(record, verdict, cause, cx),
+                    self.outbox.rewind_before(member.metadata.window.oldest(record.time_ms));
+                    let via = Via::Commit(Arc::clone(change));
+                    member.announce(record.number, record.time_ms, via, cx);
                 }
-            }
-            _ => self.watch_commit(record, verdict, cx),
+                Err(cause) => self.fall_behind(record, verdict, cause, cx),
+            },
+            None => self.watch_commit(record, verdict, cx),
         }
         // The gate goes on taking messages for the epochs that it has keys for, until they leave the window.
-        if let Some(reader) = self.reader.as_mut().filter(|it| it.metadata.window.epoch() < epoch) {
-            reader.metadata.window.advance(record.time_ms, verdict.closes_window);
+        if let Some(reader) = self.standing.read_keys_mut().filter(|it| it.reached_epoch() < epoch)
+        {
+            reader.pass_commit(record.time_ms, verdict.closes_window);
         }
         self.note_epoch(record.time_ms, Some((verdict, exit)), shelf, cx);
         self.blame.note_committer(Some(change.committer));
@@ -306,14 +285,14 @@ impl Group {
         let going = seniority.going(warrants);
         if !seniority.is_warranted(&going, warrants, record.time_ms, cx) {
             // After records were skipped, the roster may be too old to judge by.
-            if self.skipped.is_none() {
+            if self.standing.skipped().is_none() {
                 cx.alarm(record.number, RelayMisbehaviour::UnwarrantedRemoval);
             }
             return;
         }
         // The commit that carries out an expiry is judged by the device's idea of the log's time.
         cx.device.note_passed(record.time_ms);
-        self.hear_of(&warrants.revocations, cx);
+        self.standing.hear_of(&warrants.revocations, cx);
         let losses = self.removals.note_departure(going, warrants, roster, cx);
         if self.intents.heed_losses() {
             self.intents.begin_traced(&losses, roster, record.number, cx);
@@ -324,120 +303,4 @@ impl Group {
             self.unseat(roster.epoch() + 1, Unseating::Uncommitted, cx);
         }
     }
-
-    pub(super) fn hear_of(&mut self, revocations: &[Revocation], cx: &mut Scope) {
-        if let Some(member) = self.keys_mut() {
-            member.hear_of(revocations, cx);
-        }
-    }
-}
-
-impl Member {
-    /// Enters the epoch that a commit begins. If it cannot, nothing has changed.
-    pub(super) fn follow(
-        &mut self,
-        record: &Record,
-        verdict: &Verdict,
-        pending_commits: &PendingCommits,
-    ) -> Result<(), GapCause> {
-        match self.keys.apply(&verdict.commit, pending_commits.held()) {
-            Ok(true) => {}
-            // It replaces this device's key with one that this device never made.
-            Ok(false) | Err(Error::Missing(_)) => return Err(GapCause::Restored),
-            Err(_) => return Err(GapCause::Unreadable),
-        }
-        self.memory.note(&verdict.change, &self.roster);
-        self.unlisted.note(&verdict.change, &self.roster);
-        self.roster = verdict.next.clone();
-        self.metadata.window.advance(record.time_ms, verdict.closes_window);
-        Ok(())
-    }
-
-    /// Decrypts another's message, and holds the record to what the sender signed. Only a message
-    /// that passes every check uses up a key. It also tells whether the sender is waiting for an answer.
-    fn read(
-        &mut self,
-        record: &Record,
-        message: &MessageBody,
-        previous_ms: u64,
-        senders: &mut Senders,
-        cx: &mut Scope,
-    ) -> Option<(Peer, Content, bool)> {
-        let MessageBody { sender, sequence, epoch, .. } = *message;
-        // Only a message that raced this device's entry can be from before it.
-        if epoch < self.metadata.since
-            && self.metadata.window.oldest(record.time_ms) == self.metadata.since
-            && (previous_ms..=self.metadata.since_ms.saturating_add(Window::SPAN_MS))
-                .contains(&record.time_ms)
-        {
-            // The relay can hold the time still, so its word alone moves no count in silence.
-            if senders.is_counted(sender) {
-                senders.pass_over(sender, sequence, cx);
-                cx.event(GroupEvent::Undecryptable { record: record.number, sender, author: None });
-            }
-            return None;
-        }
-        if let Some(misbehaviour) = senders.replay(sender, sequence) {
-            cx.alarm(record.number, misbehaviour);
-            return None;
-        }
-        if !self.metadata.window.admits(epoch, record.time_ms) {
-            cx.alarm(record.number, RelayMisbehaviour::Forbidden { sender });
-            return None;
-        }
-        let verified = cx.take_verified(record.number, message).filter(|it| self.keys.is_next(it));
-        let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
-        let gap = self.generation_gap(message, verified.is_some());
-        let opened = match verified {
-            Some(verified) => self.keys.open_verified(verified),
-            None => self.keys.open(&message.ciphertext, gap, cache).ok(),
-        };
-        let Some(opened) = opened.filter(|opened| !is_borrowed(message, opened.message())) else {
-            senders.pass_over(sender, sequence, cx);
-            // The gate takes requests and answers from anyone, and they must not fill the timeline.
-            let policy = self.roster.policy();
-            if self.roster.peer(sender).is_none_or(|it| policy.may_post(it.account)) {
-                cx.event(GroupEvent::Undecryptable { record: record.number, sender, author: None });
-            }
-            return None;
-        };
-        if let Some(misbehaviour) = find_fault(message, opened.message(), self.roster.policy()) {
-            cx.alarm(record.number, misbehaviour);
-            return None;
-        }
-        if let Some(misbehaviour) = senders.hear(sender, sequence, cx) {
-            cx.alarm(record.number, misbehaviour);
-        }
-        let opened = opened.accept();
-        let purpose = Purpose::of(&message.ciphertext);
-        let author = peer(&opened.sender);
-        let is_admin = || self.roster.policy().is_admin(author.account);
-        let (content, is_waiting) =
-            Content::from_plaintext(opened.plaintext.into(), purpose, is_admin);
-        Some((author, content, is_waiting))
-    }
-}
-
-/// Whether a member has posted what another signed, in a form that an honest gate lets through.
-pub(super) fn is_borrowed(message: &MessageBody, opened: &Decrypted) -> bool {
-    DeviceId::from(opened.sender.id()) != message.sender
-        && (sequence_in(&opened.authenticated_data), opened.epoch.0)
-            == (Some(message.sequence), message.epoch)
-        && !names_another(&message.ciphertext, message.sender)
-}
-
-pub(super) fn find_fault(
-    message: &MessageBody,
-    opened: &Decrypted,
-    policy: &Policy,
-) -> Option<RelayMisbehaviour> {
-    let sender = DeviceId::from(opened.sender.id());
-    let signed = (sender, sequence_in(&opened.authenticated_data), opened.epoch.0);
-    if signed != (message.sender, Some(message.sequence), message.epoch) {
-        return Some(RelayMisbehaviour::WrongSender);
-    }
-    let may_post = policy.post() == Who::Anyone
-        || Purpose::of(&message.ciphertext) != Purpose::Message
-        || policy.may_post(Certificate::of(&opened.sender).account());
-    (!may_post).then_some(RelayMisbehaviour::Forbidden { sender })
 }

@@ -5,9 +5,9 @@
 
 use hawser_protocol::GroupId;
 
+use super::Group;
 use super::membership::member::Member;
 use super::send::permit::{Blocked, Class, Right, SendFacts, may_queue, permit};
-use super::{Group, Membership};
 use crate::base::event::MessageId;
 use crate::base::intent::Hold;
 use crate::base::wait::Wait;
@@ -20,7 +20,7 @@ impl Group {
     /// Returns whether pending messages have failed.
     pub(super) fn post_messages(&mut self, cx: &mut Scope) -> bool {
         let facts = self.send_facts(cx.device);
-        if let Membership::Member(member) = &mut self.membership {
+        if let Some(member) = self.standing.member_mut() {
             let may_post = facts.right >= Right::Post;
             member.revoked.spread(self.removals.departing(), may_post, &mut self.outbox, cx);
             if may_queue(&facts, Class::Label { is_queued: false }) {
@@ -30,7 +30,7 @@ impl Group {
         let may_answer = may_queue(&facts, Class::Answer);
         self.outbox.is_draining = self.speak_for_epoch_recovery(may_answer, cx);
         let first = self.outbox.first();
-        if let Membership::Member(member) = &mut self.membership {
+        if let Some(member) = self.standing.member_mut() {
             let is_waiting = self.delayed.is_waiting() || self.delayed.has_deposit();
             member.post(&mut self.outbox, &facts, is_waiting, cx);
         }
@@ -66,14 +66,11 @@ impl Group {
         let has_suspect = |it: &Member| {
             !(it.revoked.is_empty() && it.unlisted.is_empty()) || self.checks.has_invalid_member()
         };
-        self.membership.member().is_some_and(has_suspect) || self.removals.is_revoking()
+        self.standing.member().is_some_and(has_suspect) || self.removals.is_revoking()
     }
 
     fn send_facts(&self, device: &Context) -> SendFacts {
-        let member = match &self.membership {
-            Membership::Member(member) => Some(member),
-            _ => None,
-        };
+        let member = self.standing.member();
         SendFacts {
             is_offline: !device.connected || device.is_relay_silent,
             is_paused: self.is_paused(),
@@ -109,7 +106,7 @@ impl Group {
 
     /// Brings up to date what is known against the members, before anything is encrypted for them.
     pub(super) fn check_members(&mut self, cx: &mut Scope) {
-        let Membership::Member(member) = &mut self.membership else { return };
+        let Some(member) = self.standing.member_mut() else { return };
         member.revoked.refresh(&member.roster, cx);
         let is_writing = self.outbox.first().is_some()
             || self.escrow.due(cx.device.now_ms).is_some()

@@ -128,23 +128,23 @@ impl Group {
     fn may_have_read_the_end(&self, cx: &Scope) -> bool {
         let is_old = cx.device.may_have_expired(self.read_ms);
         self.removals.is_departing(cx.device.id)
-            || (is_old && (self.is_blind() || !self.removals.departing().is_empty()))
+            || (is_old && (self.standing.is_blind() || !self.removals.departing().is_empty()))
     }
 
     /// Rejoins to be told its next number. That also shuts out every copy under the old ones.
     fn recount(&mut self, cx: &mut Scope) {
-        if let Membership::Member(member) = &self.membership {
+        if let Some(member) = self.standing.member() {
             let roster = member.roster.clone();
-            self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
+            self.stand(Membership::blind(roster), cx);
         }
     }
 
     /// Whether the relay has denied the seat for too long to be only behind. The count is not saved,
     /// so a device that has been away must get through it on one short connection.
     fn is_denial_lasting(&self, cx: &Scope) -> bool {
-        let has_entered = !matches!(self.membership, Membership::Invited | Membership::Removed);
+        let has_entered = !self.standing.is_outside();
         let is_old = has_entered
-            && self.skipped.is_none()
+            && self.standing.skipped().is_none()
             && !self.was_current(cx)
             && cx.device.may_have_expired(self.read_ms);
         self.feed.repeat.tries() >= if is_old { OLD_SEAT_DENIALS } else { DENIALS }
@@ -152,7 +152,7 @@ impl Group {
 
     fn seat_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
         let denied = denial.reason == Reason::NotAMember && self.is_denial_lasting(cx);
-        match (refusal.subject(), &self.membership) {
+        match (refusal.subject(), self.standing.membership()) {
             // If it is this device's own group that exists, its first record will come.
             (Subject::Create, Membership::Member(member))
                 if member.metadata.creating
@@ -165,10 +165,8 @@ impl Group {
             (Subject::Enter, &Membership::Lost { epoch }) if denied => {
                 self.unseat(epoch + 1, Unseating::Forgotten, cx)
             }
-            (Subject::Enter, Membership::Watching { roster, .. })
-                if denied && self.skipped.is_some() =>
-            {
-                self.unseat(roster.epoch() + 1, Unseating::Forgotten, cx)
+            (Subject::Enter, _) if denied && self.standing.skipped().is_some() => {
+                self.unseat(self.roster().map_or(0, Roster::epoch) + 1, Unseating::Forgotten, cx)
             }
             // The relays have forgotten the seat in which messages were left with them.
             (Subject::Follow, _) if denied && self.feed.has_turned_back => {
@@ -176,7 +174,7 @@ impl Group {
             }
             // No node is so far behind as to lack a seat that is older than records that have expired.
             (Subject::Follow, _)
-                if denial.reason == Reason::NotAMember && self.skipped.is_some() =>
+                if denial.reason == Reason::NotAMember && self.standing.skipped().is_some() =>
             {
                 self.break_off(cx)
             }
@@ -263,7 +261,7 @@ impl Group {
     }
 
     pub(in crate::group) fn answers(&mut self) -> Answers<'_> {
-        let (roster, may_send) = (self.membership.roster(), self.membership.member().is_some());
+        let (roster, may_send) = (self.standing.roster(), self.standing.member().is_some());
         self.claims.serving(&mut self.intents, roster, may_send, self.feed.cursor)
     }
 

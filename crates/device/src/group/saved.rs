@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_mls::{PublicGroup, Write};
+use hawser_mls::Write;
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Stamp;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,8 @@ use super::checks::blame::Blame;
 use super::checks::unverified_rejoin::TreeDoubt;
 use super::log::breaker::Failures;
 use super::log::feed::Feed;
-use super::membership::member::{Member, MemberMetadata};
+use super::membership::member::Member;
+use super::membership::{SavedMembership, Standing};
 use super::send::outbox::Counters;
 use super::{Group, Membership};
 use crate::base::consent::{Consent, Past};
@@ -46,52 +47,37 @@ struct Header {
     membership: SavedMembership,
 }
 
-#[derive(Serialize, Deserialize)]
-enum SavedMembership {
-    Invited,
-    Member(MemberMetadata),
-    Watching { blind: bool, unreadable: bool, reader: Option<MemberMetadata>, skipped: Option<u64> },
-    Lost { epoch: u64 },
-    Removed,
-}
-
 impl Group {
     /// The value of a part, or `None` if there is no longer such a part.
     pub(crate) fn save(&self, part: &Part) -> Option<Vec<u8>> {
-        match (part, &self.membership) {
-            (Part::Header, _) => Some(encode(&self.header())),
-            (Part::Watched, Membership::Watching { roster, .. }) => {
-                Some(roster.public().to_checkpoint())
-            }
-            (Part::Watched | Part::Keys(_) | Part::EarlyGap, _) => None,
-            (Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted, _) => {
+        match part {
+            Part::Header => Some(encode(&self.header())),
+            Part::Watched => self.standing.watched().map(|it| it.public().to_checkpoint()),
+            Part::Keys(_) | Part::EarlyGap => None,
+            Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted => {
                 self.checks.save(part)
             }
-            (Part::Succession, _) => self.intents.succession.as_ref().map(encode),
-            (Part::Known, _) => self.doubt.save(),
-            (
-                Part::Epochs(_)
-                | Part::Debts(_)
-                | Part::Want(_)
-                | Part::Start(_)
-                | Part::Inherited
-                | Part::Skipped
-                | Part::Removed(_),
-                _,
-            ) => self.escrow.save(part),
-            (
-                Part::Delayed | Part::Missed(_) | Part::Held(_) | Part::Anchor(_) | Part::GapNotes,
-                _,
-            ) => self.delayed.save(part),
-            (Part::SavedCommits, _) => self.prefetch.saved.save_index(),
-            (Part::SentAhead | Part::Logged(_), _) => self.sent_ahead.save(part),
-            (Part::PendingCommits, _) => self.pending_commits.save(),
-            (Part::PendingMessage(id), _) => self.outbox.pending(*id).map(encode),
-            (Part::Intent(id), _) => {
+            Part::Succession => self.intents.succession.as_ref().map(encode),
+            Part::Known => self.doubt.save(),
+            Part::Epochs(_)
+            | Part::Debts(_)
+            | Part::Want(_)
+            | Part::Start(_)
+            | Part::Inherited
+            | Part::Skipped
+            | Part::Removed(_) => self.escrow.save(part),
+            Part::Delayed | Part::Missed(_) | Part::Held(_) | Part::Anchor(_) | Part::GapNotes => {
+                self.delayed.save(part)
+            }
+            Part::SavedCommits => self.prefetch.saved.save_index(),
+            Part::SentAhead | Part::Logged(_) => self.sent_ahead.save(part),
+            Part::PendingCommits => self.pending_commits.save(),
+            Part::PendingMessage(id) => self.outbox.pending(*id).map(encode),
+            Part::Intent(id) => {
                 self.intents.pending.iter().find(|intent| intent.id == *id).map(encode)
             }
-            (Part::Striking, _) => self.removals.save_striking(),
-            (Part::Sender(device), _) => self.senders.0.get(device).map(encode),
+            Part::Striking => self.removals.save_striking(),
+            Part::Sender(device) => self.senders.0.get(device).map(encode),
         }
     }
 
@@ -131,13 +117,9 @@ impl Group {
         }
     }
 
-    /// What has changed in the keys since the last call. The engine keeps track of this itself.
+    /// What has changed in the keys since the last call.
     pub(crate) fn save_keys(&mut self) -> impl Iterator<Item = (Part, Option<Vec<u8>>)> + use<> {
-        let mut writes = std::mem::take(&mut self.erased);
-        if let Some(member) = self.keys_mut() {
-            writes.extend(member.keys.drain_writes());
-        }
-        writes.into_iter().map(|write| match write {
+        self.standing.take_writes().into_iter().map(|write| match write {
             Write::Put(key, value) => (Part::Keys(key), Some(value.to_vec())),
             Write::Delete(key) => (Part::Keys(key), None),
         })
@@ -149,8 +131,11 @@ impl Group {
         Self::load_whole(parts, cx).unwrap_or_else(|_| {
             let header = parts.first().and_then(|(_, value)| decode::<Header>(value).ok());
             let name = header.map(|header| header.name).unwrap_or_default();
-            let mut group =
-                Self { name, membership: Membership::Lost { epoch: 0 }, ..Self::default() };
+            let mut group = Self {
+                name,
+                standing: Standing::new(Membership::Lost { epoch: 0 }),
+                ..Self::default()
+            };
             group.breaker.is_damaged = true;
             group
         })
@@ -158,7 +143,7 @@ impl Group {
 
     /// What was loaded may be a backup.
     pub(crate) fn mark_copied(&mut self, cx: &mut Scope) {
-        if let Membership::Member(member) = &mut self.membership {
+        if let Some(member) = self.standing.member_mut() {
             member.metadata.copied = true;
         }
         self.outbox.mark_copied();
@@ -243,38 +228,18 @@ impl Group {
                 Part::Sender(device) => drop(group.senders.0.insert(*device, decode(value)?)),
             }
         }
-        let roster = |public| Roster::new(public).map_err(|_| LoadError::Damaged);
+
         let resume = |metadata| {
             let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
-            let roster = roster(keys.public().clone())?;
+            let roster = Roster::new(keys.public().clone()).map_err(|_| LoadError::Damaged)?;
             Ok::<_, LoadError>(Box::new(Member::resume(keys, roster, metadata, cx)))
         };
-        group.membership = match membership {
-            SavedMembership::Invited => Membership::Invited,
-            SavedMembership::Member(metadata) => Membership::Member(resume(metadata)?),
-            SavedMembership::Watching { blind, unreadable, reader, skipped } => {
-                (group.reader, group.skipped) = (reader.map(resume).transpose()?, skipped);
-                let roster = roster(PublicGroup::from_checkpoint(watched)?)?;
-                Membership::Watching { roster, blind, unreadable }
-            }
-            SavedMembership::Lost { epoch } => Membership::Lost { epoch },
-            SavedMembership::Removed => Membership::Removed,
-        };
+        group.standing = Standing::load(membership, watched, resume)?;
         group.intents.adopt_queued_names(&mut group.outbox, cx);
         Ok(group)
     }
 
     fn header(&self) -> Header {
-        let membership = match self.membership {
-            Membership::Invited => SavedMembership::Invited,
-            Membership::Member(ref member) => SavedMembership::Member(member.metadata.clone()),
-            Membership::Watching { blind, unreadable, .. } => {
-                let reader = self.reader.as_ref().map(|reader| reader.metadata.clone());
-                SavedMembership::Watching { blind, unreadable, reader, skipped: self.skipped }
-            }
-            Membership::Lost { epoch } => SavedMembership::Lost { epoch },
-            Membership::Removed => SavedMembership::Removed,
-        };
         Header {
             name: self.name.clone(),
             cursor: self.feed.cursor,
@@ -292,7 +257,7 @@ impl Group {
             escrow_since: self.escrow.since,
             seats: if self.roster().is_none() { self.seats.clone() } else { BTreeMap::new() },
             failures: self.breaker.failures.clone(),
-            membership,
+            membership: self.standing.save(),
         }
     }
 }

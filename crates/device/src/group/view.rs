@@ -63,11 +63,11 @@ impl Group {
     }
 
     pub(super) fn status(&self) -> Status {
-        match &self.membership {
+        match self.standing.membership() {
             _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
             Membership::Member(member) if member.metadata.creating => Status::Creating,
             Membership::Member(_) => Status::Member,
-            Membership::Watching { .. } | Membership::Lost { .. } => Status::Rejoining,
+            Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,
             Membership::Removed if self.seats.is_empty() => Status::Removed,
             Membership::Removed | Membership::Invited => Status::Joining,
         }
@@ -415,9 +415,6 @@ impl<'a> GroupView<'a> {
     /// The device's keys, for exporting secrets or for a test that plays an attacker. A copy must
     /// never be used to encrypt.
     pub fn keys(&self) -> Option<&'a hawser_mls::Group> {
-        match &self.group.membership {
-            Membership::Member(member) => Some(&member.keys),
-            _ => None,
-        }
+        self.group.standing.member().map(|it| &it.keys)
     }
 }

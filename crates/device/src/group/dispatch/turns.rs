@@ -7,7 +7,6 @@ use crate::group::Group;
 use crate::group::changes::agenda::Agenda;
 use crate::group::changes::intents::Grounds;
 use crate::group::consent::{drop_additions_unless_wanted, mark_request};
-use crate::group::membership::Membership;
 use crate::group::turns::{Setback, TurnFacts};
 
 impl Group {
@@ -19,7 +18,7 @@ impl Group {
     /// they ask again.
     pub(crate) fn handle_tree_wanted(&mut self, epoch: u64, cx: &mut Scope) {
         // A GroupInfo is signed, and so would vouch for a tree that this device has not yet verified.
-        if let Some(member) = self.membership.member().filter(|_| !self.doubt.is_open())
+        if let Some(member) = self.standing.member().filter(|_| !self.doubt.is_open())
             && member.roster.epoch() == epoch
         {
             cx.device.output.request(member.creation(cx.group).into());
@@ -37,11 +36,8 @@ impl Group {
 
     /// A device that is behind can take no turn, but its removals do not wait for that.
     pub(in crate::group) fn send_removals_early(&mut self, cx: &mut Scope) {
-        let roster = match &self.membership {
-            Membership::Member(member) if !member.metadata.creating => &member.roster,
-            Membership::Watching { roster, .. } => roster,
-            _ => return,
-        };
+        let is_creating = self.standing.member().is_some_and(|it| it.metadata.creating);
+        let Some(roster) = self.standing.roster().filter(|_| !is_creating) else { return };
         if self.feed.has_head() {
             let first_pending = self.outbox.first_in_order();
             self.intents.send_early(roster, first_pending, self.turns.is_summoned(), cx);
@@ -68,7 +64,7 @@ impl Group {
     }
 
     pub(in crate::group) fn take_turns(&mut self, cx: &mut Scope) {
-        let Some(member) = self.membership.member() else { return self.rejoin(cx) };
+        let Some(member) = self.standing.member() else { return self.rejoin(cx) };
         let welcome = || {
             let extensions = mark_request(&self.consent, self.checks.welcome_extensions());
             self.escrow.add_to_welcome(extensions, &member.keys)
@@ -95,7 +91,7 @@ impl Group {
     }
 
     pub(in crate::group) fn stand_aside(&mut self, cx: &mut Scope) {
-        let Some(roster) = self.membership.roster() else { return };
+        let Some(roster) = self.standing.roster() else { return };
         self.turns.stand_aside(self.doubt.is_open(), &mut self.intents, &self.claims, roster, cx);
     }
 
@@ -104,17 +100,17 @@ impl Group {
             // What is queued before the leave cannot be sent, and fails when the seat ends.
             return self.stand_aside(cx);
         }
-        let Membership::Watching { roster, blind, .. } = &mut self.membership else { return };
+        let Some(roster) = self.standing.watched() else { return };
         let epoch = roster.epoch();
         if let Some(next) =
             self.turns.answer_rejoin(roster, &self.name, &mut self.pending_commits, cx)
-            && std::mem::take(blind)
+            && self.standing.end_blindness()
         {
             self.outbox.taken_unseen(next.saturating_sub(1), cx.device.log_ms(), cx);
         }
         let mut agenda =
             Agenda { unreadable: self.blame.unreadable_epoch(cx), ..Agenda::default() };
-        if self.skipped.is_none() {
+        if self.standing.skipped().is_none() {
             agenda.take_on_removals(cx.device.id, &self.intents, &self.claims);
         }
         self.turns.ask_to_rejoin(&agenda, epoch, cx);
@@ -122,7 +118,8 @@ impl Group {
 
     /// Begins and ends the removals, which need neither keys nor belief in the tree.
     pub(in crate::group) fn review_removals(&mut self, cx: &mut Scope) {
-        let Some(roster) = self.roster().filter(|_| self.skipped.is_none()).cloned() else {
+        let Some(roster) = self.roster().filter(|_| self.standing.skipped().is_none()).cloned()
+        else {
             return;
         };
         let grounds = Grounds {
@@ -141,7 +138,7 @@ impl Group {
     /// Begins and ends intents, and asks for what the additions among them lack.
     pub(in crate::group) fn review_intents(&mut self, cx: &mut Scope) {
         self.answers().give_up_invalid(cx);
-        let Membership::Member(member) = &self.membership else { return };
+        let Some(member) = self.standing.member() else { return };
         let grounds = Grounds {
             roster: &member.roster,
             removals: &self.removals,

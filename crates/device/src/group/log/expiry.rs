@@ -95,8 +95,7 @@ impl Group {
     }
 
     fn begin_lookahead(&mut self) {
-        let (Membership::Member(member), true) = (&self.membership, self.prefetch.wants_lookahead)
-        else {
+        let Some(member) = self.standing.member().filter(|_| self.prefetch.wants_lookahead) else {
             return;
         };
         if let Some((&record, &epoch)) = self.seats.last_key_value()
@@ -125,7 +124,7 @@ impl Group {
         let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
         self.feed.has_head()
             && self.seats.is_empty()
-            && self.skipped.is_none()
+            && self.standing.skipped().is_none()
             && self
                 .roster()
                 .is_some_and(|it| !has_commits(it) || (ahead.is_some() && !self.is_looking_ahead()))
@@ -195,7 +194,7 @@ impl Group {
         if is_recent(cx.device.log_ms(), self.read_ms, retention) && self.was_current(cx) {
             return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
         }
-        if first_kept > from && self.keys_mut().is_none_or(|it| !it.metadata.creating) {
+        if first_kept > from && self.standing.reader().is_none_or(|it| !it.is_creating()) {
             self.prefetch.replay_until(first_kept);
             self.feed.fetch_again(None, cx);
         } else {
@@ -272,7 +271,7 @@ impl Group {
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {
-        if self.skipped.is_none() {
+        if self.standing.skipped().is_none() {
             let is_early = cx.device.retention.is_cut_short(self.current_ms, cx.device.now_ms);
             let cause = if is_early { GapCause::ExpiredEarly } else { GapCause::Expired };
             cx.event(GroupEvent::Gap { from: self.feed.cursor, cause, authors: Vec::new() });
@@ -284,26 +283,19 @@ impl Group {
         let records = next.saturating_sub(self.feed.cursor);
         let Some(roster) = self.roster().filter(|_| records > 0).cloned() else { return };
         self.report_gap(cx);
-        self.keys_mut().into_iter().for_each(|member| member.note_skipped(records));
+        self.standing.reader().into_iter().for_each(|it| it.note_skipped(records));
         self.senders.lose_count(cx);
         self.escrow.note_skipped(roster.epoch(), cx);
-        self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
-        self.skipped = Some(next);
+        self.stand(Membership::blind(roster), cx);
+        self.standing.skip_to(next);
         self.restart_at(next);
         self.sent_ahead.end_before(next, &mut self.outbox, cx);
     }
 
-    /// Whether it has met a commit that shows an earlier one to have expired. A message of its own
-    /// epoch may have lost the race to both, so it reads others' messages until that epoch leaves
-    /// the window. It takes the log up again from before the commit.
-    pub(in crate::group) fn is_reading_ahead(&self) -> bool {
-        let reached = self.reader.as_ref().map(|reader| reader.metadata.window.epoch());
-        self.skipped.is_some() && reached > self.roster().map(Roster::epoch)
-    }
-
     /// A commit was among the records that were skipped, so the keys open nothing more.
     pub(in crate::group) fn break_off(&mut self, cx: &mut Scope) {
-        if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.skipped) {
+        if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.standing.skipped())
+        {
             self.feed.unfollow(cx);
             self.stand_lost(epoch, cursor, cx);
         }
@@ -311,13 +303,15 @@ impl Group {
 
     /// Whether it has read all that is kept, and still cannot tell if it has skipped a commit.
     pub(in crate::group) fn needs_current_epoch(&self) -> bool {
-        self.skipped.is_some() && self.feed.is_caught_up()
+        self.standing.skipped().is_some() && self.feed.is_caught_up()
     }
 
     /// Breaks off once all is read, if a commit is known to have been skipped. A removal was, if a
     /// later seat is on offer and the records that are kept hold none.
     pub(in crate::group) fn notice_expired_commit(&mut self, cx: &mut Scope) {
-        if self.needs_current_epoch() && (self.is_reading_ahead() || !self.seats.is_empty()) {
+        if self.needs_current_epoch()
+            && (self.standing.is_reading_ahead() || !self.seats.is_empty())
+        {
             self.break_off(cx);
         }
     }
@@ -330,12 +324,13 @@ impl Group {
         cx: &mut Scope,
     ) -> Option<Roster> {
         // A commit that is still to be read will tell, and messages may come before it.
-        let tells = self.skipped.is_some()
+        let tells = self.standing.skipped().is_some()
             && entry.asked == CURRENT_EPOCH
             && entry.record < self.feed.cursor;
-        let roster = self.roster().filter(|_| tells && !self.is_reading_ahead())?;
+        let roster = self.roster().filter(|_| tells && !self.standing.is_reading_ahead())?;
         if roster.is_of(entry) {
-            (self.skipped, self.join_sent) = (None, false);
+            self.standing.end_skip();
+            self.join_sent = false;
             cx.touch(Part::Header);
             return None;
         }
@@ -362,7 +357,7 @@ impl Group {
 
     pub(in crate::group) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
         self.intents.suspend(cx);
-        self.doubt.remember(self.membership.roster(), &self.senders, cx);
+        self.doubt.remember(self.standing.roster(), &self.senders, cx);
         self.wants_oldest_tree = false;
         // Otherwise it could take a Removal from before its seat for its own departure.
         let seated = self.senders.seated(cx.device.id);

@@ -4,9 +4,10 @@
 
 use hawser_mls::{Lookahead, SignatureBatch};
 use hawser_protocol::Trust;
-use hawser_protocol::wire::{Record, record::Body};
+use hawser_protocol::wire::Record;
+use hawser_protocol::wire::record::Body;
 
-use crate::group::{Group, Membership};
+use crate::group::Group;
 use crate::trust::checked::CheckedAhead;
 use crate::trust::roster::Roster;
 
@@ -20,7 +21,7 @@ pub(crate) struct ReadAhead {
 impl ReadAhead {
     /// `None` unless the group is a member's, and is about to read this record.
     pub(crate) fn at(group: &Group, record: u64) -> Option<Box<Self>> {
-        let Membership::Member(member) = &group.membership else { return None };
+        let member = group.standing.member()?;
         (group.feed.cursor == record && !group.is_paused()).then(|| {
             Box::new(Self {
                 keys: Lookahead::new(&member.keys),

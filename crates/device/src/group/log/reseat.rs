@@ -120,7 +120,7 @@ impl Group {
         let Some((member, info)) =
             open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
         else {
-            if self.must_rejoin() && !self.has_current_keys() {
+            if self.standing.must_rejoin() && !self.standing.has_current_keys() {
                 return self.watch_commit(record, verdict, cx);
             }
             // The relay chose the package, and could have chosen one whose secret is long gone.
@@ -135,13 +135,9 @@ impl Group {
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
-        if self.must_rejoin() {
-            self.stand(
-                Membership::Watching { roster, blind: self.is_blind(), unreadable: false },
-                cx,
-            );
-            self.drop_reader();
-            self.reader = Some(Box::new(member));
+        if self.standing.must_rejoin() {
+            self.stand(Membership::watching(roster, self.standing.is_blind(), false), cx);
+            self.standing.replace_read_keys(Some(Box::new(member)));
         } else {
             self.stand(Membership::Member(Box::new(member)), cx);
         }

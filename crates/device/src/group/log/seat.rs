@@ -13,6 +13,7 @@ use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
 use crate::group::changes::name::Name;
 use crate::group::consent::marked_request;
+use crate::group::membership::Standing;
 use crate::group::membership::member::Member;
 use crate::group::membership::unseating::Unseating;
 use crate::group::recovery::escrow::Escrow;
@@ -44,7 +45,7 @@ impl Group {
         }
         cx.touch(Part::Header);
         let (membership, read_ms) = (Membership::Member(Box::new(member)), cx.device.log_ms());
-        Self { name, membership, read_ms, escrow, ..Self::default() }
+        Self { name, standing: Standing::new(membership), read_ms, escrow, ..Self::default() }
     }
 
     /// Where in the log an intent stands that is made now.
@@ -86,7 +87,7 @@ impl Group {
                 self.offered_ms = seat.earliest_ms.unwrap_or(log_ms);
             }
             // Only a Head that comes after this offer is sure to cover the removal before it.
-            if is_new && self.skipped.is_some() && self.feed.has_head() {
+            if is_new && self.standing.skipped().is_some() && self.feed.has_head() {
                 self.feed.restart();
             }
         }
@@ -97,12 +98,14 @@ impl Group {
         let (group, cursor) = (cx.group, self.feed.cursor);
         self.seats.retain(|record, _| *record >= cursor);
         self.notice_expired_commit(cx);
-        if let (Membership::Lost { epoch }, false) = (&self.membership, self.seats.is_empty()) {
+        if let (Membership::Lost { epoch }, false) =
+            (self.standing.membership(), self.seats.is_empty())
+        {
             // A new seat shows that the old one ended, somewhere in what has expired.
             self.intents.carry_leaves();
             self.unseat(epoch + 1, Unseating::Forgotten, cx);
         }
-        let enter = match (&self.membership, self.seats.first_key_value()) {
+        let enter = match (self.standing.membership(), self.seats.first_key_value()) {
             (Membership::Member(member), _) if member.metadata.creating => {
                 if !std::mem::replace(&mut self.join_sent, true) {
                     cx.device.output.request(member.creation(group).into());
@@ -112,10 +115,10 @@ impl Group {
                 return cx.device.arm(&mut self.feed.repeat);
             }
             // No commit has come since the records that were skipped, so the Entry must tell.
-            (Membership::Watching { .. }, _) if self.needs_current_epoch() => {
+            (Membership::Watching(_), _) if self.needs_current_epoch() => {
                 Enter { group, epoch: CURRENT_EPOCH, rejoin: true }
             }
-            (Membership::Member(_) | Membership::Watching { .. }, _) => return self.follow(cx),
+            (Membership::Member(_) | Membership::Watching(_), _) => return self.follow(cx),
             (Membership::Lost { .. }, _) => {
                 Enter { group, epoch: self.wanted_epoch(), rejoin: true }
             }
@@ -140,7 +143,7 @@ impl Group {
     /// What a device that is lost asks to enter. It goes back as far as it can to look for a
     /// witness, or for pending messages that another copy of it may have sent.
     pub(in crate::group) fn wanted_epoch(&self) -> u64 {
-        match self.membership {
+        match *self.standing.membership() {
             Membership::Lost { epoch } if self.wants_oldest_tree || self.outbox.is_copied() => {
                 epoch.max(1)
             }
@@ -158,7 +161,7 @@ impl Group {
     ) -> Option<Peer> {
         self.prefetch.later_seat.iter_mut().for_each(|it| it.handle_entry(entry, shelf, cx));
         let checked = self.compare_epochs(entry, cx);
-        let lost = matches!(self.membership, Membership::Lost { epoch } if epoch <= entry.epoch)
+        let lost = matches!(*self.standing.membership(), Membership::Lost { epoch } if epoch <= entry.epoch)
             && entry.asked == self.wanted_epoch();
         if !(lost || self.is_offered(entry)) {
             return None;
@@ -188,12 +191,12 @@ impl Group {
         let signer = roster.signer_of(&entry.group_info);
         self.blame.note_committer(signer.as_ref().map(|signer| signer.device));
         if lost {
-            if let Membership::Lost { epoch } = self.membership
+            if let Membership::Lost { epoch } = *self.standing.membership()
                 && epoch != entry.epoch
             {
                 self.intents.note_unread(epoch, &roster, entry.record, cx);
             }
-            self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
+            self.stand(Membership::blind(roster), cx);
             return None;
         }
         self.outbox.renumber(0, cx);
@@ -235,11 +238,11 @@ impl Group {
         authors: Vec<Peer>,
         cx: &mut Scope,
     ) {
-        let unreadable = cause == GapCause::Unreadable && !self.must_rejoin();
+        let unreadable = cause == GapCause::Unreadable && !self.standing.must_rejoin();
         if cause == GapCause::Unreadable {
             self.delayed.cut_off(roster.epoch(), cx);
         }
-        self.stand(Membership::Watching { roster, blind: self.is_blind(), unreadable }, cx);
+        self.stand(Membership::watching(roster, self.standing.is_blind(), unreadable), cx);
         cx.event(GroupEvent::Gap { from, cause, authors });
     }
 
@@ -260,23 +263,20 @@ impl Group {
             member.announce(record.number, record.time_ms, via, cx);
             return self.stand(Membership::Member(Box::new(member)), cx);
         }
-        if self.has_current_keys()
-            && let Some(reader) = &mut self.reader
+        if self.standing.has_current_keys()
+            && let Some(reader) = self.standing.read_keys_mut()
+            && let Err(cause) = reader.follow(record, verdict, &self.pending_commits, cx)
         {
-            if let Err(cause) = reader.follow(record, verdict, &self.pending_commits) {
-                return self.fall_behind(record, verdict, cause, cx);
-            }
-            let via = Via::Commit(Arc::clone(&verdict.change));
-            reader.announce(record.number, record.time_ms, via, cx);
+            return self.fall_behind(record, verdict, cause, cx);
         }
-        let (blind, unreadable) = (self.is_blind(), !self.must_rejoin());
-        self.stand(Membership::Watching { roster, blind, unreadable }, cx);
+        let (blind, unreadable) = (self.standing.is_blind(), !self.standing.must_rejoin());
+        self.stand(Membership::watching(roster, blind, unreadable), cx);
     }
 
     /// The seat has ended. The cursor stays, so that the relay does not offer it again.
     pub(in crate::group) fn unseat(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
         let has_commit = matches!(how, Unseating::Commit(..));
-        let sent = if self.is_blind() { Failure::Unknown } else { Failure::Moot };
+        let sent = if self.standing.is_blind() { Failure::Unknown } else { Failure::Moot };
         // Without a commit, nobody is left to answer it.
         if has_commit {
             self.keep_gaps(cx)
@@ -298,7 +298,7 @@ impl Group {
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
         self.pending_commits.clear(cx);
         self.removals.end(cx);
-        self.doubt.remember(self.membership.roster(), &self.senders, cx);
+        self.doubt.remember(self.standing.roster(), &self.senders, cx);
         self.stand(Membership::Removed, cx);
         self.checks.end_seat(cx);
         self.intents.succession.take().inspect(|_| cx.touch(Part::Succession));
@@ -317,40 +317,16 @@ impl Group {
         self.intents.abandon(ending, cx);
     }
 
-    pub(in crate::group) fn is_blind(&self) -> bool {
-        matches!(
-            self.membership,
-            Membership::Lost { .. } | Membership::Watching { blind: true, .. }
-        )
-    }
-
-    /// Whether it has lost count of its messages, or may have a twin, so that new keys from
-    /// another member would not let it send.
-    pub(in crate::group) fn must_rejoin(&self) -> bool {
-        matches!(self.membership, Membership::Watching { unreadable: false, .. })
-    }
-
     pub(in crate::group) fn restart_at(&mut self, cursor: u64) {
         self.feed = crate::group::Feed::at(cursor);
         self.join_sent = false;
     }
 
-    /// Wipes the keys that were kept only for reading.
-    pub(in crate::group) fn drop_reader(&mut self) {
-        self.erased.extend(self.reader.take().into_iter().flat_map(|reader| reader.keys.erase()));
-    }
-
     /// Drops all that belonged to the old standing, but for keys that it can still read with.
     pub(in crate::group) fn stand(&mut self, membership: Membership, cx: &mut Scope) {
-        if let Membership::Member(member) = std::mem::replace(&mut self.membership, membership) {
-            self.reader = Some(member);
-        }
-        if !matches!(self.membership, Membership::Watching { .. }) {
-            self.drop_reader();
-            self.skipped = None;
-        }
+        self.standing.change(membership);
         if self.roster().is_none() {
-            match self.membership {
+            match *self.standing.membership() {
                 Membership::Removed => self.keep_gaps(cx),
                 _ => self.end_epoch_recovery(cx),
             }

@@ -11,9 +11,9 @@ use hawser_protocol::wire::Stamp;
 
 use crate::base::event::{MessageId, RelayMisbehaviour};
 use crate::context::Scope;
+use crate::group::Group;
 use crate::group::changes::pending_commits::PendingCommits;
 use crate::group::send::outbox::{Logged, Outbox};
-use crate::group::{Group, Membership};
 use crate::store::{LoadError, Part, decode, encode};
 
 #[derive(Default)]
@@ -139,7 +139,7 @@ impl Group {
         let epoch = self.roster().map_or(u64::MAX, |roster| roster.epoch());
         self.sent_ahead.hand_over(epoch, &mut self.pending_commits, cx);
         self.sent_ahead.forget_ended(&self.outbox, cx);
-        if let Membership::Member(member) = &mut self.membership {
+        if let Some(member) = self.standing.member_mut() {
             self.sent_ahead.skip_used_keys(&mut member.keys, cx);
             self.sent_ahead.forget_used_keys(&member.keys, &self.outbox, cx);
         }
@@ -149,7 +149,7 @@ impl Group {
     /// The device has come to a message of its own that may have been sent ahead. The gate would not
     /// have taken that if an earlier record showed a member to be going.
     pub(in crate::group) fn check_sent_ahead(&self, record: u64, epoch: u64, cx: &mut Scope) {
-        if let Membership::Member(member) = &self.membership
+        if let Some(member) = self.standing.member()
             && self.sent_ahead.generations.keys().any(|it| it.0 == epoch)
         {
             let departing =

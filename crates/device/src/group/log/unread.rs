@@ -6,7 +6,7 @@ use crate::group::{Group, Membership};
 impl Group {
     /// The greatest age that an unread record may have, or `None` if the device has nothing to read.
     pub(crate) fn unread_age_ms(&self, cx: &Context) -> Option<u64> {
-        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+        let is_outside = self.standing.is_outside();
         if is_outside || self.feed.rolled_back || (cx.connected && self.is_caught_up()) {
             return None;
         }
@@ -20,11 +20,11 @@ impl Group {
     /// The same for a request, which may also have later memberships to enter. One that is overdue
     /// and lacks keys is as old as can be, as it can get them only at the end of its log.
     pub(crate) fn request_age_ms(&self, cx: &Context) -> Option<u64> {
-        match self.membership {
+        match *self.standing.membership() {
             Membership::Invited | Membership::Removed if self.has_seats() => {
                 Some(cx.log_ms().saturating_sub(self.read_ms.max(self.offered_ms)))
             }
-            Membership::Watching { .. } if self.consent.is_overdue() && !self.is_idle() => {
+            Membership::Watching(_) if self.consent.is_overdue() && !self.is_idle() => {
                 Some(u64::MAX)
             }
             _ => self.unread_age_ms(cx),

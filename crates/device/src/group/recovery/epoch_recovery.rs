@@ -8,8 +8,9 @@
 use bytes::Bytes;
 use hawser_mls::epoch_recovery::{KeyPair, link_key_pair};
 use hawser_mls::wire::LeafSource;
-use hawser_mls::{SecretBytes, SignatureCache, UpdateSecret};
-use hawser_protocol::wire::{GapAnswer, GapNote, MessageBody, Post, Reason, Record, record::Body};
+use hawser_mls::{SignatureCache, UpdateSecret};
+use hawser_protocol::wire::record::Body;
+use hawser_protocol::wire::{GapAnswer, GapNote, MessageBody, Post, Reason, Record};
 use hawser_protocol::{DeviceId, Purpose, planted};
 
 use super::delayed::Opened;
@@ -19,33 +20,14 @@ use crate::context::Scope;
 use crate::directory::shelf::Shelf;
 use crate::group::changes::intents::overtaken;
 use crate::group::delayed_message::{Clash, DelayedMessage, Heading, State, Unread};
+use crate::group::membership::read_keys::{Exit, Reader};
 use crate::group::send::content::Content;
 use crate::group::send::outbox::AHEAD;
 use crate::group::send::want::{AWAITED, Answer};
 use crate::group::{Group, Membership};
 use crate::trust::roster::{Verdict, peer};
 
-/// What the device has of an epoch that a commit is about to end.
-pub(in crate::group) struct Exit {
-    link: SecretBytes,
-    leaf: hawser_mls::Member,
-    leaf_secret: SecretBytes,
-    tree_hash: Vec<u8>,
-}
-
 impl Group {
-    /// `None` if the device has no keys for the current epoch.
-    pub(in crate::group) fn exit(&mut self) -> Option<Exit> {
-        let is_current = self.has_current_keys();
-        let keys = &self.keys_mut().filter(|_| is_current)?.keys;
-        Some(Exit {
-            link: keys.link(),
-            leaf: keys.own_member().clone(),
-            leaf_secret: keys.leaf_secret(),
-            tree_hash: keys.public().group_context().tree_hash.clone(),
-        })
-    }
-
     /// The roster has moved to a new epoch, by a commit or else by an Entry, whether or not the
     /// device has its keys.
     pub(in crate::group) fn note_epoch(
@@ -62,7 +44,7 @@ impl Group {
             let before = exit.as_ref().map(|it| (&it.link[..], &it.tree_hash[..]));
             self.escrow.note_start(verdict, before, cx);
         }
-        if !self.has_current_keys() {
+        if !self.standing.has_current_keys() {
             let hawser_mls::Held { commits, updates, .. } = self.pending_commits.held();
             let find = |key: &[u8]| {
                 let own = exit.as_ref().filter(|it| it.leaf.encryption_key() == key);
@@ -96,7 +78,7 @@ impl Group {
             self.escrow.since.get_or_insert(roster.epoch());
             exit = None;
         }
-        let Some(secret) = self.keys_mut().and_then(|it| it.keys.take_epoch_secret()) else {
+        let Some(secret) = self.standing.reader().and_then(Reader::take_epoch_secret) else {
             return;
         };
         // The secret of a key package outlasts its leaf, and opens the Welcome. So the chain of masks
@@ -115,7 +97,7 @@ impl Group {
     /// The keys with which the device should have been able to follow the commit that has just cut it
     /// off, and the proof of which those are.
     fn anchor_of_commit(&self, exit: &Exit) -> Option<(Vec<KeyPair>, Vec<u8>)> {
-        let (mut keys, proof) = self.reader.as_ref()?.keys.path_keys()?;
+        let (mut keys, proof) = self.standing.read_keys()?.path_keys()?;
         keys.insert(0, link_key_pair(&exit.link)?);
         Some((keys, proof))
     }
@@ -225,7 +207,7 @@ impl Group {
     ) {
         let (Some(roster), sender) = (self.roster().cloned(), at.author.device) else { return };
         match content {
-            Content::Revocation(revocation) => self.hear_of(&[*revocation], cx),
+            Content::Revocation(revocation) => self.standing.hear_of(&[*revocation], cx),
             Content::Label(texts) => self.name.hear(&texts, at, &roster, cx),
             Content::Name(name) if could_rename.unwrap_or_else(|| roster.may_rename(sender)) => {
                 let set = self.name.hear_signed(name, at, &roster, cx);
@@ -272,7 +254,7 @@ impl Group {
 
     /// A member first reads the log, which may have the notes that it would post.
     pub(in crate::group) fn exchange_gap_notes(&mut self, cx: &mut Scope) {
-        if self.is_caught_up() || matches!(self.membership, Membership::Removed) {
+        if self.is_caught_up() || matches!(self.standing.membership(), Membership::Removed) {
             self.escrow.answer_removed(cx).into_iter().for_each(|it| gap_notes::post(it, cx));
             self.gap_notes.advance(&self.delayed, cx);
         }
@@ -438,7 +420,9 @@ impl Group {
             self.take_held_page(record, Some(&page), cx);
         }
         let has_looked = cx.device.connected && !self.gap_notes.is_reading();
-        if self.is_caught_up() || (matches!(self.membership, Membership::Removed) && has_looked) {
+        if self.is_caught_up()
+            || (matches!(self.standing.membership(), Membership::Removed) && has_looked)
+        {
             self.release([], false, cx);
         }
         self.epoch_recovery_ms =
@@ -453,7 +437,7 @@ impl Group {
         may_answer: bool,
         cx: &mut Scope,
     ) -> bool {
-        let Membership::Member(_) = self.membership else { return false };
+        let Some(_) = self.standing.member() else { return false };
         if !may_answer
             && self.outbox.pending(AHEAD).is_some_and(|it| matches!(it.content, Content::Answer(_)))
         {
