@@ -21,12 +21,10 @@ mod send;
 mod turns;
 mod view;
 
-use std::collections::BTreeMap;
-
 use hawser_protocol::wire::{Follow, Reason};
 use hawser_protocol::{Denial, DeviceId};
 
-use crate::base::consent::{Consent, Past};
+use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::{GroupEvent, MessageId};
 use crate::base::intent::{Intent, IntentId};
@@ -49,6 +47,7 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
+use membership::seats::Seats;
 use membership::{Membership, Standing};
 use recovery::delayed::Delayed;
 use recovery::escrow::Escrow;
@@ -64,7 +63,6 @@ const NO_EPOCH: u64 = u64::MAX;
 pub(crate) struct Group {
     name: Name,
     pub(crate) consent: Consent,
-    past: Past,
     standing: Standing,
     feed: Feed,
     pub(crate) prefetch: Prefetch,
@@ -73,19 +71,8 @@ pub(crate) struct Group {
     read_ms: u64,
     /// A time, by the device's own clock, from before which it has read every record.
     current_ms: u64,
-    /// Seats that the relay has offered: the record that begins each, and its epoch.
-    seats: BTreeMap<u64, u64>,
-    /// The first of those began no earlier than this, by the log's time.
-    pub(crate) offered_ms: u64,
-    /// Whether the last offer said that the device has a seat now.
-    is_offer_present: bool,
-    /// Its seat ended in a backlog, and no relay has yet said whether it has been given another.
-    may_have_next_seat: bool,
-    /// Whether the Create or Enter that is needed has been sent on this connection.
-    join_sent: bool,
+    seats: Seats,
     removals: PendingRemovals,
-    /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
-    wants_oldest_tree: bool,
     blame: Blame,
     breaker: Breaker,
     /// Whether it waits for its turn in an [`Isolation`](crate::connection::isolation::Isolation).
@@ -200,7 +187,7 @@ impl Group {
     }
 
     fn check_open(&self, full: bool) -> Result<(), CommandError> {
-        if self.status() == Status::Removed && !self.may_have_next_seat {
+        if self.status() == Status::Removed && !self.seats.may_have_next() {
             return Err(CommandError::NotAMember);
         }
         if full { Err(CommandError::OutboxFull) } else { Ok(()) }
@@ -230,7 +217,8 @@ impl Group {
         if !self.feed.has_head() {
             self.feed.restart();
         }
-        (self.join_sent, self.gap_notes) = <_>::default();
+        self.seats.rewind();
+        self.gap_notes = <_>::default();
         self.prefetch.rewind();
         self.outbox.reroute();
         self.claims.rewind();
@@ -369,7 +357,7 @@ impl Group {
                 Membership::Watching(_) if self.doubt.is_unconfirmed() => {
                     self.is_caught_up() && !self.turns.is_asking()
                 }
-                Membership::Invited | Membership::Removed => self.seats.is_empty(),
+                Membership::Invited | Membership::Removed => !self.seats.has_offer(),
                 Membership::Watching(_) | Membership::Lost { .. } => false,
             }
     }
@@ -404,7 +392,7 @@ impl Group {
         let mut silences = 0;
         if self.feed.repeat.expire(now_ms) {
             self.feed.restart();
-            self.join_sent = false;
+            self.seats.rewind();
             silences = self.feed.repeat.silences();
         }
         if self.outbox.repeat.expire(now_ms) {

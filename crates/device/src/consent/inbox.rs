@@ -234,7 +234,7 @@ impl Inbox {
                 unopened
                     .entry(pending.adder.account)
                     .or_default()
-                    .insert((groups[id].offered_ms, *id));
+                    .insert((groups[id].offered_ms(), *id));
             }
         }
         let ranked = unopened.into_values().flat_map(|ids| ids.into_iter().enumerate());

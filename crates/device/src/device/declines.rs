@@ -117,7 +117,7 @@ impl Device {
         let is_meant = |id: &GroupId| {
             let group = &self.groups[id];
             group.consent.request().is_some_and(|it| it.adder.account == person)
-                && group.offered_ms <= until_ms
+                && group.offered_ms() <= until_ms
         };
         let groups = Vec::from_iter(self.inbox.requests().filter(is_meant));
         groups.iter().for_each(|id| self.withdraw_from(*id));

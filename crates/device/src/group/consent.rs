@@ -50,9 +50,7 @@ impl Group {
         let is_outside = self.standing.is_outside();
         // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
         let is_welcomed = !entry.welcome.is_empty() || entry.record == 0;
-        is_outside
-            && is_welcomed
-            && self.seats.first_key_value() == Some((&entry.record, &entry.epoch))
+        is_outside && is_welcomed && self.seats.first_offer() == Some((entry.record, entry.epoch))
     }
 
     /// When the user's place began, as far as that is known. It is never too early.
@@ -65,16 +63,19 @@ impl Group {
     /// The first and the last epoch that the device is in or has been offered. If there is none, the
     /// last that it was in.
     pub(crate) fn open_epochs(&self) -> (u64, u64) {
-        let mut epochs =
-            self.roster().map(Roster::epoch).into_iter().chain(self.seats.values().copied());
-        let first = epochs.next().unwrap_or(self.past.ended.unwrap_or(0).saturating_sub(1));
+        let mut epochs = self
+            .roster()
+            .map(Roster::epoch)
+            .into_iter()
+            .chain(self.seats.offers().values().copied());
+        let first = epochs.next().unwrap_or(self.seats.past().ended.unwrap_or(0).saturating_sub(1));
         (first, epochs.last().unwrap_or(first))
     }
 
     /// Whether it is a request whose seat has ended, and whose adder may not have given the next.
     pub(crate) fn is_between_seats(&self) -> bool {
         self.roster().is_none()
-            && self.past.ended.is_some()
+            && self.seats.past().ended.is_some()
             && matches!(&self.consent, Consent::Pending(it) if it.since.is_none())
     }
 
@@ -94,7 +95,7 @@ impl Group {
 
     /// Whether the device has left or been removed, and has not been added again.
     pub(crate) fn is_over(&self) -> bool {
-        matches!(self.standing.membership(), Membership::Removed) && self.seats.is_empty()
+        matches!(self.standing.membership(), Membership::Removed) && !self.seats.has_offer()
     }
 
     /// Whether it is a request of which nothing has been fetched or saved.
@@ -105,7 +106,7 @@ impl Group {
     /// Whether the next thing that it needs is an Entry, and that is not in trouble.
     pub(crate) fn is_fetching_tree(&self) -> bool {
         let needs_tree = match *self.standing.membership() {
-            Membership::Invited | Membership::Removed => !self.seats.is_empty(),
+            Membership::Invited | Membership::Removed => self.seats.has_offer(),
             Membership::Lost { .. } => true,
             Membership::Member(_) | Membership::Watching(_) => self.needs_current_epoch(),
         };
@@ -115,7 +116,7 @@ impl Group {
     /// Whether this offer begins something that the user has not consented to yet.
     pub(crate) fn needs_consent_for(&self, seat: &Seat) -> bool {
         let is_outside = self.standing.is_outside();
-        let is_first = is_outside && self.seats.is_empty();
+        let is_first = is_outside && !self.seats.has_offer();
         !self.knows_seat(seat.record)
             && match self.consent {
                 Consent::Given | Consent::Implied(_) => is_first && !self.has_operations(),
@@ -128,7 +129,7 @@ impl Group {
 
     /// Whether the seat that has been entered is an old one, and the user's present one is on offer.
     pub(crate) fn has_later_present_seat(&self) -> bool {
-        self.seats.range(self.feed.cursor..).next().is_some() && self.is_offer_present
+        self.seats.has_present_offer_from(self.feed.cursor)
     }
 
     /// Takes the consent for a new seat. A request that stays one keeps what it has used of the quota.
@@ -144,13 +145,13 @@ impl Group {
     /// Whether the membership that began at this record has been entered, or waits to be.
     pub(crate) fn knows_seat(&self, record: u64) -> bool {
         record < self.feed.cursor
-            || self.seats.contains_key(&record)
+            || self.seats.offers().contains_key(&record)
             || (record == 0 && self.roster().is_some())
     }
 
     /// Whether it has been offered a membership that it has not entered.
     pub(crate) fn has_seats(&self) -> bool {
-        !self.seats.is_empty()
+        self.seats.has_offer()
     }
 
     /// Whether it is paused or reading a backlog. What it has not read may hold a reseat's Welcome.
@@ -160,7 +161,7 @@ impl Group {
 
     /// Whether a request has so many memberships to work through that the next can be left for later.
     pub(crate) fn has_seats_enough(&self) -> bool {
-        matches!(self.consent, Consent::Pending(_)) && self.seats.len() >= QUEUED_SEATS
+        matches!(self.consent, Consent::Pending(_)) && self.seats.offers().len() >= QUEUED_SEATS
     }
 
     /// Counts something that was downloaded against the quota.
@@ -197,7 +198,8 @@ impl Group {
 
     /// The group is no longer a request, so all that has been read in it is the user's to keep.
     pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
-        (self.consent, self.past.kept) = (consent, self.past.ended);
+        self.consent = consent;
+        self.seats.keep_past();
         cx.touch(Part::Header);
     }
 
@@ -212,10 +214,7 @@ impl Group {
     /// Tells the user that the seat has ended.
     pub(super) fn note_removal(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
         self.sent_ahead.end_before(u64::MAX, &mut self.outbox, cx);
-        self.past.ended = Some(epoch);
-        if !matches!(self.consent, Consent::Pending(_)) {
-            self.past.kept = self.past.ended;
-        }
+        self.seats.note_end(epoch, matches!(self.consent, Consent::Pending(_)));
         cx.event(how.event(epoch));
     }
 
@@ -255,22 +254,22 @@ impl Group {
         if !self.removals.is_departing(cx.device.id) && !self.feed.is_refused() {
             self.intents.give_up_leave(cx);
         }
-        let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
+        let offered = self.seats.last_offer();
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group, cx.device).epoch());
         self.feed.unfollow(cx);
         // A founder's seat begins at record 0, which its cursor may not have passed.
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
-        self.seats.clear();
+        self.seats.forget_offers();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
         self.delayed.discard_runs(cx);
         self.end_epoch_recovery(cx);
         if is_request {
-            self.past.ended = self.past.kept;
-            cx.event(GroupEvent::Declined { kept: self.past.kept });
+            self.seats.discard_request();
+            cx.event(GroupEvent::Declined { kept: self.seats.past().kept });
         } else if !self.is_over() {
             self.note_removal(next_epoch, Unseating::Uncommitted, cx);
         }
-        let hidden = is_request && self.past.kept.is_none();
+        let hidden = is_request && self.seats.past().kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);
         (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
         self.consent = Consent::Withdrawn { hidden, confirmed };
@@ -308,6 +307,10 @@ impl Group {
 
     pub(crate) fn confirm(&mut self, number: u32, cx: &mut Scope) -> Result<(), CommandError> {
         self.doubt.confirm(number, cx)
+    }
+
+    pub(crate) fn offered_ms(&self) -> u64 {
+        self.seats.offered_ms()
     }
 }
 

@@ -147,7 +147,7 @@ impl Group {
     ) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
         if self.standing.end_skip() {
-            self.join_sent = false;
+            self.seats.rewind();
         }
         self.prefetch.saved.forget_through(epoch, cx);
         self.absorb_sent_ahead(cx);

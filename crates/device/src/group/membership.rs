@@ -5,6 +5,7 @@ pub(super) mod next_seat;
 pub(super) mod read_keys;
 mod reading;
 pub(super) mod seating;
+pub(super) mod seats;
 pub(super) mod unseating;
 
 use hawser_mls::{PublicGroup, Write};

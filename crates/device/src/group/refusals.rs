@@ -178,17 +178,17 @@ impl Group {
             {
                 self.break_off(cx)
             }
-            (Subject::Enter, _) if refusal.number == NO_EPOCH && !self.seats.is_empty() => {}
+            (Subject::Enter, _) if refusal.number == NO_EPOCH && self.seats.has_offer() => {}
             (Subject::Enter, Membership::Invited | Membership::Removed) if denied => {
                 let forgotten = self.has_operations().then_some((self.feed.cursor, 0));
-                let offered = self.seats.pop_first().or(forgotten);
-                self.join_sent = false;
+                let offered = self.seats.pass_over_offer().or(forgotten);
                 // The seat has ended and been forgotten since it was offered. What is queued goes on
                 // to a later one only if no other copy of the device can have sent it in this one.
                 let is_copied = self.outbox.is_copied() || self.intents.may_be_sent();
-                if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty() || is_copied)
+                if let Some((from, epoch)) =
+                    offered.filter(|_| !self.seats.has_offer() || is_copied)
                 {
-                    if !self.seats.is_empty() {
+                    if self.seats.has_offer() {
                         self.intents.carry_leaves();
                     }
                     cx.event(GroupEvent::Gap {

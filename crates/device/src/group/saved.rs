@@ -15,6 +15,7 @@ use super::checks::unverified_rejoin::TreeDoubt;
 use super::log::breaker::Failures;
 use super::log::feed::Feed;
 use super::membership::member::Member;
+use super::membership::seats::Seats;
 use super::membership::{SavedMembership, Standing};
 use super::send::outbox::Counters;
 use super::{Group, Membership};
@@ -180,8 +181,7 @@ impl Group {
         } = decode(header)?;
         let mut group = Self {
             consent,
-            past,
-            seats,
+            seats: Seats::resume(seats, past),
             name,
             feed: Feed::at(cursor),
             read_ms,
@@ -253,9 +253,13 @@ impl Group {
             departing: self.removals.departing().clone(),
             blame: self.blame,
             consent: self.consent.clone(),
-            past: self.past,
+            past: self.seats.past(),
             escrow_since: self.escrow.since,
-            seats: if self.roster().is_none() { self.seats.clone() } else { BTreeMap::new() },
+            seats: if self.roster().is_none() {
+                self.seats.offers().clone()
+            } else {
+                BTreeMap::new()
+            },
             failures: self.breaker.failures.clone(),
             membership: self.standing.save(),
         }

@@ -68,7 +68,7 @@ impl Group {
             Membership::Member(member) if member.metadata.creating => Status::Creating,
             Membership::Member(_) => Status::Member,
             Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,
-            Membership::Removed if self.seats.is_empty() => Status::Removed,
+            Membership::Removed if !self.seats.has_offer() => Status::Removed,
             Membership::Removed | Membership::Invited => Status::Joining,
         }
     }

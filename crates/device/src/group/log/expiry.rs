@@ -98,7 +98,7 @@ impl Group {
         let Some(member) = self.standing.member().filter(|_| self.prefetch.wants_lookahead) else {
             return;
         };
-        if let Some((&record, &epoch)) = self.seats.last_key_value()
+        if let Some((record, epoch)) = self.seats.last_offer()
             && self.consent.request().is_none()
             && self.prefetch.later_seat.as_ref().is_none_or(|it| it.record != record)
         {
@@ -123,7 +123,7 @@ impl Group {
         let ahead = self.prefetch.lookahead.as_ref().and_then(|it| it.epoch());
         let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
         self.feed.has_head()
-            && self.seats.is_empty()
+            && !self.seats.has_offer()
             && self.standing.skipped().is_none()
             && self
                 .roster()
@@ -310,7 +310,7 @@ impl Group {
     /// later seat is on offer and the records that are kept hold none.
     pub(in crate::group) fn notice_expired_commit(&mut self, cx: &mut Scope) {
         if self.needs_current_epoch()
-            && (self.standing.is_reading_ahead() || !self.seats.is_empty())
+            && (self.standing.is_reading_ahead() || self.seats.has_offer())
         {
             self.break_off(cx);
         }
@@ -330,7 +330,7 @@ impl Group {
         let roster = self.roster().filter(|_| tells && !self.standing.is_reading_ahead())?;
         if roster.is_of(entry) {
             self.standing.end_skip();
-            self.join_sent = false;
+            self.seats.rewind();
             cx.touch(Part::Header);
             return None;
         }
@@ -345,10 +345,9 @@ impl Group {
 
     /// The Welcome into this epoch has expired, but the seat may still be there.
     pub(in crate::group) fn welcome_expired(&mut self, epoch: u64, cx: &mut Scope) {
-        if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
-            let (from, _) = seat.remove_entry();
+        if let Some(from) = self.seats.take_offer(epoch) {
             self.outbox.renumber(0, cx);
-            self.intents.note_seat(from, self.past.ended.is_none(), cx);
+            self.intents.note_seat(from, self.seats.past().ended.is_none(), cx);
             self.senders.seat(cx.device.id, epoch, 0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
@@ -358,7 +357,7 @@ impl Group {
     pub(in crate::group) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
         self.intents.suspend(cx);
         self.doubt.remember(self.standing.roster(), &self.senders, cx);
-        self.wants_oldest_tree = false;
+        self.seats.want_oldest_tree(false);
         // Otherwise it could take a Removal from before its seat for its own departure.
         let seated = self.senders.seated(cx.device.id);
         self.stand(Membership::Lost { epoch }, cx);

@@ -50,7 +50,7 @@ impl Group {
 
     /// Where in the log an intent stands that is made now.
     pub(in crate::group) fn position_of(&self, takes_access: bool, cx: &Scope) -> Asked {
-        let offered = self.seats.last_key_value().map_or(0, |(record, _)| record.saturating_add(1));
+        let offered = self.seats.last_offer().map_or(0, |(record, _)| record.saturating_add(1));
         let position = self.feed.known_end().max(offered).max(self.intents.queries.known_end);
         let mut asked = Asked::on_present_links(position, cx.device);
         if self.is_paused() || (!takes_access && cx.device.connected && self.feed.has_head()) {
@@ -79,13 +79,7 @@ impl Group {
                 self.feed.restart();
             }
         } else if seat.record >= self.feed.cursor {
-            let first = self.seats.first_key_value().is_none_or(|(first, _)| seat.record < *first);
-            self.join_sent &= !first || self.roster().is_some();
-            (self.may_have_next_seat, self.is_offer_present) = (false, !seat.ended);
-            let is_new = self.seats.insert(seat.record, seat.epoch).is_none();
-            if is_new && first {
-                self.offered_ms = seat.earliest_ms.unwrap_or(log_ms);
-            }
+            let is_new = self.seats.note_offer(seat, self.standing.roster().is_some(), log_ms);
             // Only a Head that comes after this offer is sure to cover the removal before it.
             if is_new && self.standing.skipped().is_some() && self.feed.has_head() {
                 self.feed.restart();
@@ -96,18 +90,18 @@ impl Group {
     /// Sends the Create, Enter and Follow that it takes to be reading the log.
     pub(in crate::group) fn seek_seat(&mut self, cx: &mut Scope) {
         let (group, cursor) = (cx.group, self.feed.cursor);
-        self.seats.retain(|record, _| *record >= cursor);
+        self.seats.forget_offers_before(cursor);
         self.notice_expired_commit(cx);
-        if let (Membership::Lost { epoch }, false) =
-            (self.standing.membership(), self.seats.is_empty())
+        if let Membership::Lost { epoch } = *self.standing.membership()
+            && self.seats.has_offer()
         {
             // A new seat shows that the old one ended, somewhere in what has expired.
             self.intents.carry_leaves();
             self.unseat(epoch + 1, Unseating::Forgotten, cx);
         }
-        let enter = match (self.standing.membership(), self.seats.first_key_value()) {
+        let enter = match (self.standing.membership(), self.seats.first_offer()) {
             (Membership::Member(member), _) if member.metadata.creating => {
-                if !std::mem::replace(&mut self.join_sent, true) {
+                if self.seats.ask() {
                     cx.device.output.request(member.creation(group).into());
                 }
                 // Only the group's first record stops the timer. A Head answers the Follow alone.
@@ -122,10 +116,10 @@ impl Group {
             (Membership::Lost { .. }, _) => {
                 Enter { group, epoch: self.wanted_epoch(), rejoin: true }
             }
-            (_, Some((_, &epoch))) => Enter { group, epoch, rejoin: false },
+            (_, Some((_, epoch))) => Enter { group, epoch, rejoin: false },
             // The device may have been added again. If not, the group's leader refuses any Ask.
             (Membership::Removed, None) if self.asks_for_next_seat() => {
-                if !std::mem::replace(&mut self.join_sent, true) {
+                if self.seats.ask() {
                     cx.device.request(Ask { group, ..Ask::default() }, &mut self.feed.repeat);
                 }
                 return;
@@ -135,7 +129,7 @@ impl Group {
             (_, None) if self.has_operations() => Enter { group, epoch: NO_EPOCH, rejoin: false },
             (_, None) => return self.feed.fetch_from_ended_seat(self.delayed.first_due(), cx),
         };
-        if !std::mem::replace(&mut self.join_sent, true) {
+        if self.seats.ask() {
             cx.device.request(enter, &mut self.feed.repeat);
         }
     }
@@ -144,7 +138,9 @@ impl Group {
     /// witness, or for pending messages that another copy of it may have sent.
     pub(in crate::group) fn wanted_epoch(&self) -> u64 {
         match *self.standing.membership() {
-            Membership::Lost { epoch } if self.wants_oldest_tree || self.outbox.is_copied() => {
+            Membership::Lost { epoch }
+                if self.seats.wants_oldest_tree() || self.outbox.is_copied() =>
+            {
                 epoch.max(1)
             }
             _ => CURRENT_EPOCH,
@@ -180,7 +176,7 @@ impl Group {
         }
         self.doubt.weigh_entry(entry, &roster, cx);
         if lost && self.doubt.is_open() && entry.asked == CURRENT_EPOCH {
-            self.wants_oldest_tree = true;
+            self.seats.want_oldest_tree(true);
             self.restart_at(self.feed.cursor);
             return None;
         }
@@ -200,7 +196,7 @@ impl Group {
             return None;
         }
         self.outbox.renumber(0, cx);
-        self.intents.note_seat(entry.record, self.past.ended.is_none(), cx);
+        self.intents.note_seat(entry.record, self.seats.past().ended.is_none(), cx);
         let since = roster.roll().place(cx.device.identity.account()).map_or(0, |it| it.since);
         self.senders.seat(cx.device.id, entry.epoch, since, cx);
         let opened = open_welcome(&entry.welcome, &roster, entry.time_ms, false, shelf, cx);
@@ -284,7 +280,7 @@ impl Group {
             self.end_epoch_recovery(cx)
         }
         self.note_removal(epoch, how, cx);
-        if has_commit || !self.seats.is_empty() {
+        if has_commit || self.seats.has_offer() {
             self.close_for_next_seat(epoch, has_commit, &sent, cx);
         } else {
             self.close(epoch, &sent, cx);
@@ -319,7 +315,7 @@ impl Group {
 
     pub(in crate::group) fn restart_at(&mut self, cursor: u64) {
         self.feed = crate::group::Feed::at(cursor);
-        self.join_sent = false;
+        self.seats.rewind();
     }
 
     /// Drops all that belonged to the old standing, but for keys that it can still read with.

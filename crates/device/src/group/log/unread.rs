@@ -22,7 +22,7 @@ impl Group {
     pub(crate) fn request_age_ms(&self, cx: &Context) -> Option<u64> {
         match *self.standing.membership() {
             Membership::Invited | Membership::Removed if self.has_seats() => {
-                Some(cx.log_ms().saturating_sub(self.read_ms.max(self.offered_ms)))
+                Some(cx.log_ms().saturating_sub(self.read_ms.max(self.seats.offered_ms())))
             }
             Membership::Watching(_) if self.consent.is_overdue() && !self.is_idle() => {
                 Some(u64::MAX)

@@ -34,7 +34,7 @@ impl Group {
             pending.fingerprints.clear();
             cx.touch(Part::PendingMessage(pending.id));
         }
-        self.may_have_next_seat = is_read && !self.feed.is_caught_up() && self.seats.is_empty();
+        self.seats.expect_next(is_read && !self.feed.is_caught_up());
         self.close(epoch, sent, cx);
         self.outbox.pending_messages = kept;
         self.outbox.renumber(0, cx);
@@ -42,7 +42,7 @@ impl Group {
 
     /// Whether the leader is to be asked if the device has a seat.
     pub(in crate::group) fn asks_for_next_seat(&self) -> bool {
-        self.may_have_next_seat || self.has_operations()
+        self.seats.may_have_next() || self.has_operations()
     }
 
     /// The leader says that the device has no seat.
@@ -52,7 +52,7 @@ impl Group {
         let sent = if is_blind { Failure::Unknown } else { Failure::Moot };
         self.outbox.fail_all(&sent, &Failure::Moot, cx);
         self.intents.end_leaves(cx);
-        self.intents.end_all(self.past.ended.unwrap_or(0), is_blind, cx);
-        (self.may_have_next_seat, self.join_sent) = (false, false);
+        self.intents.end_all(self.seats.past().ended.unwrap_or(0), is_blind, cx);
+        self.seats.note_none();
     }
 }
