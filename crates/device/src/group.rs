@@ -21,7 +21,8 @@ mod send;
 mod turns;
 mod view;
 
-use hawser_protocol::wire::{Follow, Reason};
+use bytes::Bytes;
+use hawser_protocol::wire::{Follow, Reason, Who};
 use hawser_protocol::{Denial, DeviceId};
 
 use crate::base::consent::Consent;
@@ -30,10 +31,11 @@ use crate::base::event::{GroupEvent, MessageId};
 use crate::base::intent::{Intent, IntentId};
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
+use crate::store::Part;
 use crate::trust::roster::Roster;
 pub(crate) use changes::asked::Asked;
 use changes::claims::Claims;
-use changes::intents::Intents;
+use changes::intents::{IntentKind, Intents};
 use changes::name::Name;
 pub(crate) use changes::name::founding_texts;
 use changes::pending_commits::PendingCommits;
@@ -100,8 +102,8 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<MessageId, CommandError> {
         self.check_may_write(self.outbox.is_full(), cx)?;
-        let id = self.outbox.push(content, self.intents.last_id, cx);
-        self.date_newest(cx);
+        let id = self.outbox.push(content, self.intents.last_id(), cx);
+        self.outbox.date_newest(cx);
         if let Some(hold) = self.hold(id, cx.group, cx.device) {
             cx.event(GroupEvent::Held { id, hold });
         }
@@ -110,15 +112,13 @@ impl Group {
 
     /// The messages that were held for a removal that has failed must not go.
     fn fail_held(&mut self, cx: &mut Scope) {
-        if let Some((intent, denial)) = self.intents.failed_removal.take() {
+        if let Some((intent, denial)) = self.intents.take_failed_removal() {
             self.outbox.withdraw_if(|pending| intent <= pending.after, &denial, cx);
         }
     }
 
     pub(crate) fn dismiss_failed_removal(&mut self, cx: &mut Scope) {
-        if std::mem::take(&mut self.intents.is_failure_untold) {
-            cx.touch(crate::store::Part::Header);
-        }
+        self.intents.dismiss_failure(cx);
     }
 
     fn is_leaving(&self, me: DeviceId) -> bool {
@@ -134,16 +134,6 @@ impl Group {
     pub(crate) fn may_be_sent_by_copy(&self, id: MessageId) -> bool {
         let has_read_all = self.standing.member().is_some() && self.is_caught_up();
         self.outbox.is_shared(id) && !has_read_all
-    }
-
-    /// Whether a message is queued, and this copy of the device has made no ciphertext of it.
-    pub(crate) fn is_unposted(&self, id: MessageId) -> bool {
-        self.outbox.pending(id).is_some_and(|pending| pending.fingerprints.is_empty())
-    }
-
-    /// Whether a message is queued, and has not been refused or withdrawn.
-    pub(crate) fn means_to_send(&self, id: MessageId) -> bool {
-        self.outbox.pending(id).is_some_and(|pending| pending.refused.is_none())
     }
 
     pub(crate) fn request_change(
@@ -166,7 +156,7 @@ impl Group {
             self.replace_old_rule(cx);
         }
         let asked = self.position_of(aim.takes_access(), cx);
-        Ok(self.intents.push(aim, asked, self.outbox.counters.last_id, cx))
+        Ok(self.intents.push(aim, asked, self.outbox.last_id(), cx))
     }
 
     pub(crate) fn rename(&mut self, edit: &str, cx: &mut Scope) -> Result<IntentId, CommandError> {
@@ -175,7 +165,7 @@ impl Group {
         }
         self.check_may_write(self.intents.is_full(), cx)?;
         let asked = self.position_of(false, cx);
-        Ok(self.intents.push_rename(edit, asked, self.outbox.counters.last_id, cx))
+        Ok(self.intents.push_rename(edit, asked, self.outbox.last_id(), cx))
     }
 
     fn check_may_write(&self, full: bool, cx: &Scope) -> Result<(), CommandError> {
@@ -183,7 +173,7 @@ impl Group {
         if self.is_leaving(cx.device.id) {
             return Err(CommandError::Leaving);
         }
-        if self.intents.is_failure_untold { Err(CommandError::RemovalFailed) } else { Ok(()) }
+        if self.intents.is_failure_untold() { Err(CommandError::RemovalFailed) } else { Ok(()) }
     }
 
     fn check_open(&self, full: bool) -> Result<(), CommandError> {
@@ -224,7 +214,7 @@ impl Group {
         self.claims.rewind();
         self.turns.rewind();
         self.seating.rewind();
-        self.intents.queries.rewind();
+        self.intents.rewind();
     }
 
     /// The relay was stalled, so it has not been ignoring the group's requests.
@@ -329,7 +319,7 @@ impl Group {
 
     /// Whether the user is waiting for something here, and not the other way round.
     pub(crate) fn has_operations(&self) -> bool {
-        let queued = self.outbox.first().is_some() || !self.intents.pending.is_empty();
+        let queued = self.outbox.first().is_some() || !self.intents.is_empty();
         let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
             || matches!(self.standing.membership(), Membership::Member(member) if member.metadata.creating)
@@ -378,7 +368,7 @@ impl Group {
         let follow_ms = Some(self.feed.follow_from_ms).filter(|it| *it > now_ms);
         let gaps_ms = [self.gap_notes.deadline(now_ms), follow_ms];
         let member_ms = gaps_ms.into_iter().flatten().chain(member_ms).min();
-        let query_ms = self.intents.queries.deadline().filter(|time_ms| *time_ms > now_ms);
+        let query_ms = self.intents.queries().deadline().filter(|time_ms| *time_ms > now_ms);
         let seat_ms = self.prefetch.later_seat_deadline();
         let others = [member_ms, query_ms, seat_ms, self.breaker.deadline()];
         self.repeats().map(|repeat| repeat.deadline()).into_iter().chain(others).flatten().min()
@@ -426,5 +416,52 @@ impl Group {
 
     fn roster(&self) -> Option<&Roster> {
         self.standing.roster()
+    }
+
+    pub(crate) fn is_unposted(&self, id: MessageId) -> bool {
+        self.outbox.is_unposted(id)
+    }
+
+    pub(crate) fn means_to_send(&self, id: MessageId) -> bool {
+        self.outbox.means_to_send(id)
+    }
+
+    pub(crate) fn revise(
+        &mut self,
+        id: MessageId,
+        payload: Bytes,
+        is_paused: bool,
+        cx: &mut Scope,
+    ) -> bool {
+        self.outbox.revise(id, payload, is_paused, cx)
+    }
+
+    pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
+        self.outbox.date_changes(cx);
+    }
+
+    /// An earlier release saved the group. What that one could not get past, this one may.
+    pub(crate) fn note_upgrade(&mut self, cx: &mut Scope) {
+        self.breaker.failures.take().inspect(|_| cx.touch(Part::Header));
+        self.replace_old_rule(cx);
+        self.ask_for_successor(cx);
+    }
+
+    /// Has an admin replace the rule by which anyone may remove her. Until that is done, only the
+    /// relays keep a member from doing so.
+    pub(in crate::group) fn replace_old_rule(&mut self, cx: &mut Scope) {
+        let Some(policy) = self.roster().map(|it| it.policy()) else { return };
+        if policy.remove() == Who::Anyone
+            && policy.is_admin(cx.device.identity.account())
+            && !self.is_leaving(cx.device.id)
+        {
+            let asked = self.position_of(false, cx);
+            self.intents.push(IntentKind::SUCCESSION, asked, self.outbox.last_id(), cx);
+        }
+    }
+
+    pub(in crate::group) fn ask_for_successor(&mut self, cx: &mut Scope) {
+        let asked = self.position_of(false, cx);
+        self.intents.ask_for_successor(asked, cx);
     }
 }

@@ -10,4 +10,3 @@ pub(super) mod newcomers;
 pub(super) mod pending_commits;
 pub(super) mod pending_removals;
 pub(super) mod targets;
-pub(super) mod upgrade;

@@ -180,7 +180,9 @@ impl Group {
             let asker = asker.filter(|it| it.account != account);
             return self.unseat(epoch, Unseating::Commit(change.committer, asker), cx);
         }
-        self.note_succession(verdict, cx);
+        if self.standing.roster().is_some_and(|it| self.intents.note_succession(verdict, it, cx)) {
+            self.ask_for_successor(cx);
+        }
         self.escrow.note_silences(verdict, &body.silent_from, |it| self.senders.is_in_step(it), cx);
         self.escrow.note_commit(verdict, cx);
         let rejoiner = [change.committer];

@@ -28,7 +28,8 @@ impl Group {
             }
         }
         let may_answer = may_queue(&facts, Class::Answer);
-        self.outbox.is_draining = self.speak_for_epoch_recovery(may_answer, cx);
+        let is_draining = self.speak_for_epoch_recovery(may_answer, cx);
+        self.outbox.set_draining(is_draining);
         let first = self.outbox.first();
         if let Some(member) = self.standing.member_mut() {
             let is_waiting = self.delayed.is_waiting() || self.delayed.has_deposit();
@@ -52,7 +53,7 @@ impl Group {
         device: &'a Context,
     ) -> impl Iterator<Item = (MessageId, Option<Wait>)> + use<'a> {
         let (facts, mut earlier) = (self.send_facts(device), None);
-        self.outbox.pending_messages.iter().filter_map(move |pending| {
+        self.outbox.messages().filter_map(move |pending| {
             let class = pending.class(&device.uploads.clearance(group, pending.id));
             let Class::User(_) = class else { return None };
             let own = permit(&facts, class).err().and_then(Blocked::wait);
@@ -86,7 +87,7 @@ impl Group {
             is_checking_members: self.checks.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
             right: self.right(device),
-            may_lose_right: self.is_restricting_posts(),
+            may_lose_right: self.intents.is_restricting_posts(),
         }
     }
 

@@ -72,8 +72,7 @@ impl Group {
         }
         if denial == Denial::suspended_by_operator() {
             self.turns.note_suspension(&self.intents);
-            if !self.intents.pending.is_empty() {
-                self.intents.suspended = self.intents.last_id;
+            if self.intents.put_off() {
                 self.breaker.note_stuck(Trouble::Refused(denial.detail.clone()));
             }
         }

@@ -7,6 +7,7 @@ use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Stamp;
 use serde::{Deserialize, Serialize};
 
+use super::changes::intents::Intents;
 use super::changes::name::Name;
 use super::changes::pending_commits::PendingCommits;
 use super::changes::pending_removals::PendingRemovals;
@@ -17,7 +18,7 @@ use super::log::feed::Feed;
 use super::membership::member::Member;
 use super::membership::seats::Seats;
 use super::membership::{SavedMembership, Standing};
-use super::send::outbox::Counters;
+use super::send::outbox::{Counters, Outbox};
 use super::{Group, Membership};
 use crate::base::consent::{Consent, Past};
 use crate::base::intent::IntentId;
@@ -58,7 +59,7 @@ impl Group {
             Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted => {
                 self.checks.save(part)
             }
-            Part::Succession => self.intents.succession.as_ref().map(encode),
+
             Part::Known => self.doubt.save(),
             Part::Epochs(_)
             | Part::Debts(_)
@@ -74,9 +75,7 @@ impl Group {
             Part::SentAhead | Part::Logged(_) => self.sent_ahead.save(part),
             Part::PendingCommits => self.pending_commits.save(),
             Part::PendingMessage(id) => self.outbox.pending(*id).map(encode),
-            Part::Intent(id) => {
-                self.intents.pending.iter().find(|intent| intent.id == *id).map(encode)
-            }
+            Part::Intent(_) | Part::Succession => self.intents.save(part),
             Part::Striking => self.removals.save_striking(),
             Part::Sender(device) => self.senders.0.get(device).map(encode),
         }
@@ -191,8 +190,8 @@ impl Group {
             ..Self::default()
         };
         (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
-        (group.outbox.counters, group.intents.last_id) = (counters, last_intent);
-        group.intents.is_failure_untold = is_failure_untold;
+        group.outbox = Outbox::resume(counters);
+        group.intents = Intents::resume(last_intent, is_failure_untold);
         group.escrow.since = escrow_since;
         group.breaker.failures = failures;
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
@@ -205,7 +204,7 @@ impl Group {
                     group.checks.load(part, value)?
                 }
                 Part::EarlyGap => {}
-                Part::Succession => group.intents.succession = Some(decode(value)?),
+
                 Part::Known => group.doubt = TreeDoubt::load(value)?,
                 Part::Epochs(_)
                 | Part::Debts(_)
@@ -222,8 +221,8 @@ impl Group {
                 Part::SavedCommits => group.prefetch.saved.load_index(value)?,
                 Part::SentAhead | Part::Logged(_) => group.sent_ahead.load(part, value)?,
                 Part::PendingCommits => group.pending_commits = PendingCommits::load(value)?,
-                Part::PendingMessage(_) => group.outbox.pending_messages.push_back(decode(value)?),
-                Part::Intent(_) => group.intents.pending.push(decode(value)?),
+                Part::PendingMessage(_) => group.outbox.load_message(decode(value)?),
+                Part::Intent(_) | Part::Succession => group.intents.load(part, value)?,
                 Part::Striking => group.removals.load_striking(value)?,
                 Part::Sender(device) => drop(group.senders.0.insert(*device, decode(value)?)),
             }
@@ -247,9 +246,9 @@ impl Group {
             rolled_back: self.feed.rolled_back,
             read_ms: self.read_ms,
             current_ms: self.current_ms,
-            counters: self.outbox.counters,
-            last_intent: self.intents.last_id,
-            is_failure_untold: self.intents.is_failure_untold,
+            counters: self.outbox.counters(),
+            last_intent: self.intents.last_id(),
+            is_failure_untold: self.intents.is_failure_untold(),
             departing: self.removals.departing().clone(),
             blame: self.blame,
             consent: self.consent.clone(),

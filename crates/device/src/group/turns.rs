@@ -186,8 +186,8 @@ impl Turns {
         // for somebody again before it ends. A device with intents stays, and may do both in one
         // commit.
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
-        let is_stale = intents.pending.is_empty()
-            && facts.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
+        let is_stale =
+            intents.is_empty() && facts.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
         let has_departure = !removals.is_empty();
         let (is_stale, tries) = (is_stale && has_departure, self.repeat.tries());
         self.has_offered |= is_stale && (tries >= OFFERS || self.repeat.is_barred());

@@ -318,7 +318,7 @@ impl<'a> GroupView<'a> {
 
     /// The messages that are not yet saved or failed, in order. The timeline has none of them.
     pub fn unsent(&self) -> impl Iterator<Item = (MessageId, &'a Bytes)> + use<'a> {
-        self.group.outbox.pending_messages.iter().filter_map(|pending| match &pending.content {
+        self.group.outbox.messages().filter_map(|pending| match &pending.content {
             Content::Payload(payload) => Some((pending.id, payload)),
             _ => None,
         })
@@ -387,7 +387,7 @@ impl<'a> GroupView<'a> {
     /// Whether the relay says that a person who was [looked for](crate::Device::look_for_members)
     /// is a member. `None` until it answers. It is not asked once the device has caught up.
     pub fn has_found(&self, person: &str) -> Option<bool> {
-        self.group.intents.queries.has_found(person)
+        self.group.intents.queries().has_found(person)
     }
 
     /// `Some` once the relay says that a removal or a leave is in force, in records that the device
@@ -404,12 +404,12 @@ impl<'a> GroupView<'a> {
 
     /// Whether messages are turned down with [`RemovalFailed`](crate::CommandError::RemovalFailed).
     pub fn has_failed_removal(&self) -> bool {
-        self.group.intents.is_failure_untold
+        self.group.intents.is_failure_untold()
     }
 
     /// The intents that have not ended, in order.
     pub fn intents(&self) -> impl Iterator<Item = IntentId> + use<'a> {
-        self.group.intents.pending.iter().filter(|it| it.aim.is_users()).map(|intent| intent.id)
+        self.group.intents.of_user()
     }
 
     /// The device's keys, for exporting secrets or for a test that plays an attacker. A copy must

@@ -16,6 +16,9 @@ mod leaves;
 mod order;
 mod records;
 mod renames;
+mod saved;
+mod succession;
+mod waiting;
 
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Reason};
@@ -82,21 +85,21 @@ pub(in crate::group) struct Pending {
 
 #[derive(Debug, Default)]
 pub(in crate::group) struct Intents {
-    pub(in crate::group) last_id: IntentId,
-    pub(in crate::group) pending: Vec<Pending>,
+    last_id: IntentId,
+    pending: Vec<Pending>,
     /// The earliest removal that has just failed. The messages that it held must not be sent.
-    pub(in crate::group) failed_removal: Option<(IntentId, Denial)>,
+    failed_removal: Option<(IntentId, Denial)>,
     /// A removal from an earlier run has failed, and the user may not know. Nothing that is written
     /// in the belief that it is still queued may be sent.
-    pub(in crate::group) is_failure_untold: bool,
-    pub(in crate::group) queries: SeatQueries,
+    is_failure_untold: bool,
+    queries: SeatQueries,
     /// Whether the people who are being added are to be looked up again, on a new connection.
     looks_again: bool,
     /// An operator's suspension has put off those up to this one. They stay queued, as a signed
     /// Addition cannot be taken back without a commit, but nothing waits for them.
-    pub(in crate::group) suspended: IntentId,
+    suspended: IntentId,
     /// It becomes an intent whenever the last member that would refuse a successor has ceased to.
-    pub(in crate::group) succession: Option<super::edit::Deferred>,
+    succession: Option<super::edit::Deferred>,
 }
 
 /// What an intent is judged against.

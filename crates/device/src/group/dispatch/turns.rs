@@ -53,7 +53,7 @@ impl Group {
     }
 
     pub(crate) fn look_for_members(&mut self, people: Vec<String>) {
-        self.intents.queries.look_for(people);
+        self.intents.look_for(people);
     }
 
     pub(crate) fn handle_seat_list(&mut self, list: &SeatList, cx: &mut Scope) {
@@ -78,7 +78,7 @@ impl Group {
             name: &self.name,
             welcome: &welcome,
             may_reseat: self.blame.unreadable_epoch(cx).is_some(),
-            queued: self.outbox.pending_messages.len(),
+            queued: self.outbox.messages().len(),
             cursor: self.feed.cursor,
             read_ms: self.read_ms,
         };

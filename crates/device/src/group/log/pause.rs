@@ -66,7 +66,7 @@ impl Group {
 
     /// Whether something is queued that can be expected to go soon.
     pub(crate) fn has_prompt_work(&self) -> bool {
-        let is_suspended = self.intents.pending.iter().any(|it| it.id <= self.intents.suspended);
+        let is_suspended = self.intents.is_put_off();
         let is_waiting = self.is_put_off() || self.is_waiting_for_room();
         let can_go = match is_suspended {
             true => !is_waiting && self.outbox.first().is_some(),

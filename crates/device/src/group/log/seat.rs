@@ -51,7 +51,7 @@ impl Group {
     /// Where in the log an intent stands that is made now.
     pub(in crate::group) fn position_of(&self, takes_access: bool, cx: &Scope) -> Asked {
         let offered = self.seats.last_offer().map_or(0, |(record, _)| record.saturating_add(1));
-        let position = self.feed.known_end().max(offered).max(self.intents.queries.known_end);
+        let position = self.feed.known_end().max(offered).max(self.intents.queries().known_end);
         let mut asked = Asked::on_present_links(position, cx.device);
         if self.is_paused() || (!takes_access && cx.device.connected && self.feed.has_head()) {
             asked.fix();
@@ -297,7 +297,7 @@ impl Group {
         self.doubt.remember(self.standing.roster(), &self.senders, cx);
         self.stand(Membership::Removed, cx);
         self.checks.end_seat(cx);
-        self.intents.succession.take().inspect(|_| cx.touch(Part::Succession));
+        self.intents.forget_succession(cx);
         self.feed.finish(cx);
         // The stamp shows whether the relays lose the end of this seat.
         let last = if self.feed.rolled_back { <_>::default() } else { self.feed.last };

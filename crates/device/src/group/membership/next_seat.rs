@@ -7,8 +7,6 @@
 use crate::base::event::Failure;
 use crate::context::Scope;
 use crate::group::Group;
-use crate::group::send::outbox::{AHEAD, PendingMessage};
-use crate::store::Part;
 
 impl Group {
     /// [Closes](Self::close) the seat, but for the messages and intents that can go on in another.
@@ -23,21 +21,10 @@ impl Group {
         self.intents.carry(is_read.then_some(self.feed.cursor), cx);
         self.intents.fail_removals_of_seat();
         self.fail_held(cx);
-        // Messages end in order, so none goes on that is before one which may have been sent.
-        let ends = |it: &PendingMessage| {
-            let may_be_sent = !it.fingerprints.is_empty() || self.outbox.is_shared(it.id);
-            it.id == AHEAD || (may_be_sent && *sent != Failure::Moot)
-        };
-        let ending = self.outbox.pending_messages.iter().rposition(ends).map_or(0, |at| at + 1);
-        let mut kept = self.outbox.pending_messages.split_off(ending);
-        for pending in &mut kept {
-            pending.fingerprints.clear();
-            cx.touch(Part::PendingMessage(pending.id));
-        }
+        let unsent = self.outbox.take_unsent(sent, cx);
         self.seats.expect_next(is_read && !self.feed.is_caught_up());
         self.close(epoch, sent, cx);
-        self.outbox.pending_messages = kept;
-        self.outbox.renumber(0, cx);
+        self.outbox.requeue(unsent, cx);
     }
 
     /// Whether the leader is to be asked if the device has a seat.

@@ -389,7 +389,7 @@ impl Group {
         self.delayed.note_shown(&at, &payload, cx);
         let overtaken_by = amendments.into_iter().map(|(at, it)| received(at, it)).collect();
         let received = Received { overtaken_by, ..received(at, payload) };
-        self.yield_to_change(&received, cx);
+        self.outbox.yield_to_change(&received, cx);
         if planted("duplicate") && record == 20 {
             cx.event(GroupEvent::Received(received.clone()));
         }

@@ -76,14 +76,14 @@ pub(in crate::group) struct Echo {
 
 #[derive(Debug, Default)]
 pub(in crate::group) struct Outbox {
-    pub(in crate::group) counters: Counters,
-    pub(in crate::group) pending_messages: VecDeque<PendingMessage>,
+    counters: Counters,
+    pub(super) pending_messages: VecDeque<PendingMessage>,
     /// How many pending messages, from the front, have been posted on this connection.
     posted: usize,
     flight: Flight,
     /// Whether no further pending message is encrypted, so that there will be room
     /// [ahead](Self::push_ahead).
-    pub(in crate::group) is_draining: bool,
+    is_draining: bool,
     pub(in crate::group) repeat: RetryTimer,
 }
 
@@ -489,6 +489,67 @@ impl Outbox {
         self.counters.taken = taken;
         self.rewind();
         cx.touch(Part::Header);
+    }
+
+    /// Whether a message is queued, and this copy of the device has made no ciphertext of it.
+    pub(in crate::group) fn is_unposted(&self, id: MessageId) -> bool {
+        self.pending(id).is_some_and(|pending| pending.fingerprints.is_empty())
+    }
+
+    /// Whether a message is queued, and has not been refused or withdrawn.
+    pub(in crate::group) fn means_to_send(&self, id: MessageId) -> bool {
+        self.pending(id).is_some_and(|pending| pending.refused.is_none())
+    }
+
+    pub(in crate::group) fn last_id(&self) -> MessageId {
+        self.counters.last_id
+    }
+
+    pub(in crate::group) fn messages(&self) -> impl ExactSizeIterator<Item = &PendingMessage> {
+        self.pending_messages.iter()
+    }
+
+    pub(in crate::group) fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = is_draining;
+    }
+
+    pub(in crate::group) fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub(in crate::group) fn resume(counters: Counters) -> Self {
+        Self { counters, ..Self::default() }
+    }
+
+    /// Takes the stored messages, one by one and in order.
+    pub(in crate::group) fn load_message(&mut self, pending: PendingMessage) {
+        self.pending_messages.push_back(pending);
+    }
+
+    /// The seat is ending. Takes out the messages that can go on in another, if those that may have been sent end so.
+    pub(in crate::group) fn take_unsent(
+        &mut self,
+        sent: &Failure,
+        cx: &mut Scope,
+    ) -> VecDeque<PendingMessage> {
+        // Messages end in order, so none goes on that is before one which may have been sent.
+        let ends = |it: &PendingMessage| {
+            let may_be_sent = !it.fingerprints.is_empty() || self.is_shared(it.id);
+            it.id == AHEAD || (may_be_sent && *sent != Failure::Moot)
+        };
+        let ending = self.pending_messages.iter().rposition(ends).map_or(0, |at| at + 1);
+        let mut kept = self.pending_messages.split_off(ending);
+        for pending in &mut kept {
+            pending.fingerprints.clear();
+            cx.touch(Part::PendingMessage(pending.id));
+        }
+        kept
+    }
+
+    /// Puts those back once the rest have ended, to be the first of a new seat.
+    pub(in crate::group) fn requeue(&mut self, unsent: VecDeque<PendingMessage>, cx: &mut Scope) {
+        self.pending_messages = unsent;
+        self.renumber(0, cx);
     }
 }
 

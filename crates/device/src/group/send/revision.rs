@@ -5,15 +5,14 @@ use hawser_protocol::limits::PAYLOAD_BYTES;
 use hawser_protocol::wire::{Payload, Reason};
 
 use super::content::{Change, Content};
-use super::outbox::PendingMessage;
+use super::outbox::{Outbox, PendingMessage};
 use crate::base::event::{MessageId, Received};
 use crate::context::Scope;
-use crate::group::Group;
 use crate::store::Part;
 
-impl Group {
+impl Outbox {
     /// See [`Device::revise_message`](crate::Device::revise_message).
-    pub(crate) fn revise(
+    pub(in crate::group) fn revise(
         &mut self,
         id: MessageId,
         payload: Bytes,
@@ -21,7 +20,7 @@ impl Group {
         cx: &mut Scope,
     ) -> bool {
         let is_open = self.is_unposted(id) && self.means_to_send(id);
-        let pending = self.outbox.pending_messages.iter_mut().find(|it| it.id == id);
+        let pending = self.pending_messages.iter_mut().find(|it| it.id == id);
         let Some(pending) = pending.filter(|_| is_open) else { return false };
         if !matches!(&pending.content, Content::Payload(it) if *it == payload) {
             // Another copy of the device may have sent the old words, which must not pass for these.
@@ -33,17 +32,14 @@ impl Group {
     }
 
     /// Dates the edits and reactions that have waited for this connection, which has told the time.
-    pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
-        let unposted =
-            self.outbox.pending_messages.iter_mut().filter(|it| it.fingerprints.is_empty());
+    pub(in crate::group) fn date_changes(&mut self, cx: &mut Scope) {
+        let unposted = self.pending_messages.iter_mut().filter(|it| it.fingerprints.is_empty());
         unposted.for_each(|pending| date(pending, cx));
     }
 
     /// Dates what has just been queued, as even a live link may be dead, and deliver it much later.
     pub(in crate::group) fn date_newest(&mut self, cx: &mut Scope) {
-        if let Some(pending) =
-            self.outbox.pending_messages.back_mut().filter(|_| cx.device.connected)
-        {
+        if let Some(pending) = self.pending_messages.back_mut().filter(|_| cx.device.connected) {
             date(pending, cx);
         }
     }
@@ -64,7 +60,25 @@ impl Group {
         let verb = change.0.aspect.verb();
         let denial =
             Reason::Invalid.because(format!("you {verb} that message later, on another device"));
-        self.outbox.withdraw_if(is_stale, &denial, cx);
+        self.withdraw_if(is_stale, &denial, cx);
+    }
+
+    /// Has blanks take the place of the names that release 0.1.0 left queued, and returns those.
+    pub(in crate::group) fn take_queued_names(
+        &mut self,
+        cx: &mut Scope,
+    ) -> Vec<(MessageId, String)> {
+        let mut names = Vec::new();
+        for pending in self.pending_messages.iter_mut().filter(|it| it.refused.is_none()) {
+            if let Content::Name(name) = &pending.content
+                && name.record == 0
+            {
+                names.push((pending.id, name.text.clone()));
+                pending.blank_out();
+                cx.touch(Part::PendingMessage(pending.id));
+            }
+        }
+        names
     }
 }
 

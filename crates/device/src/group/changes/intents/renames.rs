@@ -9,7 +9,6 @@ use crate::context::Scope;
 use crate::group::changes::asked::Asked;
 use crate::group::changes::edit::Edit;
 use crate::group::changes::name::salt_edit;
-use crate::group::send::content::Content;
 use crate::group::send::outbox::Outbox;
 use crate::store::Part;
 
@@ -29,14 +28,8 @@ impl Intents {
     /// Makes intents of the names that release 0.1.0 left queued as messages. Blanks keep their
     /// numbers.
     pub(in crate::group) fn adopt_queued_names(&mut self, outbox: &mut Outbox, cx: &mut Scope) {
-        for pending in outbox.pending_messages.iter_mut().filter(|it| it.refused.is_none()) {
-            if let Content::Name(name) = &pending.content
-                && name.record == 0
-            {
-                self.push_rename(&name.text, Asked::at(0), pending.id, cx);
-                pending.blank_out();
-                cx.touch(Part::PendingMessage(pending.id));
-            }
+        for (id, name) in outbox.take_queued_names(cx) {
+            self.push_rename(&name, Asked::at(0), id, cx);
         }
     }
 

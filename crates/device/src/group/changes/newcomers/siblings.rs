@@ -25,6 +25,6 @@ impl Group {
     pub(crate) fn add_sibling(&mut self, other: DeviceId, cx: &mut Scope) -> Option<IntentId> {
         let (aim, asked) = (Intent::Add(vec![other]).into(), Asked::at(self.feed.cursor));
         let is_staying = !self.is_leaving(cx.device.id);
-        is_staying.then(|| self.intents.push(aim, asked, self.outbox.counters.last_id, cx))
+        is_staying.then(|| self.intents.push(aim, asked, self.outbox.last_id(), cx))
     }
 }
