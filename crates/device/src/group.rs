@@ -8,6 +8,7 @@ mod changes;
 mod checks;
 mod consent;
 mod delayed_message;
+mod delivery;
 mod dispatch;
 mod draft;
 mod log;
@@ -51,8 +52,7 @@ pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
 use membership::seats::Seats;
 use membership::{Membership, Standing};
-use recovery::delayed::Delayed;
-use recovery::escrow::Escrow;
+use recovery::EpochRecovery;
 pub(crate) use send::content::Content;
 use send::outbox::Outbox;
 use turns::Turns;
@@ -82,11 +82,7 @@ pub(crate) struct Group {
     senders: Senders,
     checks: MemberChecks,
     doubt: TreeDoubt,
-    escrow: Escrow,
-    delayed: Delayed,
-    /// When either of those next has something to do.
-    epoch_recovery_ms: Option<u64>,
-    gap_notes: recovery::gap_notes::GapNotes,
+    recovery: EpochRecovery,
     outbox: Outbox,
     intents: Intents,
     claims: Claims,
@@ -208,7 +204,7 @@ impl Group {
             self.feed.restart();
         }
         self.seats.rewind();
-        self.gap_notes = <_>::default();
+        self.recovery.rewind();
         self.prefetch.rewind();
         self.outbox.reroute();
         self.claims.rewind();
@@ -241,7 +237,8 @@ impl Group {
         } else if cx.device.connected {
             self.make_requests(cx);
         }
-        self.expire_epoch_recovery(cx);
+        let is_caught_up = self.is_caught_up();
+        self.recovering().expire(is_caught_up, cx);
         let idle = cx.device.connected && self.is_idle();
         self.breaker.review(self.feed.cursor, idle, cx);
     }
@@ -253,7 +250,10 @@ impl Group {
             self.decline(cx);
         }
         self.seek_seat(cx);
-        self.exchange_gap_notes(cx);
+        // A member first reads the log, which may have the notes that it would post.
+        if self.is_caught_up() || matches!(self.standing.membership(), Membership::Removed) {
+            self.recovery.exchange_gap_notes(cx);
+        }
         if !self.is_caught_up() {
             return self.send_removals_early(cx);
         }
@@ -329,12 +329,12 @@ impl Group {
     pub(crate) fn is_settled(&self) -> bool {
         let is_set_aside =
             self.consent.blocks() || (self.breaker.is_open() && self.breaker.is_persistent());
-        (self.is_idle() || is_set_aside) && self.delayed.wanted_page().is_none()
+        (self.is_idle() || is_set_aside) && self.recovery.wanted_page().is_none()
     }
 
     /// Whether nothing is needed from the relay.
     fn is_idle(&self) -> bool {
-        !(self.has_operations() || self.gap_notes.is_reading() || self.feed.has_turned_back)
+        !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back)
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
@@ -357,16 +357,16 @@ impl Group {
         let member_ms = match self.standing.membership() {
             Membership::Member(member) => {
                 let checks = [member.revoked.deadline(), member.unlisted.deadline()];
-                let times = [member.rotate_ms, self.epoch_recovery_ms, self.name.deadline()]
+                let times = [member.rotate_ms, self.recovery.due_ms(), self.name.deadline()]
                     .into_iter()
                     .chain(checks);
                 times.flatten().filter(|time_ms| *time_ms > now_ms).min()
             }
-            Membership::Removed => self.epoch_recovery_ms.filter(|time_ms| *time_ms > now_ms),
+            Membership::Removed => self.recovery.due_ms().filter(|time_ms| *time_ms > now_ms),
             _ => None,
         };
         let follow_ms = Some(self.feed.follow_from_ms).filter(|it| *it > now_ms);
-        let gaps_ms = [self.gap_notes.deadline(now_ms), follow_ms];
+        let gaps_ms = [self.recovery.retry_ms(now_ms), follow_ms];
         let member_ms = gaps_ms.into_iter().flatten().chain(member_ms).min();
         let query_ms = self.intents.queries().deadline().filter(|time_ms| *time_ms > now_ms);
         let seat_ms = self.prefetch.later_seat_deadline();

@@ -218,16 +218,6 @@ impl Group {
         cx.event(how.event(epoch));
     }
 
-    /// The user has written here on another device, which is as good as accepting on this one.
-    pub(super) fn accept_if_own(&mut self, sender: DeviceId, cx: &mut Scope) {
-        let is_own = |peer: Peer| peer.account == cx.device.identity.account();
-        if !self.consent.is_given()
-            && self.roster().and_then(|it| it.peer(sender)).is_some_and(is_own)
-        {
-            self.accept(cx);
-        }
-    }
-
     /// Takes this device out at once.
     pub(crate) fn decline(&mut self, cx: &mut Scope) {
         if let Some(epoch) = self.withdraw_consent(cx).filter(|_| cx.device.connected) {
@@ -261,8 +251,7 @@ impl Group {
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
         self.seats.forget_offers();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
-        self.delayed.discard_runs(cx);
-        self.end_epoch_recovery(cx);
+        self.recovering().discard(cx);
         if is_request {
             self.seats.discard_request();
             cx.event(GroupEvent::Declined { kept: self.seats.past().kept });

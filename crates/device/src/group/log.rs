@@ -15,13 +15,18 @@ pub(super) mod unread;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{CommitBody, MessageBody, Record, Warrants};
+use hawser_protocol::wire::{CommitBody, GapAnswer, MessageBody, Record, Warrants};
 
 use super::Group;
+use super::changes::pending_commits::PendingCommits;
 use super::checks::seniority::Seniority;
 use super::delayed_message::Heading;
+use super::delivery::Delivery;
+use super::membership::read_keys::Exit;
 use super::membership::unseating::Unseating;
+use super::recovery::epoch_recovery::Recovering;
 use super::send::content::Content;
 use super::send::outbox::Echo;
 use crate::base::event::{GapCause, GroupEvent, RelayMisbehaviour, Via};
@@ -32,7 +37,7 @@ use crate::trust::roster::Verdict;
 
 impl Group {
     pub(crate) fn handle_record(&mut self, record: &Record, shelf: &mut Shelf, cx: &mut Scope) {
-        if self.feed.has_turned_back || self.delayed.first_due().is_some() {
+        if self.feed.has_turned_back || self.recovery.first_due().is_some() {
             return self.take_fetched(record, cx);
         }
         let expected = self.feed.cursor;
@@ -60,7 +65,7 @@ impl Group {
             }
             _ if is_ahead => {}
             Some(Body::Commit(commit)) => match cx.judge(roster, commit, record.time_ms) {
-                Ok(verdict) if self.take_parting(&verdict, cx) => return,
+                Ok(verdict) if self.recovering().take_parting(&verdict, cx) => return,
                 Ok(verdict) => self.take_commit(record, commit, &verdict, shelf, cx),
                 Err(denial) => {
                     return self.reject(record.number, RelayMisbehaviour::BadCommit(denial), cx);
@@ -68,7 +73,7 @@ impl Group {
             },
             Some(Body::Departure(warrants)) => self.take_departure(record, warrants, cx),
             Some(Body::Creation(_)) => self.take_creation(record, cx),
-            Some(Body::GapNote(note)) => self.take_gap_note(note, record.time_ms, cx),
+            Some(Body::GapNote(note)) => self.recovering().take_gap_note(note, record.time_ms, cx),
             Some(Body::Message(_)) | None => {}
         }
         self.feed.pass(record);
@@ -93,6 +98,9 @@ impl Group {
         if self.standing.skipped().is_some() && !self.standing.is_reading_ahead() {
             self.standing.skip_to(record.number + 1);
         }
+        let (&Record { number, time_ms, .. }, &MessageBody { sequence, epoch, .. }) =
+            (record, message);
+        let heading = |author| Heading { record: number, time_ms, author, sequence, epoch };
         let content = if message.sender == cx.device.id {
             self.check_sent_ahead(record.number, message.epoch, cx);
             let Echo { content, sealed_here } = self.outbox.acknowledge(record, message, cx);
@@ -111,13 +119,8 @@ impl Group {
                 );
             }
             let me = |cx: &Scope| cx.device.identity.certificate().clone().into();
-            if let Some(Content::Payload(payload)) = &content
-                && self.delayed.is_active()
-            {
-                let MessageBody { sequence, epoch, .. } = *message;
-                let Record { number: record, time_ms, .. } = *record;
-                let at = Heading { record, time_ms, author: me(cx), sequence, epoch };
-                self.delayed.note_shown(&at, payload, cx);
+            if let Some(Content::Payload(payload)) = &content {
+                self.recovery.note_own_message(|cx| heading(me(cx)), payload, cx);
             }
             let content = content.filter(|it| matches!(it, Content::Answer(_)));
             content.map(|it| (me(cx), it, false))
@@ -126,15 +129,12 @@ impl Group {
             content
                 .inspect(|_| self.doubt.weigh_message(message.sender, self.standing.roster(), cx))
         } else {
-            self.hold_message(record, message, cx);
+            self.recovering().hold_message(record, message, cx);
             None
         };
-        let Some((author, content, is_waiting)) = content else { return };
-        let MessageBody { sender, sequence, epoch, .. } = *message;
-        let members = self.roster().map_or(0, |roster| roster.public().member_count());
-        self.escrow.note_message(sender, epoch, is_waiting, members, cx);
-        let Record { number: record, time_ms, .. } = *record;
-        self.take_content(Heading { record, time_ms, author, sequence, epoch }, content, cx);
+        if let Some((author, content, is_waiting)) = content {
+            self.recovering().take_content(heading(author), content, is_waiting, cx);
+        }
     }
 
     fn take_commit(
@@ -183,10 +183,7 @@ impl Group {
         if self.standing.roster().is_some_and(|it| self.intents.note_succession(verdict, it, cx)) {
             self.ask_for_successor(cx);
         }
-        self.escrow.note_silences(verdict, &body.silent_from, |it| self.senders.is_in_step(it), cx);
-        self.escrow.note_commit(verdict, cx);
-        let rejoiner = [change.committer];
-        self.delayed.note_entries(if verdict.is_rejoin { &rejoiner } else { &change.added }, cx);
+        self.recovery.note_commit(verdict, body, &self.senders, cx);
         let exit = self.standing.exit();
         self.claims.spend(&change.added);
         if change.policy.is_some() {
@@ -304,5 +301,69 @@ impl Group {
             self.intents.note_disbanding(roster.epoch() + 1, cx);
             self.unseat(roster.epoch() + 1, Unseating::Uncommitted, cx);
         }
+    }
+
+    /// Takes a record while messages that were left with the relays are being fetched. New records
+    /// wait for that, as one of them could end the seat.
+    pub(in crate::group) fn take_fetched(&mut self, record: &Record, cx: &mut Scope) {
+        self.feed.has_turned_back = true;
+        if self.feed.again != Some(record.number) {
+            return;
+        }
+        self.feed.again = record.number.checked_add(1);
+        self.feed.repeat.reset();
+        let ciphertext = match &record.body {
+            // A Follow ends with its seat, and what is still due lies in a later one.
+            Some(Body::Commit(it))
+                if it.removed.contains(&cx.device.id)
+                    && self.recovery.first_due() > Some(record.number) =>
+            {
+                return self.feed.restart();
+            }
+            _ if self.recovery.first_due() != Some(record.number) => return,
+            Some(Body::Message(message)) => &message.ciphertext,
+            _ => &Bytes::new(),
+        };
+        self.recovering().take_fetched(ciphertext, cx);
+    }
+
+    /// The relays have been asked for a message that was left with them, and it has expired.
+    pub(super) fn give_up_left(&mut self, first_kept: u64, cx: &mut Scope) {
+        self.recovering().give_up_left(first_kept, cx);
+        self.feed.restart();
+    }
+
+    /// The roster has moved to a new epoch, by a commit or else by an Entry.
+    pub(super) fn note_epoch(
+        &mut self,
+        time_ms: u64,
+        commit: Option<(&Verdict, Option<Exit>)>,
+        shelf: &Shelf,
+        cx: &mut Scope,
+    ) {
+        let (mut recovering, pending_commits) = self.split_for_recovery();
+        recovering.note_epoch(time_ms, commit, pending_commits, shelf, cx);
+    }
+
+    pub(crate) fn handle_gap_answer(&mut self, answer: GapAnswer, cx: &mut Scope) {
+        self.recovering().handle_gap_answer(answer, cx);
+    }
+
+    pub(crate) fn handle_refused_gap_read(&mut self, cx: &Scope) {
+        self.recovery.handle_refused_gap_read(cx);
+    }
+
+    pub(crate) fn discard_flood(&mut self, cx: &mut Scope) {
+        self.recovering().discard_flood(cx);
+    }
+
+    pub(super) fn recovering(&mut self) -> Recovering<'_> {
+        self.split_for_recovery().0
+    }
+
+    fn split_for_recovery(&mut self) -> (Recovering<'_>, &PendingCommits) {
+        let Self { standing, senders, consent, seats, name, intents, outbox, .. } = self;
+        let to = Delivery { standing, senders, consent, seats, name, intents, outbox };
+        (self.recovery.delivering(to), &self.pending_commits)
     }
 }

@@ -28,11 +28,11 @@ impl Group {
             }
         }
         let may_answer = may_queue(&facts, Class::Answer);
-        let is_draining = self.speak_for_epoch_recovery(may_answer, cx);
+        let is_draining = self.recovering().speak(may_answer, cx);
         self.outbox.set_draining(is_draining);
         let first = self.outbox.first();
         if let Some(member) = self.standing.member_mut() {
-            let is_waiting = self.delayed.is_waiting() || self.delayed.has_deposit();
+            let is_waiting = self.recovery.is_waiting();
             member.post(&mut self.outbox, &facts, is_waiting, cx);
         }
         self.outbox.first() != first
@@ -110,7 +110,7 @@ impl Group {
         let Some(member) = self.standing.member_mut() else { return };
         member.revoked.refresh(&member.roster, cx);
         let is_writing = self.outbox.first().is_some()
-            || self.escrow.due(cx.device.now_ms).is_some()
+            || self.recovery.owes_answer(cx.device.now_ms)
             || self.name.deadline().is_some()
             || self.intents.renames().next().is_some();
         member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor, cx);

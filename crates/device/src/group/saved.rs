@@ -18,6 +18,7 @@ use super::log::feed::Feed;
 use super::membership::member::Member;
 use super::membership::seats::Seats;
 use super::membership::{SavedMembership, Standing};
+use super::recovery::EpochRecovery;
 use super::send::outbox::{Counters, Outbox};
 use super::{Group, Membership};
 use crate::base::consent::{Consent, Past};
@@ -67,10 +68,12 @@ impl Group {
             | Part::Start(_)
             | Part::Inherited
             | Part::Skipped
-            | Part::Removed(_) => self.escrow.save(part),
-            Part::Delayed | Part::Missed(_) | Part::Held(_) | Part::Anchor(_) | Part::GapNotes => {
-                self.delayed.save(part)
-            }
+            | Part::Removed(_)
+            | Part::Delayed
+            | Part::Missed(_)
+            | Part::Held(_)
+            | Part::Anchor(_)
+            | Part::GapNotes => self.recovery.save(part),
             Part::SavedCommits => self.prefetch.saved.save_index(),
             Part::SentAhead | Part::Logged(_) => self.sent_ahead.save(part),
             Part::PendingCommits => self.pending_commits.save(),
@@ -85,7 +88,7 @@ impl Group {
     pub(crate) fn save_page(&mut self, id: PageId, evicts: bool) -> Option<Vec<u8>> {
         match id {
             PageId::Commits(first_epoch) => self.prefetch.saved.save_page(first_epoch, evicts),
-            PageId::Held(record) => self.delayed.save_page(record, evicts),
+            PageId::Held(record) => self.recovery.save_page(record, evicts),
         }
     }
 
@@ -93,14 +96,14 @@ impl Group {
     pub(crate) fn load_page(&mut self, id: PageId, value: &[u8]) {
         match id {
             PageId::Commits(first_epoch) => self.prefetch.saved.load_page(first_epoch, value),
-            PageId::Held(record) => self.delayed.load_page(record, value),
+            PageId::Held(record) => self.recovery.load_page(record, value),
         }
     }
 
     /// The page that the group is waiting for.
     pub(crate) fn wanted_page(&self) -> Option<PageId> {
         let commits = self.wanted_commit_page().map(PageId::Commits);
-        commits.or(self.delayed.wanted_page().map(PageId::Held))
+        commits.or(self.recovery.wanted_page().map(PageId::Held))
     }
 
     /// Takes a page from the store, or the news that it is not there.
@@ -113,7 +116,7 @@ impl Group {
     ) {
         match id {
             PageId::Commits(first_epoch) => self.take_commit_page(first_epoch, page, shelf, cx),
-            PageId::Held(record) => self.take_held_page(record, page, cx),
+            PageId::Held(record) => self.recovering().take_held_page(record, page, cx),
         }
     }
 
@@ -192,7 +195,7 @@ impl Group {
         (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
         group.outbox = Outbox::resume(counters);
         group.intents = Intents::resume(last_intent, is_failure_untold);
-        group.escrow.since = escrow_since;
+        group.recovery = EpochRecovery::supplying_since(escrow_since);
         group.breaker.failures = failures;
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
@@ -212,12 +215,12 @@ impl Group {
                 | Part::Start(_)
                 | Part::Inherited
                 | Part::Skipped
-                | Part::Removed(_) => group.escrow.load(part, value)?,
-                Part::Delayed
+                | Part::Removed(_)
+                | Part::Delayed
                 | Part::Missed(_)
                 | Part::Held(_)
                 | Part::Anchor(_)
-                | Part::GapNotes => group.delayed.load(part, value)?,
+                | Part::GapNotes => group.recovery.load(part, value)?,
                 Part::SavedCommits => group.prefetch.saved.load_index(value)?,
                 Part::SentAhead | Part::Logged(_) => group.sent_ahead.load(part, value)?,
                 Part::PendingCommits => group.pending_commits = PendingCommits::load(value)?,
@@ -253,7 +256,7 @@ impl Group {
             blame: self.blame,
             consent: self.consent.clone(),
             past: self.seats.past(),
-            escrow_since: self.escrow.since,
+            escrow_since: self.recovery.supplies_since(),
             seats: if self.roster().is_none() {
                 self.seats.offers().clone()
             } else {

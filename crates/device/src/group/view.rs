@@ -360,7 +360,7 @@ impl<'a> GroupView<'a> {
     /// How many of others' messages are delayed: a poisoned commit or Welcome has kept the device
     /// from reading them, or they wait behind one of their sender's that it has.
     pub fn delayed(&self) -> usize {
-        self.group.delayed.count()
+        self.group.recovery.delayed_count()
     }
 
     /// Whether devices are due a seat that this one is giving them, or will once it has caught up.

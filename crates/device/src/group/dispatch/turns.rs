@@ -67,7 +67,7 @@ impl Group {
         let Some(member) = self.standing.member() else { return self.rejoin(cx) };
         let welcome = || {
             let extensions = mark_request(&self.consent, self.checks.welcome_extensions());
-            self.escrow.add_to_welcome(extensions, &member.keys)
+            self.recovery.add_to_welcome(extensions, member)
         };
         let facts = TurnFacts {
             member,

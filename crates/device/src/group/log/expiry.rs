@@ -40,7 +40,7 @@ impl Group {
         if cx.device.now_ms < self.feed.follow_from_ms && !self.has_operations() {
             return;
         }
-        self.feed.fetch_again(self.delayed.first_due(), cx);
+        self.feed.fetch_again(self.recovery.first_due(), cx);
         self.feed.advance(cx);
     }
 
@@ -243,7 +243,7 @@ impl Group {
         self.skip_to(commit.number, cx);
         self.handle_record(commit, shelf, cx);
         // It is put off while earlier messages are to be fetched again, but those have expired too.
-        if self.feed.cursor == commit.number && self.delayed.first_due().is_some() {
+        if self.feed.cursor == commit.number && self.recovery.first_due().is_some() {
             self.give_up_left(u64::MAX, cx);
             self.handle_record(commit, shelf, cx);
         }
@@ -285,7 +285,7 @@ impl Group {
         self.report_gap(cx);
         self.standing.reader().into_iter().for_each(|it| it.note_skipped(records));
         self.senders.lose_count(cx);
-        self.escrow.note_skipped(roster.epoch(), cx);
+        self.recovery.note_skipped(roster.epoch(), cx);
         self.stand(Membership::blind(roster), cx);
         self.standing.skip_to(next);
         self.restart_at(next);

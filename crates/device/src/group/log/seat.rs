@@ -16,7 +16,7 @@ use crate::group::consent::marked_request;
 use crate::group::membership::Standing;
 use crate::group::membership::member::Member;
 use crate::group::membership::unseating::Unseating;
-use crate::group::recovery::escrow::Escrow;
+use crate::group::recovery::EpochRecovery;
 use crate::group::{Asked, Group, Membership, NO_EPOCH};
 use crate::store::Part;
 use crate::trust::roster::{Roster, Verdict};
@@ -36,16 +36,16 @@ impl Group {
         member.metadata.creating = creating;
         // Nobody can have missed the first epoch.
         member.keys.take_epoch_secret();
-        let mut escrow = Escrow::default();
+
         let members = member.roster.public().member_count();
         let supplies = cx.device.config.is_supplier(cx.device.id, members);
-        escrow.since = supplies.then(|| member.roster.epoch() + 1);
+        let recovery = EpochRecovery::supplying_since(supplies.then(|| member.roster.epoch() + 1));
         if !creating {
             member.announce(0, cx.device.log_ms(), Via::Founding, cx);
         }
         cx.touch(Part::Header);
         let (membership, read_ms) = (Membership::Member(Box::new(member)), cx.device.log_ms());
-        Self { name, standing: Standing::new(membership), read_ms, escrow, ..Self::default() }
+        Self { name, standing: Standing::new(membership), read_ms, recovery, ..Self::default() }
     }
 
     /// Where in the log an intent stands that is made now.
@@ -127,7 +127,7 @@ impl Group {
             // A restart has forgotten the offer. If none comes again, a refusal ends the
             // operations.
             (_, None) if self.has_operations() => Enter { group, epoch: NO_EPOCH, rejoin: false },
-            (_, None) => return self.feed.fetch_from_ended_seat(self.delayed.first_due(), cx),
+            (_, None) => return self.feed.fetch_from_ended_seat(self.recovery.first_due(), cx),
         };
         if self.seats.ask() {
             cx.device.request(enter, &mut self.feed.repeat);
@@ -219,7 +219,7 @@ impl Group {
         self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
         self.stand(Membership::Member(Box::new(member)), cx);
         self.note_epoch(entry.time_ms, None, shelf, cx);
-        self.escrow.inherit(&info, &roster, cx);
+        self.recovery.inherit(&info, &roster, cx);
         let is_own = signer.as_ref().is_some_and(|it| it.account == cx.device.identity.account());
         marked_request(&info.extensions).filter(|_| is_own).or(adder).or(signer)
     }
@@ -236,7 +236,7 @@ impl Group {
     ) {
         let unreadable = cause == GapCause::Unreadable && !self.standing.must_rejoin();
         if cause == GapCause::Unreadable {
-            self.delayed.cut_off(roster.epoch(), cx);
+            self.recovery.cut_off(roster.epoch(), cx);
         }
         self.stand(Membership::watching(roster, self.standing.is_blind(), unreadable), cx);
         cx.event(GroupEvent::Gap { from, cause, authors });
@@ -275,9 +275,9 @@ impl Group {
         let sent = if self.standing.is_blind() { Failure::Unknown } else { Failure::Moot };
         // Without a commit, nobody is left to answer it.
         if has_commit {
-            self.keep_gaps(cx)
+            self.recovering().keep_gaps(cx)
         } else {
-            self.end_epoch_recovery(cx)
+            self.recovering().end(cx)
         }
         self.note_removal(epoch, how, cx);
         if has_commit || self.seats.has_offer() {
@@ -323,8 +323,8 @@ impl Group {
         self.standing.change(membership);
         if self.roster().is_none() {
             match *self.standing.membership() {
-                Membership::Removed => self.keep_gaps(cx),
-                _ => self.end_epoch_recovery(cx),
+                Membership::Removed => self.recovering().keep_gaps(cx),
+                _ => self.recovering().end(cx),
             }
             self.senders.clear(cx);
             self.checks.leave_log(cx);

@@ -9,43 +9,110 @@ use bytes::Bytes;
 use hawser_mls::epoch_recovery::{KeyPair, link_key_pair};
 use hawser_mls::wire::LeafSource;
 use hawser_mls::{SignatureCache, UpdateSecret};
-use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{GapAnswer, GapNote, MessageBody, Post, Reason, Record};
-use hawser_protocol::{DeviceId, Purpose, planted};
+use hawser_protocol::{DeviceId, Purpose};
 
-use super::delayed::Opened;
-use super::{gap_notes, parting};
-use crate::base::event::{GroupEvent, Received, RelayMisbehaviour};
+use super::delayed::{Delayed, Opened};
+use super::escrow::Escrow;
+use super::gap_notes::GapNotes;
+use super::{EpochRecovery, parting};
+use crate::base::event::{GroupEvent, RelayMisbehaviour};
 use crate::context::Scope;
 use crate::directory::shelf::Shelf;
-use crate::group::changes::intents::overtaken;
+use crate::group::Membership;
+use crate::group::changes::pending_commits::PendingCommits;
 use crate::group::delayed_message::{Clash, DelayedMessage, Heading, State, Unread};
+use crate::group::delivery::Delivery;
 use crate::group::membership::read_keys::{Exit, Reader};
 use crate::group::send::content::Content;
 use crate::group::send::outbox::AHEAD;
 use crate::group::send::want::{AWAITED, Answer};
-use crate::group::{Group, Membership};
 use crate::trust::roster::{Verdict, peer};
 
-impl Group {
+/// A group's recovery, borrowed together with the parts to which it delivers.
+pub(in crate::group) struct Recovering<'a> {
+    escrow: &'a mut Escrow,
+    delayed: &'a mut Delayed,
+    gap_notes: &'a mut GapNotes,
+    due_ms: &'a mut Option<u64>,
+    to: Delivery<'a>,
+}
+
+impl EpochRecovery {
+    pub(in crate::group) fn delivering<'a>(&'a mut self, to: Delivery<'a>) -> Recovering<'a> {
+        let Self { escrow, delayed, gap_notes, due_ms } = self;
+        Recovering { escrow, delayed, gap_notes, due_ms, to }
+    }
+}
+
+impl Recovering<'_> {
+    /// Acts on an authentic message that has just been read from the log. Its sender may be waiting for an answer.
+    pub(in crate::group) fn take_content(
+        &mut self,
+        at: Heading,
+        content: Content,
+        is_waiting: bool,
+        cx: &mut Scope,
+    ) {
+        let sender = at.author.device;
+        let members = self.to.roster().map_or(0, |roster| roster.public().member_count());
+        self.escrow.note_message(sender, at.epoch, is_waiting, members, cx);
+        self.disown_from(&at, cx);
+        match content {
+            Content::Payload(payload) => match self.delayed.pass(&at, payload, cx) {
+                Some(payload) => self.show(at, payload, Vec::new(), cx),
+                None => self.release([sender], false, cx),
+            },
+            Content::Answer(answer) => self.take_answer(&answer, sender, cx),
+            content => self.take_notice(&at, content, None, cx),
+        }
+    }
+
+    fn take_notice(
+        &mut self,
+        at: &Heading,
+        content: Content,
+        could_rename: Option<bool>,
+        cx: &mut Scope,
+    ) {
+        let Content::Want(want) = content else {
+            return self.to.take_notice(at, content, could_rename, cx);
+        };
+        if let Some(roster) = self.to.roster().filter(|_| self.is_seated(at)) {
+            self.escrow.hear_want(want, at.author.device, (at.record, at.time_ms), roster, cx);
+        }
+    }
+
+    fn show(
+        &mut self,
+        at: Heading,
+        payload: Bytes,
+        amendments: Vec<(Heading, Bytes)>,
+        cx: &mut Scope,
+    ) {
+        self.delayed.note_shown(&at, &payload, cx);
+        self.to.show(at, payload, amendments, cx);
+    }
+
     /// The roster has moved to a new epoch, by a commit or else by an Entry, whether or not the
     /// device has its keys.
     pub(in crate::group) fn note_epoch(
         &mut self,
         time_ms: u64,
         commit: Option<(&Verdict, Option<Exit>)>,
+        pending_commits: &PendingCommits,
         shelf: &Shelf,
         cx: &mut Scope,
     ) {
-        let Some(roster) = self.roster().cloned() else { return };
+        let Some(roster) = self.to.roster().cloned() else { return };
         let (verdict, exit) = commit.unzip();
         let mut exit = exit.flatten();
         if let Some(verdict) = verdict {
             let before = exit.as_ref().map(|it| (&it.link[..], &it.tree_hash[..]));
             self.escrow.note_start(verdict, before, cx);
         }
-        if !self.standing.has_current_keys() {
-            let hawser_mls::Held { commits, updates, .. } = self.pending_commits.held();
+        if !self.to.standing.has_current_keys() {
+            let hawser_mls::Held { commits, updates, .. } = pending_commits.held();
             let find = |key: &[u8]| {
                 let own = exit.as_ref().filter(|it| it.leaf.encryption_key() == key);
                 let update = updates.iter().find(|it| it.encryption_key() == key);
@@ -78,7 +145,7 @@ impl Group {
             self.escrow.since.get_or_insert(roster.epoch());
             exit = None;
         }
-        let Some(secret) = self.standing.reader().and_then(Reader::take_epoch_secret) else {
+        let Some(secret) = self.to.standing.reader().and_then(Reader::take_epoch_secret) else {
             return;
         };
         // The secret of a key package outlasts its leaf, and opens the Welcome. So the chain of masks
@@ -97,7 +164,7 @@ impl Group {
     /// The keys with which the device should have been able to follow the commit that has just cut it
     /// off, and the proof of which those are.
     fn anchor_of_commit(&self, exit: &Exit) -> Option<(Vec<KeyPair>, Vec<u8>)> {
-        let (mut keys, proof) = self.standing.read_keys()?.path_keys()?;
+        let (mut keys, proof) = self.to.standing.read_keys()?.path_keys()?;
         keys.insert(0, link_key_pair(&exit.link)?);
         Some((keys, proof))
     }
@@ -111,12 +178,12 @@ impl Group {
         cx: &mut Scope,
     ) {
         let MessageBody { sender, sequence, epoch, .. } = *message;
-        let Some(roster) = self.roster().cloned() else { return };
+        let Some(roster) = self.to.roster().cloned() else { return };
         if roster.contains(sender) && epoch <= roster.epoch() {
             self.escrow.note_message(sender, epoch, true, roster.public().member_count(), cx);
         }
         let Some(window) = self.delayed.window() else {
-            return self.senders.miss(sender, cx);
+            return self.to.senders.miss(sender, cx);
         };
         let Record { number, time_ms, .. } = *record;
         let purpose = Purpose::of(&message.ciphertext);
@@ -125,14 +192,14 @@ impl Group {
                 .header();
         if !window.admits(epoch, time_ms) {
             // It may have raced the addition of this device, which then knows none of its numbers.
-            if self.senders.is_counted(sender) {
-                self.senders.pass_over(sender, sequence, cx);
+            if self.to.senders.is_counted(sender) {
+                self.to.senders.pass_over(sender, sequence, cx);
                 cx.event(GroupEvent::Undecryptable { record: number, sender, author: None });
             }
             return;
         }
         let Some(member) =
-            roster.member(sender).filter(|_| !self.senders.has_outlived(sender, epoch))
+            roster.member(sender).filter(|_| !self.to.senders.has_outlived(sender, epoch))
         else {
             return cx.alarm(number, RelayMisbehaviour::Forbidden { sender });
         };
@@ -143,11 +210,11 @@ impl Group {
         if purpose == Purpose::Message && !roster.policy().may_post(at.author.account) {
             return cx.alarm(number, RelayMisbehaviour::Forbidden { sender });
         }
-        if let Some(misbehaviour) = self.senders.replay(sender, sequence) {
+        if let Some(misbehaviour) = self.to.senders.replay(sender, sequence) {
             return cx.alarm(number, misbehaviour);
         }
         self.disown_from(&at, cx);
-        if let Some(misbehaviour) = self.senders.await_keys(sender, sequence, cx) {
+        if let Some(misbehaviour) = self.to.senders.await_keys(sender, sequence, cx) {
             cx.alarm(number, misbehaviour);
         }
         // These are never shown, so a relay could hide any message by passing it off as one.
@@ -176,52 +243,14 @@ impl Group {
     fn disown_from(&mut self, at: &Heading, cx: &mut Scope) {
         let (sender, sequence) = (at.author.device, at.sequence);
         // Between two seats of this device's, a sender may have begun to count again unseen.
-        let since = self.senders.seated(sender).max(self.senders.seated(cx.device.id));
+        let since = self.to.senders.seated(sender).max(self.to.senders.seated(cx.device.id));
         if self.delayed.disown(sender, Clash { sequence, since }, cx) {
             cx.alarm(at.record, RelayMisbehaviour::Replayed { sender, sequence });
         }
     }
 
-    /// Acts on an authentic message that has just been read from the log.
-    pub(in crate::group) fn take_content(&mut self, at: Heading, content: Content, cx: &mut Scope) {
-        let sender = at.author.device;
-        self.disown_from(&at, cx);
-        match content {
-            Content::Payload(payload) => match self.delayed.pass(&at, payload, cx) {
-                Some(payload) => self.show(at, payload, Vec::new(), cx),
-                None => self.release([sender], false, cx),
-            },
-            Content::Answer(answer) => self.take_answer(&answer, sender, cx),
-            content => self.take_notice(&at, content, None, cx),
-        }
-    }
-
-    /// Acts on what is not for the user to read, and so waits for nothing. If it was delayed,
-    /// `could_rename` says whether its sender could name the group then.
-    fn take_notice(
-        &mut self,
-        at: &Heading,
-        content: Content,
-        could_rename: Option<bool>,
-        cx: &mut Scope,
-    ) {
-        let (Some(roster), sender) = (self.roster().cloned(), at.author.device) else { return };
-        match content {
-            Content::Revocation(revocation) => self.standing.hear_of(&[*revocation], cx),
-            Content::Label(texts) => self.name.hear(&texts, at, &roster, cx),
-            Content::Name(name) if could_rename.unwrap_or_else(|| roster.may_rename(sender)) => {
-                let set = self.name.hear_signed(name, at, &roster, cx);
-                self.intents.refuse_renames(|_, half| Some(half) == set, &overtaken(), cx);
-            }
-            Content::Want(want) if self.is_seated(at) => {
-                self.escrow.hear_want(want, sender, (at.record, at.time_ms), &roster, cx);
-            }
-            _ => {}
-        }
-    }
-
     fn take_answer(&mut self, answer: &Answer, supplier: DeviceId, cx: &mut Scope) {
-        let Some(roster) = self.roster().cloned() else { return };
+        let Some(roster) = self.to.roster().cloned() else { return };
         if answer.asker != cx.device.id {
             return self.escrow.hear_answer(answer, supplier, &roster, cx);
         }
@@ -233,31 +262,19 @@ impl Group {
 
     pub(in crate::group) fn take_gap_note(&mut self, note: &GapNote, time_ms: u64, cx: &mut Scope) {
         if note.asker != cx.device.id {
-            let Some(roster) = self.roster().cloned() else { return };
+            let Some(roster) = self.to.roster().cloned() else { return };
             self.escrow.hear_gap_note(note, time_ms, &roster, cx);
         } else if self.delayed.note_deposited(note.round, cx) {
             self.gap_notes.note_deposited();
         }
     }
 
-    pub(crate) fn handle_gap_answer(&mut self, answer: GapAnswer, cx: &mut Scope) {
-        let Some(note) = self.gap_notes.take(answer, &self.delayed, cx) else { return };
+    pub(in crate::group) fn handle_gap_answer(&mut self, answer: GapAnswer, cx: &mut Scope) {
+        let Some(note) = self.gap_notes.take(answer, self.delayed, cx) else { return };
         for opened in self.delayed.take_anchored(&note, cx) {
             self.take_opened(opened, cx);
         }
         self.release(self.delayed.senders(), false, cx);
-    }
-
-    pub(crate) fn handle_refused_gap_read(&mut self, cx: &Scope) {
-        self.gap_notes.note_refused_read(cx);
-    }
-
-    /// A member first reads the log, which may have the notes that it would post.
-    pub(in crate::group) fn exchange_gap_notes(&mut self, cx: &mut Scope) {
-        if self.is_caught_up() || matches!(self.standing.membership(), Membership::Removed) {
-            self.escrow.answer_removed(cx).into_iter().for_each(|it| gap_notes::post(it, cx));
-            self.gap_notes.advance(&self.delayed, cx);
-        }
     }
 
     /// An earlier release's commit that removes the device may [bring keys](parting). Returns
@@ -278,41 +295,15 @@ impl Group {
     fn take_opened(&mut self, opened: Opened, cx: &mut Scope) {
         let Opened { at, content, could_rename, was_waiting } = opened;
         // What was sent during an earlier seat is only shown.
-        if self.senders.has_outlived(cx.device.id, at.epoch) {
+        if self.to.senders.has_outlived(cx.device.id, at.epoch) {
             return;
         }
         if self.is_seated(&at) {
-            let members = self.roster().map_or(0, |roster| roster.public().member_count());
-            self.senders.hear_late(at.author.device, at.sequence, cx);
+            let members = self.to.roster().map_or(0, |roster| roster.public().member_count());
+            self.to.senders.hear_late(at.author.device, at.sequence, cx);
             self.escrow.note_message(at.author.device, at.epoch, was_waiting, members, cx);
         }
         self.take_notice(&at, content, Some(could_rename), cx);
-    }
-
-    /// Takes a record while messages that were left with the relays are being fetched. New records
-    /// wait for that, as one of them could end the seat.
-    pub(in crate::group) fn take_fetched(&mut self, record: &Record, cx: &mut Scope) {
-        self.feed.has_turned_back = true;
-        if self.feed.again != Some(record.number) {
-            return;
-        }
-        self.feed.again = record.number.checked_add(1);
-        self.feed.repeat.reset();
-        let ciphertext = match &record.body {
-            // A Follow ends with its seat, and what is still due lies in a later one.
-            Some(Body::Commit(it))
-                if it.removed.contains(&cx.device.id)
-                    && self.delayed.first_due() > Some(record.number) =>
-            {
-                return self.feed.restart();
-            }
-            _ if self.delayed.first_due() != Some(record.number) => return,
-            Some(Body::Message(message)) => &message.ciphertext,
-            _ => &Bytes::new(),
-        };
-        let Some((sender, opened)) = self.delayed.take_fetched(ciphertext, cx) else { return };
-        opened.into_iter().for_each(|opened| self.take_opened(opened, cx));
-        self.release([sender], false, cx);
     }
 
     /// Takes a page of held messages from the store, or the news that it is not there.
@@ -328,7 +319,7 @@ impl Group {
     }
 
     /// The user has deleted the group's messages for room, so a flood that is held goes too.
-    pub(crate) fn discard_flood(&mut self, cx: &mut Scope) {
+    pub(in crate::group) fn discard_flood(&mut self, cx: &mut Scope) {
         if self.delayed.is_flooded() {
             self.delayed.discard_runs(cx);
             self.release(self.delayed.senders(), false, cx);
@@ -340,21 +331,21 @@ impl Group {
         self.delayed.expire_left(first_kept, cx);
         self.release(self.delayed.senders(), false, cx);
         self.delayed.forget_needless(cx);
-        self.feed.restart();
     }
 
     /// Whether a message's sender still has the seat that it had then.
     fn is_seated(&self, at: &Heading) -> bool {
-        self.has_member(at.author.device) && !self.senders.has_outlived(at.author.device, at.epoch)
+        self.to.roster().is_some_and(|it| it.contains(at.author.device))
+            && !self.to.senders.has_outlived(at.author.device, at.epoch)
     }
 
     /// The members that may have a missed epoch in escrow, unless they are too many for a request to
     /// name. One that has taken its seat since has none.
     fn few_suppliers(&self, cx: &Scope) -> Option<Vec<DeviceId>> {
-        let (epoch, roster) = self.delayed.last_missed().zip(self.roster())?;
+        let (epoch, roster) = self.delayed.last_missed().zip(self.to.roster())?;
         let members = roster.public().members().map(|it| DeviceId::from(it.id()));
         let others =
-            members.filter(|it| *it != cx.device.id && !self.senders.has_outlived(*it, epoch));
+            members.filter(|it| *it != cx.device.id && !self.to.senders.has_outlived(*it, epoch));
         Some(Vec::from_iter(others.take(AWAITED + 1))).filter(|it| it.len() <= AWAITED)
     }
 
@@ -374,82 +365,45 @@ impl Group {
         }
     }
 
-    fn show(
-        &mut self,
-        at: Heading,
-        payload: Bytes,
-        amendments: Vec<(Heading, Bytes)>,
-        cx: &mut Scope,
-    ) {
-        let record = at.record;
-        if planted("loss") && record == 20 {
-            return;
-        }
-        self.accept_if_own(at.author.device, cx);
-        self.delayed.note_shown(&at, &payload, cx);
-        let overtaken_by = amendments.into_iter().map(|(at, it)| received(at, it)).collect();
-        let received = Received { overtaken_by, ..received(at, payload) };
-        self.outbox.yield_to_change(&received, cx);
-        if planted("duplicate") && record == 20 {
-            cx.event(GroupEvent::Received(received.clone()));
-        }
-        cx.event(GroupEvent::Received(received));
-    }
-
     /// The seat has ended. The device goes on asking for what was sent while it had it.
     pub(in crate::group) fn keep_gaps(&mut self, cx: &mut Scope) {
         self.delayed.end_seat(cx);
         self.release(self.delayed.senders(), false, cx);
         self.escrow.clear(cx);
-        self.gap_notes = <_>::default();
+        *self.gap_notes = <_>::default();
     }
 
     /// The log breaks off here, so the device can neither ask nor tell any longer who may.
-    pub(in crate::group) fn end_epoch_recovery(&mut self, cx: &mut Scope) {
+    pub(in crate::group) fn end(&mut self, cx: &mut Scope) {
         if self.delayed.is_active() || self.delayed.has_deposit() {
             self.release([], true, cx);
         }
         self.escrow.clear(cx);
     }
 
-    /// Gives up what is too old, and works out when to look again.
-    pub(in crate::group) fn expire_epoch_recovery(&mut self, cx: &mut Scope) {
-        while !cx.device.config.reads_pages
-            && let Some((record, page)) = self.delayed.resident_page()
-        {
-            self.take_held_page(record, Some(&page), cx);
-        }
-        let has_looked = cx.device.connected && !self.gap_notes.is_reading();
-        if self.is_caught_up()
-            || (matches!(self.standing.membership(), Membership::Removed) && has_looked)
-        {
-            self.release([], false, cx);
-        }
-        self.epoch_recovery_ms =
-            self.escrow.expire(cx).into_iter().chain(self.delayed.deadline(cx)).min();
-    }
-
     /// Queues this device's request, or an answer to another's, if one is due. An answer that is
     /// no longer permitted is withdrawn. Returns whether the pending messages in flight are in the
     /// way.
-    pub(in crate::group) fn speak_for_epoch_recovery(
-        &mut self,
-        may_answer: bool,
-        cx: &mut Scope,
-    ) -> bool {
-        let Some(_) = self.standing.member() else { return false };
+    pub(in crate::group) fn speak(&mut self, may_answer: bool, cx: &mut Scope) -> bool {
+        if self.to.standing.member().is_none() {
+            return false;
+        }
         if !may_answer
-            && self.outbox.pending(AHEAD).is_some_and(|it| matches!(it.content, Content::Answer(_)))
+            && self
+                .to
+                .outbox
+                .pending(AHEAD)
+                .is_some_and(|it| matches!(it.content, Content::Answer(_)))
         {
-            self.outbox.withdraw(AHEAD, Reason::Halted.because("a member may be going"), cx);
+            self.to.outbox.withdraw(AHEAD, Reason::Halted.because("a member may be going"), cx);
         }
         let wants = self.delayed.is_due(cx.device.now_ms);
         let asker = self.escrow.due(cx.device.now_ms).filter(|_| may_answer);
         if !(wants || asker.is_some()) {
             return false;
         }
-        if !self.outbox.has_room_ahead() {
-            return self.outbox.first() != Some(AHEAD);
+        if !self.to.outbox.has_room_ahead() {
+            return self.to.outbox.first() != Some(AHEAD);
         }
         let content = match asker.filter(|_| !wants) {
             Some(asker) => self.escrow.answer(asker, cx).map(Content::Answer),
@@ -460,9 +414,38 @@ impl Group {
             }
         };
         match content {
-            Some(content) => !self.outbox.push_ahead(content, cx),
-            None => self.speak_for_epoch_recovery(may_answer, cx),
+            Some(content) => !self.to.outbox.push_ahead(content, cx),
+            None => self.speak(may_answer, cx),
         }
+    }
+
+    /// Takes the ciphertext of the first message that is due from the relays.
+    pub(in crate::group) fn take_fetched(&mut self, ciphertext: &Bytes, cx: &mut Scope) {
+        let Some((sender, opened)) = self.delayed.take_fetched(ciphertext, cx) else { return };
+        opened.into_iter().for_each(|opened| self.take_opened(opened, cx));
+        self.release([sender], false, cx);
+    }
+
+    /// The user wants nothing more of the group.
+    pub(in crate::group) fn discard(&mut self, cx: &mut Scope) {
+        self.delayed.discard_runs(cx);
+        self.end(cx);
+    }
+
+    /// Gives up what is too old, and works out when to look again.
+    pub(in crate::group) fn expire(&mut self, is_caught_up: bool, cx: &mut Scope) {
+        while !cx.device.config.reads_pages
+            && let Some((record, page)) = self.delayed.resident_page()
+        {
+            self.take_held_page(record, Some(&page), cx);
+        }
+        let has_looked = cx.device.connected && !self.gap_notes.is_reading();
+        if is_caught_up
+            || (matches!(self.to.standing.membership(), Membership::Removed) && has_looked)
+        {
+            self.release([], false, cx);
+        }
+        *self.due_ms = self.escrow.expire(cx).into_iter().chain(self.delayed.deadline(cx)).min();
     }
 }
 
@@ -472,10 +455,4 @@ fn anchor_of_welcome(leaf: &hawser_mls::Member, shelf: &Shelf) -> Option<(Vec<Ke
     let key = leaf.encryption_key();
     let package = packages.find(|it| it.key_package().leaf_node.encryption_key() == key)?;
     Some((vec![package.init_key_pair()?], Vec::new()))
-}
-
-fn received(at: Heading, payload: Bytes) -> Received {
-    let Heading { record, time_ms, author, sequence, epoch } = at;
-    let (sender, overtaken_by) = (author.device, Vec::new());
-    Received { record, time_ms, sender, author, sequence, epoch, payload, overtaken_by }
 }

@@ -88,7 +88,7 @@ struct Pending {
 #[derive(Default)]
 pub(in crate::group) struct Escrow {
     /// Every member's floor is at least this. `None` while nothing is being kept.
-    pub(in crate::group) since: Option<u64>,
+    pub(super) since: Option<u64>,
     /// The last epoch in which messages may have been [skipped].
     skipped: Option<u64>,
     epochs: BTreeMap<u64, Kept>,
