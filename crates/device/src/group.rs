@@ -32,7 +32,6 @@ use crate::base::event::{GroupEvent, MessageId};
 use crate::base::intent::{Intent, IntentId};
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
-use crate::store::Part;
 use crate::trust::roster::Roster;
 pub(crate) use changes::asked::Asked;
 use changes::claims::Claims;
@@ -67,18 +66,12 @@ pub(crate) struct Group {
     pub(crate) consent: Consent,
     standing: Standing,
     feed: Feed,
-    pub(crate) prefetch: Prefetch,
+    prefetch: Prefetch,
     sent_ahead: SentAhead,
-    /// The time of the last record that was read.
-    read_ms: u64,
-    /// A time, by the device's own clock, from before which it has read every record.
-    current_ms: u64,
     seats: Seats,
     removals: PendingRemovals,
     blame: Blame,
     breaker: Breaker,
-    /// Whether it waits for its turn in an [`Isolation`](crate::connection::isolation::Isolation).
-    suspected: bool,
     senders: Senders,
     checks: MemberChecks,
     doubt: TreeDoubt,
@@ -183,7 +176,7 @@ impl Group {
     pub(crate) fn greet(&mut self, has_room: bool, cx: &Scope) -> Option<Follow> {
         self.feed.reconnect();
         self.prefetch.reconnect();
-        self.feed.sent_ahead_stamp = self.sent_ahead.stamp();
+        self.feed.note_sent_ahead(self.sent_ahead.stamp());
         self.seating.end();
         self.intents.reconnect();
         self.turns.reconnect();
@@ -240,7 +233,7 @@ impl Group {
         let is_caught_up = self.is_caught_up();
         self.recovering().expire(is_caught_up, cx);
         let idle = cx.device.connected && self.is_idle();
-        self.breaker.review(self.feed.cursor, idle, cx);
+        self.breaker.review(self.feed.cursor(), idle, cx);
     }
 
     fn make_requests(&mut self, cx: &mut Scope) {
@@ -258,12 +251,7 @@ impl Group {
             return self.send_removals_early(cx);
         }
         self.prefetch.end_lookahead();
-        // It is compared with days, so it need not be saved for every connection.
-        const SAVE_MS: u64 = 60 * 60 * 1000;
-        let previous_ms = std::mem::replace(&mut self.current_ms, self.feed.followed_ms);
-        if previous_ms / SAVE_MS != self.current_ms / SAVE_MS {
-            cx.touch(crate::store::Part::Header);
-        }
+        self.feed.note_caught_up(cx);
         self.doubt.ask_user(self.standing.roster(), cx);
         if self.standing.skipped().is_none()
             && self.roster().is_some_and(|it| self.intents.need_fresh_roster(it))
@@ -334,7 +322,7 @@ impl Group {
 
     /// Whether nothing is needed from the relay.
     fn is_idle(&self) -> bool {
-        !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back)
+        !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back())
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
@@ -365,7 +353,7 @@ impl Group {
             Membership::Removed => self.recovery.due_ms().filter(|time_ms| *time_ms > now_ms),
             _ => None,
         };
-        let follow_ms = Some(self.feed.follow_from_ms).filter(|it| *it > now_ms);
+        let follow_ms = self.feed.put_off_ms(now_ms);
         let gaps_ms = [self.recovery.retry_ms(now_ms), follow_ms];
         let member_ms = gaps_ms.into_iter().flatten().chain(member_ms).min();
         let query_ms = self.intents.queries().deadline().filter(|time_ms| *time_ms > now_ms);
@@ -442,7 +430,7 @@ impl Group {
 
     /// An earlier release saved the group. What that one could not get past, this one may.
     pub(crate) fn note_upgrade(&mut self, cx: &mut Scope) {
-        self.breaker.failures.take().inspect(|_| cx.touch(Part::Header));
+        self.breaker.forget_failures(cx);
         self.replace_old_rule(cx);
         self.ask_for_successor(cx);
     }

@@ -129,7 +129,7 @@ impl Group {
 
     /// Whether the seat that has been entered is an old one, and the user's present one is on offer.
     pub(crate) fn has_later_present_seat(&self) -> bool {
-        self.seats.has_present_offer_from(self.feed.cursor)
+        self.seats.has_present_offer_from(self.feed.cursor())
     }
 
     /// Takes the consent for a new seat. A request that stays one keeps what it has used of the quota.
@@ -144,7 +144,7 @@ impl Group {
 
     /// Whether the membership that began at this record has been entered, or waits to be.
     pub(crate) fn knows_seat(&self, record: u64) -> bool {
-        record < self.feed.cursor
+        record < self.feed.cursor()
             || self.seats.offers().contains_key(&record)
             || (record == 0 && self.roster().is_some())
     }
@@ -246,9 +246,9 @@ impl Group {
         }
         let offered = self.seats.last_offer();
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group, cx.device).epoch());
-        self.feed.unfollow(cx);
+
         // A founder's seat begins at record 0, which its cursor may not have passed.
-        self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
+        self.feed.abandon(offered.map_or(0, |it| it.0), cx);
         self.seats.forget_offers();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
         self.recovering().discard(cx);
@@ -260,7 +260,8 @@ impl Group {
         }
         let hidden = is_request && self.seats.past().kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);
-        (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
+        self.breaker.reset();
+        self.feed.note_read(cx.device.log_ms());
         self.consent = Consent::Withdrawn { hidden, confirmed };
         if hidden {
             self.name = <_>::default();
@@ -272,7 +273,7 @@ impl Group {
     /// Takes an offer of a membership that the user has declined. Returns whether it was one.
     pub(crate) fn handle_declined_seat(&mut self, seat: &Seat, cx: &mut Scope) -> bool {
         let Consent::Withdrawn { confirmed, .. } = &mut self.consent else { return false };
-        if seat.record >= self.feed.cursor {
+        if seat.record >= self.feed.cursor() {
             return false;
         }
         if seat.ended {
@@ -286,11 +287,12 @@ impl Group {
     /// that the device is in come first, and then those that it left most recently.
     pub(crate) fn covering_cursor(&self, cx: &Scope) -> Option<(u64, Follow)> {
         let unconfirmed = matches!(self.consent, Consent::Withdrawn { confirmed: false, .. });
-        let has_entered = self.feed.cursor > 0 || self.roster().is_some();
-        let rank = if self.roster().is_some() { u64::MAX } else { self.read_ms };
+        let has_entered = self.feed.cursor() > 0 || self.roster().is_some();
+        let rank = if self.roster().is_some() { u64::MAX } else { self.feed.read_ms() };
         let was_removed = self.is_over() && !matches!(self.consent, Consent::Withdrawn { .. });
-        let last = if was_removed { self.feed.last } else { <_>::default() };
-        let cursor = Follow { group: cx.group, next: self.feed.cursor, last, ..Follow::default() };
+        let last = if was_removed { self.feed.last() } else { <_>::default() };
+        let cursor =
+            Follow { group: cx.group, next: self.feed.cursor(), last, ..Follow::default() };
         (has_entered && !unconfirmed).then_some((rank, cursor))
     }
 

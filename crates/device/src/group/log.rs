@@ -37,10 +37,10 @@ use crate::trust::roster::Verdict;
 
 impl Group {
     pub(crate) fn handle_record(&mut self, record: &Record, shelf: &mut Shelf, cx: &mut Scope) {
-        if self.feed.has_turned_back || self.recovery.first_due().is_some() {
+        if self.feed.has_turned_back() || self.recovery.first_due().is_some() {
             return self.take_fetched(record, cx);
         }
-        let expected = self.feed.cursor;
+        let expected = self.feed.cursor();
         let Some(roster) = self.roster().filter(|_| record.number >= expected) else { return };
         if record.number > expected {
             // Before the Head, this is only what an earlier Follow left in flight.
@@ -77,7 +77,7 @@ impl Group {
             Some(Body::Message(_)) | None => {}
         }
         self.feed.pass(record);
-        self.read_ms = record.time_ms;
+
         cx.touch(Part::Header);
         self.standing.forget_old_epochs(record.time_ms);
         if is_ahead && self.standing.read_keys().is_none() {
@@ -125,7 +125,7 @@ impl Group {
             let content = content.filter(|it| matches!(it, Content::Answer(_)));
             content.map(|it| (me(cx), it, false))
         } else if let Some(reader) = self.standing.reader_for(message.epoch) {
-            let content = reader.read(record, message, self.read_ms, &mut self.senders, cx);
+            let content = reader.read(record, message, self.feed.read_ms(), &mut self.senders, cx);
             content
                 .inspect(|_| self.doubt.weigh_message(message.sender, self.standing.roster(), cx))
         } else {
@@ -149,11 +149,14 @@ impl Group {
         if self.standing.end_skip() {
             self.seats.rewind();
         }
-        self.prefetch.saved.forget_through(epoch, cx);
+        self.prefetch.forget_through(epoch, cx);
         self.absorb_sent_ahead(cx);
-        if let Some(lookahead) = &mut self.prefetch.lookahead {
-            lookahead.follow(std::slice::from_ref(record), &self.pending_commits, shelf, cx);
-        }
+        self.prefetch.show_lookahead(
+            std::slice::from_ref(record),
+            &self.pending_commits,
+            shelf,
+            cx,
+        );
         self.doubt.weigh_commit(verdict, cx);
         if self
             .roster()
@@ -306,12 +309,9 @@ impl Group {
     /// Takes a record while messages that were left with the relays are being fetched. New records
     /// wait for that, as one of them could end the seat.
     pub(in crate::group) fn take_fetched(&mut self, record: &Record, cx: &mut Scope) {
-        self.feed.has_turned_back = true;
-        if self.feed.again != Some(record.number) {
+        if !self.feed.pass_again(record.number) {
             return;
         }
-        self.feed.again = record.number.checked_add(1);
-        self.feed.repeat.reset();
         let ciphertext = match &record.body {
             // A Follow ends with its seat, and what is still due lies in a later one.
             Some(Body::Commit(it))

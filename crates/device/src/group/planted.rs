@@ -18,7 +18,7 @@ impl Group {
             signature: offered.signature,
             ..CommitBody::default()
         };
-        let (number, time_ms) = (self.feed.cursor, cx.device.log_ms());
+        let (number, time_ms) = (self.feed.cursor(), cx.device.log_ms());
         let body = Some(Body::Commit(body));
         self.handle_record(
             &Record { group: cx.group, number, time_ms, body, ..Record::default() },

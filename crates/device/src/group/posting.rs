@@ -113,7 +113,7 @@ impl Group {
             || self.recovery.owes_answer(cx.device.now_ms)
             || self.name.deadline().is_some()
             || self.intents.renames().next().is_some();
-        member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor, cx);
-        self.checks.advance(&member.roster, is_writing, self.read_ms, cx);
+        member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor(), cx);
+        self.checks.advance(&member.roster, is_writing, self.feed.read_ms(), cx);
     }
 }

@@ -48,7 +48,7 @@ impl Group {
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
-        if self.prefetch.later_seat.as_mut().is_some_and(|it| it.handle_refusal(refusal, cx)) {
+        if self.prefetch.handle_later_refusal(refusal, cx) {
             return;
         }
         if refusal.subject() == Subject::ReadRange {
@@ -125,7 +125,7 @@ impl Group {
     /// Whether an honest relay could forget the seat although the device has read all that is kept.
     /// A device that has missed one departure cannot tell that another has ended the group.
     fn may_have_read_the_end(&self, cx: &Scope) -> bool {
-        let is_old = cx.device.may_have_expired(self.read_ms);
+        let is_old = cx.device.may_have_expired(self.feed.read_ms());
         self.removals.is_departing(cx.device.id)
             || (is_old && (self.standing.is_blind() || !self.removals.departing().is_empty()))
     }
@@ -144,8 +144,8 @@ impl Group {
         let has_entered = !self.standing.is_outside();
         let is_old = has_entered
             && self.standing.skipped().is_none()
-            && !self.was_current(cx)
-            && cx.device.may_have_expired(self.read_ms);
+            && !self.feed.was_current(cx)
+            && cx.device.may_have_expired(self.feed.read_ms());
         self.feed.repeat.tries() >= if is_old { OLD_SEAT_DENIALS } else { DENIALS }
     }
 
@@ -168,7 +168,7 @@ impl Group {
                 self.unseat(self.roster().map_or(0, Roster::epoch) + 1, Unseating::Forgotten, cx)
             }
             // The relays have forgotten the seat in which messages were left with them.
-            (Subject::Follow, _) if denied && self.feed.has_turned_back => {
+            (Subject::Follow, _) if denied && self.feed.has_turned_back() => {
                 self.give_up_left(u64::MAX, cx)
             }
             // No node is so far behind as to lack a seat that is older than records that have expired.
@@ -179,7 +179,7 @@ impl Group {
             }
             (Subject::Enter, _) if refusal.number == NO_EPOCH && self.seats.has_offer() => {}
             (Subject::Enter, Membership::Invited | Membership::Removed) if denied => {
-                let forgotten = self.has_operations().then_some((self.feed.cursor, 0));
+                let forgotten = self.has_operations().then_some((self.feed.cursor(), 0));
                 let offered = self.seats.pass_over_offer().or(forgotten);
                 // The seat has ended and been forgotten since it was offered. What is queued goes on
                 // to a later one only if no other copy of the device can have sent it in this one.
@@ -209,18 +209,19 @@ impl Group {
                 self.feed.handle_rollback(cx)
             }
             (Subject::Follow, _)
-                if denied && self.was_current(cx) && self.may_have_read_the_end(cx) =>
+                if denied && self.feed.was_current(cx) && self.may_have_read_the_end(cx) =>
             {
                 let epoch = self.roster().map_or(0, Roster::epoch);
-                self.stand_lost(epoch, self.feed.cursor, cx);
+                self.stand_lost(epoch, self.feed.cursor(), cx);
             }
             // A seat is forgotten along with the records that ended it. The relay's time may lag, so
             // the device's own clock can also show that it has been away for long enough.
             (Subject::Follow, _)
                 if denied
-                    && (cx.device.may_have_expired(self.read_ms) || !self.was_current(cx)) =>
+                    && (cx.device.may_have_expired(self.feed.read_ms())
+                        || !self.feed.was_current(cx)) =>
             {
-                self.lose(self.feed.cursor, cx);
+                self.lose(self.feed.cursor(), cx);
             }
             (Subject::Follow | Subject::Enter, _)
                 if denial.reason.is_final() && denial.reason != Reason::Expired =>
@@ -261,7 +262,7 @@ impl Group {
 
     pub(in crate::group) fn answers(&mut self) -> Answers<'_> {
         let (roster, may_send) = (self.standing.roster(), self.standing.member().is_some());
-        self.claims.serving(&mut self.intents, roster, may_send, self.feed.cursor)
+        self.claims.serving(&mut self.intents, roster, may_send, self.feed.cursor())
     }
 
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {

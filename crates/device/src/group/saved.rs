@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::Write;
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::changes::intents::Intents;
@@ -13,8 +12,8 @@ use super::changes::pending_commits::PendingCommits;
 use super::changes::pending_removals::PendingRemovals;
 use super::checks::blame::Blame;
 use super::checks::unverified_rejoin::TreeDoubt;
-use super::log::breaker::Failures;
-use super::log::feed::Feed;
+use super::log::breaker::{Breaker, Failures};
+use super::log::feed::{Feed, Position};
 use super::membership::member::Member;
 use super::membership::seats::Seats;
 use super::membership::{SavedMembership, Standing};
@@ -31,11 +30,7 @@ use crate::trust::roster::Roster;
 #[derive(Serialize, Deserialize)]
 struct Header {
     name: Name,
-    cursor: u64,
-    last: Stamp,
-    rolled_back: bool,
-    read_ms: u64,
-    current_ms: u64,
+    position: Position,
     counters: Counters,
     last_intent: IntentId,
     is_failure_untold: bool,
@@ -74,20 +69,20 @@ impl Group {
             | Part::Held(_)
             | Part::Anchor(_)
             | Part::GapNotes => self.recovery.save(part),
-            Part::SavedCommits => self.prefetch.saved.save_index(),
+            Part::SavedCommits => self.prefetch.saved().save_index(),
             Part::SentAhead | Part::Logged(_) => self.sent_ahead.save(part),
             Part::PendingCommits => self.pending_commits.save(),
             Part::PendingMessage(id) => self.outbox.pending(*id).map(encode),
             Part::Intent(_) | Part::Succession => self.intents.save(part),
             Part::Striking => self.removals.save_striking(),
-            Part::Sender(device) => self.senders.0.get(device).map(encode),
+            Part::Sender(device) => self.senders.save(*device),
         }
     }
 
     /// The same for a page. With `evicts`, it then leaves memory.
     pub(crate) fn save_page(&mut self, id: PageId, evicts: bool) -> Option<Vec<u8>> {
         match id {
-            PageId::Commits(first_epoch) => self.prefetch.saved.save_page(first_epoch, evicts),
+            PageId::Commits(first_epoch) => self.prefetch.save_page(first_epoch, evicts),
             PageId::Held(record) => self.recovery.save_page(record, evicts),
         }
     }
@@ -95,14 +90,14 @@ impl Group {
     /// Keeps a page in memory, for a driver that reads none later.
     pub(crate) fn load_page(&mut self, id: PageId, value: &[u8]) {
         match id {
-            PageId::Commits(first_epoch) => self.prefetch.saved.load_page(first_epoch, value),
+            PageId::Commits(first_epoch) => self.prefetch.load_page(first_epoch, value),
             PageId::Held(record) => self.recovery.load_page(record, value),
         }
     }
 
     /// The page that the group is waiting for.
     pub(crate) fn wanted_page(&self) -> Option<PageId> {
-        let commits = self.wanted_commit_page().map(PageId::Commits);
+        let commits = self.prefetch.wanted_page().map(PageId::Commits);
         commits.or(self.recovery.wanted_page().map(PageId::Held))
     }
 
@@ -139,7 +134,7 @@ impl Group {
                 standing: Standing::new(Membership::Lost { epoch: 0 }),
                 ..Self::default()
             };
-            group.breaker.is_damaged = true;
+            group.breaker = Breaker::damaged();
             group
         })
     }
@@ -157,18 +152,14 @@ impl Group {
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
-        self.breaker.is_damaged
+        self.breaker.is_damaged()
     }
 
     fn load_whole(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
         let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
         let Header {
             name,
-            cursor,
-            last,
-            rolled_back,
-            read_ms,
-            current_ms,
+            position,
             counters,
             last_intent,
             is_failure_untold,
@@ -185,18 +176,16 @@ impl Group {
             consent,
             seats: Seats::resume(seats, past),
             name,
-            feed: Feed::at(cursor),
-            read_ms,
-            current_ms,
+            feed: Feed::load(position),
             removals: PendingRemovals::resume(departing),
             blame,
             ..Self::default()
         };
-        (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
+
         group.outbox = Outbox::resume(counters);
         group.intents = Intents::resume(last_intent, is_failure_untold);
         group.recovery = EpochRecovery::supplying_since(escrow_since);
-        group.breaker.failures = failures;
+        group.breaker = Breaker::resume(failures);
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
             match part {
@@ -221,13 +210,13 @@ impl Group {
                 | Part::Held(_)
                 | Part::Anchor(_)
                 | Part::GapNotes => group.recovery.load(part, value)?,
-                Part::SavedCommits => group.prefetch.saved.load_index(value)?,
+                Part::SavedCommits => group.prefetch.load_index(value)?,
                 Part::SentAhead | Part::Logged(_) => group.sent_ahead.load(part, value)?,
                 Part::PendingCommits => group.pending_commits = PendingCommits::load(value)?,
                 Part::PendingMessage(_) => group.outbox.load_message(decode(value)?),
                 Part::Intent(_) | Part::Succession => group.intents.load(part, value)?,
                 Part::Striking => group.removals.load_striking(value)?,
-                Part::Sender(device) => drop(group.senders.0.insert(*device, decode(value)?)),
+                Part::Sender(device) => group.senders.load(*device, value)?,
             }
         }
 
@@ -244,11 +233,7 @@ impl Group {
     fn header(&self) -> Header {
         Header {
             name: self.name.clone(),
-            cursor: self.feed.cursor,
-            last: self.feed.last,
-            rolled_back: self.feed.rolled_back,
-            read_ms: self.read_ms,
-            current_ms: self.current_ms,
+            position: self.feed.save(),
             counters: self.outbox.counters(),
             last_intent: self.intents.last_id(),
             is_failure_untold: self.intents.is_failure_untold(),
@@ -262,7 +247,7 @@ impl Group {
             } else {
                 BTreeMap::new()
             },
-            failures: self.breaker.failures.clone(),
+            failures: self.breaker.save(),
             membership: self.standing.save(),
         }
     }

@@ -90,11 +90,7 @@ impl<'a> GroupView<'a> {
     /// It is empty if the device has missed a rename, as the old name may be another group's by now.
     pub fn latest_name(&self) -> &'a str {
         let epoch = self.group.roster().map(|it| it.epoch());
-        let prefetch = &self.group.prefetch;
-        let later = prefetch.later_seat.as_ref().and_then(|it| it.lookahead.as_ref());
-        let ahead = later.filter(|it| it.keys.is_some()).or(prefetch.lookahead.as_deref());
-        let ahead = ahead.filter(|it| Some(it.roster.epoch()) > epoch);
-        let name = ahead.map_or(&self.group.name, |it| &it.name);
+        let name = self.group.prefetch.name_after(epoch).unwrap_or(&self.group.name);
         name.unverified().filter(|_| !name.is_outdated()).unwrap_or(name.label().name)
     }
 
@@ -111,8 +107,7 @@ impl<'a> GroupView<'a> {
     /// Whether [looking ahead](crate::Device::look_ahead) has yet to show that its keys follow the log.
     #[doc(hidden)]
     pub fn has_unproved_keys(&self) -> bool {
-        let has_stopped =
-            self.group.prefetch.lookahead.as_ref().is_some_and(|it| it.keys.is_none());
+        let has_stopped = self.group.prefetch.is_lookahead_keyed() == Some(false);
         has_stopped || self.is_looking_ahead() || self.status() == Status::Rejoining
     }
 
@@ -186,13 +181,13 @@ impl<'a> GroupView<'a> {
 
     /// The number of the next record to read.
     pub fn cursor(&self) -> u64 {
-        self.group.feed.cursor
+        self.group.feed.cursor()
     }
 
     /// A number that changes whenever a record is read, or commits are saved ahead of the cursor.
     #[doc(hidden)]
     pub fn progress(&self) -> u64 {
-        let saved = self.group.prefetch.saved.last_page();
+        let saved = self.group.prefetch.saved().last_page();
         self.cursor().wrapping_add(saved.map_or(0, |page| page.last_epoch))
     }
 

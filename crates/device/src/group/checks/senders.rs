@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::event::{Peer, RelayMisbehaviour};
 use crate::context::Scope;
-use crate::store::Part;
+use crate::store::{LoadError, Part, decode, encode};
 use crate::trust::roster::Verdict;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::group) struct Sender {
+struct Sender {
     /// The last of its sequence numbers that was seen, if any was.
     last: Option<u64>,
     /// Whether messages of its may have been missed since, in a gap.
@@ -28,7 +28,7 @@ pub(in crate::group) struct Sender {
 
 /// A device that sat in the group before this one is listed only once it has been heard.
 #[derive(Debug, Default)]
-pub(in crate::group) struct Senders(pub(in crate::group) HashMap<DeviceId, Sender, RandomState>);
+pub(in crate::group) struct Senders(HashMap<DeviceId, Sender, RandomState>);
 
 impl Senders {
     /// Whether this number has been heard, or passed.
@@ -163,5 +163,17 @@ impl Senders {
 
     pub(in crate::group) fn clear(&mut self, cx: &mut Scope) {
         std::mem::take(&mut self.0).into_keys().for_each(|device| cx.touch(Part::Sender(device)));
+    }
+
+    pub(in crate::group) fn save(&self, device: DeviceId) -> Option<Vec<u8>> {
+        self.0.get(&device).map(encode)
+    }
+
+    pub(in crate::group) fn load(
+        &mut self,
+        device: DeviceId,
+        value: &[u8],
+    ) -> Result<(), LoadError> {
+        decode(value).map(|sender| drop(self.0.insert(device, sender)))
     }
 }

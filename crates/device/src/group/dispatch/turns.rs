@@ -59,7 +59,7 @@ impl Group {
     pub(crate) fn handle_seat_list(&mut self, list: &SeatList, cx: &mut Scope) {
         self.intents.note_listed_seats(list, cx);
         if let Some(roster) = self.roster().cloned() {
-            self.intents.handle_seat_list(list, &roster, self.feed.cursor, cx);
+            self.intents.handle_seat_list(list, &roster, self.feed.cursor(), cx);
         }
     }
 
@@ -79,8 +79,8 @@ impl Group {
             welcome: &welcome,
             may_reseat: self.blame.unreadable_epoch(cx).is_some(),
             queued: self.outbox.messages().len(),
-            cursor: self.feed.cursor,
-            read_ms: self.read_ms,
+            cursor: self.feed.cursor(),
+            read_ms: self.feed.read_ms(),
         };
         match self.turns.take(&facts, &mut self.claims, &mut self.pending_commits, cx) {
             Ok(()) => return,

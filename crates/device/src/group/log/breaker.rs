@@ -29,11 +29,13 @@ pub(in crate::group) struct Failures {
 
 #[derive(Debug, Default)]
 pub(in crate::group) struct Breaker {
-    pub(in crate::group) failures: Option<Box<Failures>>,
+    failures: Option<Box<Failures>>,
     /// Why the group's requests are getting nowhere, though its log can be read.
     stuck: Option<Box<Trouble>>,
     /// See [`Trouble::Damaged`]. It stays open until the device is next loaded.
-    pub(in crate::group) is_damaged: bool,
+    is_damaged: bool,
+    /// Whether the group waits for its turn in an [`Isolation`](crate::connection::isolation::Isolation).
+    is_suspected: bool,
     reported: bool,
     /// Whether another relay should be tried, and has not been yet.
     wants_other_relay: bool,
@@ -118,5 +120,39 @@ impl Breaker {
         if std::mem::replace(&mut self.reported, trouble.is_some()) != trouble.is_some() {
             cx.event(trouble.map_or(GroupEvent::Recovered, GroupEvent::Troubled));
         }
+    }
+
+    pub(in crate::group) fn resume(failures: Option<Box<Failures>>) -> Self {
+        Self { failures, ..Self::default() }
+    }
+
+    pub(in crate::group) fn save(&self) -> Option<Box<Failures>> {
+        self.failures.clone()
+    }
+
+    pub(in crate::group) fn damaged() -> Self {
+        Self { is_damaged: true, ..Self::default() }
+    }
+
+    pub(in crate::group) fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// Whether the group is not to be followed for now.
+    pub(in crate::group) fn pauses(&self) -> bool {
+        self.is_open() || self.is_suspected
+    }
+
+    pub(in crate::group) fn set_suspected(&mut self, is_suspected: bool) {
+        self.is_suspected = is_suspected;
+    }
+
+    pub(in crate::group) fn forget_failures(&mut self, cx: &mut Scope) {
+        self.failures.take().inspect(|_| cx.touch(Part::Header));
+    }
+
+    /// Forgets all that has happened in the group.
+    pub(in crate::group) fn reset(&mut self) {
+        *self = Self { is_suspected: self.is_suspected, ..Self::default() };
     }
 }

@@ -9,9 +9,8 @@
 //! applies those of the expired part first, so it skips only the records between them.
 
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal, Retention};
+use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal};
 
-use super::lookahead::{LaterSeat, Lookahead};
 use crate::base::consent::Consent;
 use crate::base::event::{GapCause, GroupEvent, RelayMisbehaviour};
 use crate::context::Scope;
@@ -24,7 +23,7 @@ impl Group {
     /// Asks for the next page of a long backlog's commits, if one is needed.
     pub(in crate::group) fn fetch_commits(&mut self, cx: &mut Scope) {
         self.begin_lookahead();
-        self.prefetch.later_seat.iter_mut().for_each(|it| it.advance(cx));
+        self.prefetch.advance_later_seat(cx);
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let has_quota = matches!(self.consent, Consent::Pending(_));
             self.prefetch.advance(epoch, has_quota, &self.feed, cx);
@@ -33,11 +32,11 @@ impl Group {
 
     /// Sends what it takes to be reading the log.
     pub(in crate::group) fn follow(&mut self, cx: &mut Scope) {
-        if self.prefetch.replays_until.is_some() {
+        if self.prefetch.replays_until().is_some() {
             // The only answer would be the same Gap.
             return self.feed.repeat.reset();
         }
-        if cx.device.now_ms < self.feed.follow_from_ms && !self.has_operations() {
+        if self.feed.put_off_ms(cx.device.now_ms).is_some() && !self.has_operations() {
             return;
         }
         self.feed.fetch_again(self.recovery.first_due(), cx);
@@ -46,12 +45,12 @@ impl Group {
 
     /// Has it leave the connection to other groups until this time.
     pub(crate) fn follow_from(&mut self, time_ms: u64) {
-        self.feed.follow_from_ms = time_ms;
+        self.feed.put_off_until(time_ms);
     }
 
     /// When it last had all that the log held, by the device's own clock.
     pub(crate) fn caught_up_ms(&self) -> u64 {
-        self.current_ms
+        self.feed.current_ms()
     }
 
     /// Begins to fetch the backlog's commits, if any are missing. Returns whether it has.
@@ -90,44 +89,30 @@ impl Group {
             // The last connection's Head says nothing of the backlog.
             self.feed.restart();
         }
-        self.prefetch.wants_lookahead |= self.roster().is_some() && self.may_have_backlog();
+        if self.roster().is_some() && self.may_have_backlog() {
+            self.prefetch.want_lookahead();
+        }
         self.begin_lookahead();
     }
 
-    fn begin_lookahead(&mut self) {
-        let Some(member) = self.standing.member().filter(|_| self.prefetch.wants_lookahead) else {
-            return;
-        };
-        if let Some((record, epoch)) = self.seats.last_offer()
-            && self.consent.request().is_none()
-            && self.prefetch.later_seat.as_ref().is_none_or(|it| it.record != record)
-        {
-            self.prefetch.later_seat = Some(LaterSeat::new(record, epoch).into());
-        }
-        if self.prefetch.lookahead.is_none() {
-            let (keys, roster) = (Some(member.keys.clone()), member.roster.clone());
-            self.prefetch.look_ahead(Lookahead { keys, roster, name: self.name.clone() });
-        }
-    }
-
     pub(crate) fn is_looking_ahead(&self) -> bool {
-        let is_in_later_seat = self.prefetch.later_seat.as_ref().is_some_and(|it| !it.is_done);
-        (is_in_later_seat || self.prefetch.is_looking_ahead(&self.feed)) && self.may_have_backlog()
+        (self.prefetch.is_in_later_seat() || self.prefetch.is_looking_ahead(&self.feed))
+            && self.may_have_backlog()
     }
 
     /// Whether no commit that the relay has told of can still change the latest name.
     pub(in crate::group) fn has_latest_name(&self) -> bool {
-        if let Some(seat) = &self.prefetch.later_seat {
-            return seat.is_done && seat.lookahead.as_ref().is_some_and(|it| it.keys.is_some());
+        if let Some(has_followed) = self.prefetch.has_followed_later_seat() {
+            return has_followed;
         }
-        let ahead = self.prefetch.lookahead.as_ref().and_then(|it| it.epoch());
+        let is_ahead = self.prefetch.is_lookahead_keyed() == Some(true);
         let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
         self.feed.has_head()
             && !self.seats.has_offer()
             && self.standing.skipped().is_none()
             && self
                 .roster()
-                .is_some_and(|it| !has_commits(it) || (ahead.is_some() && !self.is_looking_ahead()))
+                .is_some_and(|it| !has_commits(it) || (is_ahead && !self.is_looking_ahead()))
     }
 
     pub(crate) fn is_feed_suspended(&self) -> bool {
@@ -140,17 +125,10 @@ impl Group {
 
     pub(crate) fn handle_range(&mut self, range: Range, shelf: &mut Shelf, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch).filter(|_| range.commits) {
-            if self
-                .prefetch
-                .later_seat
-                .as_mut()
-                .is_some_and(|it| it.handle_range(&range, shelf, cx))
-            {
+            if self.prefetch.handle_later_range(&range, shelf, cx) {
                 return;
             }
-            if let Some(lookahead) = &mut self.prefetch.lookahead {
-                lookahead.follow(&range.records, &self.pending_commits, shelf, cx);
-            }
+            self.prefetch.show_lookahead(&range.records, &self.pending_commits, shelf, cx);
             self.prefetch.handle_range(range, epoch, &self.feed, cx);
             self.replay(shelf, cx);
         }
@@ -158,29 +136,22 @@ impl Group {
 
     pub(in crate::group) fn commits_refused(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if self.prefetch.handle_refusal(refusal, &self.feed, cx) {
-            self.prefetch.saved.clear(cx);
+            self.prefetch.forget_saved(cx);
         } else if refusal.reason() == Reason::NotAMember {
             // The seat may have been forgotten since the Gap, which the answer to a Follow settles.
-            self.prefetch.replays_until.take().into_iter().for_each(|_| self.feed.restart());
-        } else if !self.prefetch.is_fetching() && self.prefetch.saved.last_page().is_none() {
+            self.prefetch.end_replay().into_iter().for_each(|_| self.feed.restart());
+        } else if !self.prefetch.is_fetching() && self.prefetch.saved().last_page().is_none() {
             self.end_replay(cx);
         }
     }
 
     pub(crate) fn handle_gap(&mut self, gap: &Gap, shelf: &mut Shelf, cx: &mut Scope) {
-        if self.feed.again.is_some_and(|next| next < gap.first_kept) {
+        if self.feed.is_fetching_before(gap.first_kept) {
             self.give_up_left(gap.first_kept, cx);
-        } else if gap.first_kept > self.feed.cursor {
+        } else if gap.first_kept > self.feed.cursor() {
             self.lose(gap.first_kept, cx);
             self.replay(shelf, cx);
         }
-    }
-
-    /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
-    pub(in crate::group) fn was_current(&self, cx: &Scope) -> bool {
-        let (now_ms, retention) = (cx.device.now_ms, &cx.device.retention.presented);
-        // A time far in the future shows that the clock has been wrong.
-        is_recent(now_ms, now_ms.saturating_sub(now_ms.abs_diff(self.current_ms)), retention)
     }
 
     /// The records before this one have expired unread.
@@ -188,10 +159,8 @@ impl Group {
         if self.roster().is_none() {
             return;
         }
-        let from = self.feed.cursor;
-        // Only the relay's own time can show it to be wrong. But that may lag, so the device's may excuse it.
-        let retention = &cx.device.retention.presented;
-        if is_recent(cx.device.log_ms(), self.read_ms, retention) && self.was_current(cx) {
+        let from = self.feed.cursor();
+        if self.feed.rules_out_gap(cx) {
             return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
         }
         if first_kept > from && self.standing.reader().is_none_or(|it| !it.is_creating()) {
@@ -206,24 +175,19 @@ impl Group {
     /// Applies the commits among the expired records, and goes on to the first record that is kept.
     /// It stops at a page that must be fetched or read from the store, and is then called again.
     pub(crate) fn replay(&mut self, shelf: &mut Shelf, cx: &mut Scope) {
-        while let Some(first_kept) = self.prefetch.replays_until
+        while let Some(first_kept) = self.prefetch.replays_until()
             && let Some(epoch) = self.roster().map(Roster::epoch)
         {
-            self.prefetch.saved.forget_through(epoch, cx);
-            let mut commits = match self.prefetch.saved.first_page_after(epoch) {
-                None if cx.device.config.reads_pages => return,
-                commits => commits.unwrap_or_default(),
-            };
-            if commits.is_empty() && self.feed.cursor < first_kept && self.prefetch.fetch_more() {
+            let Some(commits) = self.prefetch.next_commits(epoch, first_kept, &self.feed, cx)
+            else {
                 return;
-            }
-            commits.retain(|commit| commit.number < first_kept);
+            };
             if commits.is_empty() {
                 self.end_replay(cx);
             } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
-                self.prefetch.saved.clear(cx);
+                self.prefetch.forget_saved(cx);
                 // The commits are asked for again after the next Gap, which another relay may send.
-                self.prefetch.replays_until = None;
+                self.prefetch.end_replay();
                 self.feed.restart();
             }
         }
@@ -231,7 +195,7 @@ impl Group {
 
     /// No more commits can be had from before the first record that is kept.
     fn end_replay(&mut self, cx: &mut Scope) {
-        if let Some(first_kept) = self.prefetch.replays_until.take() {
+        if let Some(first_kept) = self.prefetch.end_replay() {
             self.skip_to(first_kept, cx);
             self.feed.restart();
         }
@@ -243,16 +207,11 @@ impl Group {
         self.skip_to(commit.number, cx);
         self.handle_record(commit, shelf, cx);
         // It is put off while earlier messages are to be fetched again, but those have expired too.
-        if self.feed.cursor == commit.number && self.recovery.first_due().is_some() {
+        if self.feed.cursor() == commit.number && self.recovery.first_due().is_some() {
             self.give_up_left(u64::MAX, cx);
             self.handle_record(commit, shelf, cx);
         }
         self.roster().map(Roster::epoch) > epoch
-    }
-
-    /// The page of saved commits that [`Self::replay`] is waiting for.
-    pub(in crate::group) fn wanted_commit_page(&self) -> Option<u64> {
-        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
     }
 
     /// Takes a page of saved commits from the store, or the news that it is not there.
@@ -264,23 +223,24 @@ impl Group {
         cx: &mut Scope,
     ) {
         match page {
-            Some(page) => self.prefetch.saved.load_page(first_epoch, page),
-            None => self.prefetch.saved.clear(cx),
+            Some(page) => self.prefetch.load_page(first_epoch, page),
+            None => self.prefetch.forget_saved(cx),
         }
         self.replay(shelf, cx);
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {
         if self.standing.skipped().is_none() {
-            let is_early = cx.device.retention.is_cut_short(self.current_ms, cx.device.now_ms);
+            let is_early =
+                cx.device.retention.is_cut_short(self.feed.current_ms(), cx.device.now_ms);
             let cause = if is_early { GapCause::ExpiredEarly } else { GapCause::Expired };
-            cx.event(GroupEvent::Gap { from: self.feed.cursor, cause, authors: Vec::new() });
+            cx.event(GroupEvent::Gap { from: self.feed.cursor(), cause, authors: Vec::new() });
         }
     }
 
     /// Moves the cursor over expired records, if any lie before this one, and keeps the keys.
     fn skip_to(&mut self, next: u64, cx: &mut Scope) {
-        let records = next.saturating_sub(self.feed.cursor);
+        let records = next.saturating_sub(self.feed.cursor());
         let Some(roster) = self.roster().filter(|_| records > 0).cloned() else { return };
         self.report_gap(cx);
         self.standing.reader().into_iter().for_each(|it| it.note_skipped(records));
@@ -326,7 +286,7 @@ impl Group {
         // A commit that is still to be read will tell, and messages may come before it.
         let tells = self.standing.skipped().is_some()
             && entry.asked == CURRENT_EPOCH
-            && entry.record < self.feed.cursor;
+            && entry.record < self.feed.cursor();
         let roster = self.roster().filter(|_| tells && !self.standing.is_reading_ahead())?;
         if roster.is_of(entry) {
             self.standing.end_skip();
@@ -366,8 +326,9 @@ impl Group {
         self.removals.forget_devices();
         self.restart_at(cursor);
     }
-}
 
-fn is_recent(now_ms: u64, time_ms: u64, retention: &Retention) -> bool {
-    now_ms.saturating_sub(time_ms) < retention.kept_ms(now_ms) / 2
+    fn begin_lookahead(&mut self) {
+        let offer = self.seats.last_offer().filter(|_| self.consent.request().is_none());
+        self.prefetch.begin_lookahead(self.standing.member(), &self.name, offer);
+    }
 }

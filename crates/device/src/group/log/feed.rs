@@ -1,32 +1,34 @@
 //! Following one group's log on the current connection.
 
-use hawser_protocol::wire::{Follow, Head, Record, Stamp, Unfollow};
+use hawser_protocol::wire::{Follow, Head, Record, Retention, Stamp, Unfollow};
+use serde::{Deserialize, Serialize};
 
 use crate::base::event::{GroupEvent, RelayMisbehaviour};
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
+use crate::store::Part;
 
 #[derive(Debug, Default)]
 pub(in crate::group) struct Feed {
     /// The next record to process.
-    pub(in crate::group) cursor: u64,
+    cursor: u64,
     /// Of the last record that was processed. It is saved with the cursor.
-    pub(in crate::group) last: Stamp,
+    last: Stamp,
     /// Whether the last relay to answer had lost that record. This is saved too, so that the user
     /// is told only once.
-    pub(in crate::group) rolled_back: bool,
+    rolled_back: bool,
     /// Whether it said so on this connection.
     refused: bool,
     /// Whether the relay has been given the cursor.
     following: bool,
     /// It is not given it before this time on this connection, unless the user is waiting.
-    pub(in crate::group) follow_from_ms: u64,
+    follow_from_ms: u64,
     /// When it was given it, by the device's own clock.
-    pub(in crate::group) followed_ms: u64,
+    followed_ms: u64,
     /// Whether the log is set aside while delayed messages are fetched again.
-    pub(in crate::group) has_turned_back: bool,
+    has_turned_back: bool,
     /// The next old record that the relay should send, once it has been asked for those.
-    pub(in crate::group) again: Option<u64>,
+    again: Option<u64>,
     /// How far the log reached at that moment.
     head: Option<u64>,
     /// Where the backlog began, and how far it was last reported to be done.
@@ -39,13 +41,140 @@ pub(in crate::group) struct Feed {
     takes_whole_backlog: bool,
     /// Of the last record that had been read when anything was [sent ahead](super::sent_ahead). A
     /// rollback must show if it has lost that.
-    pub(in crate::group) sent_ahead_stamp: Stamp,
+    sent_ahead_stamp: Stamp,
+    /// The time of the last record that was read. It outlasts a seat.
+    read_ms: u64,
+    /// A time, by the device's own clock, from before which it has read every record. So does this.
+    current_ms: u64,
     pub(in crate::group) repeat: RetryTimer,
 }
 
+/// What is saved of it.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::group) struct Position {
+    cursor: u64,
+    last: Stamp,
+    rolled_back: bool,
+    read_ms: u64,
+    current_ms: u64,
+}
+
 impl Feed {
-    pub(in crate::group) fn at(cursor: u64) -> Self {
-        Self { cursor, ..Self::default() }
+    pub(in crate::group) fn load(
+        Position { cursor, last, rolled_back, read_ms, current_ms }: Position,
+    ) -> Self {
+        Self { cursor, last, rolled_back, read_ms, current_ms, ..Self::default() }
+    }
+
+    pub(in crate::group) fn save(&self) -> Position {
+        let Self { cursor, last, rolled_back, read_ms, current_ms, .. } = *self;
+        Position { cursor, last, rolled_back, read_ms, current_ms }
+    }
+
+    pub(in crate::group) fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    pub(in crate::group) fn last(&self) -> Stamp {
+        self.last
+    }
+
+    pub(in crate::group) fn read_ms(&self) -> u64 {
+        self.read_ms
+    }
+
+    pub(in crate::group) fn current_ms(&self) -> u64 {
+        self.current_ms
+    }
+
+    pub(in crate::group) fn is_rolled_back(&self) -> bool {
+        self.rolled_back
+    }
+
+    pub(in crate::group) fn has_turned_back(&self) -> bool {
+        self.has_turned_back
+    }
+
+    /// Begins to follow afresh, from another place in the log.
+    pub(in crate::group) fn restart_at(&mut self, cursor: u64) {
+        *self =
+            Self { cursor, read_ms: self.read_ms, current_ms: self.current_ms, ..Self::default() };
+    }
+
+    /// The device has entered at a record of this time.
+    pub(in crate::group) fn note_entry(&mut self, time_ms: u64) {
+        (self.read_ms, self.last.time_ms) = (time_ms, time_ms);
+    }
+
+    /// Nothing from before this time is left to read.
+    pub(in crate::group) fn note_read(&mut self, time_ms: u64) {
+        self.read_ms = time_ms;
+    }
+
+    /// Has the relay send no more, and puts the cursor past this record.
+    pub(in crate::group) fn abandon(&mut self, record: u64, cx: &mut Scope) {
+        self.unfollow(cx);
+        self.cursor = self.cursor.max(record.saturating_add(1));
+    }
+
+    /// The seat has ended. The stamp stays, as it shows whether the relays lose that end.
+    pub(in crate::group) fn close(&mut self, cx: &mut Scope) {
+        self.finish(cx);
+        let last = if self.rolled_back { Stamp::default() } else { self.last };
+        self.restart_at(self.cursor);
+        self.last = last;
+    }
+
+    /// The device has all that the log held when it began to follow.
+    pub(in crate::group) fn note_caught_up(&mut self, cx: &mut Scope) {
+        // It is compared with days, so it need not be saved for every connection.
+        const SAVE_MS: u64 = 60 * 60 * 1000;
+        let previous_ms = std::mem::replace(&mut self.current_ms, self.followed_ms);
+        if previous_ms / SAVE_MS != self.current_ms / SAVE_MS {
+            cx.touch(Part::Header);
+        }
+    }
+
+    /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
+    pub(in crate::group) fn was_current(&self, cx: &Scope) -> bool {
+        let (now_ms, retention) = (cx.device.now_ms, &cx.device.retention.presented);
+        // A time far in the future shows that the clock has been wrong.
+        is_recent(now_ms, now_ms.saturating_sub(now_ms.abs_diff(self.current_ms)), retention)
+    }
+
+    /// Whether no record can have expired unread. Only the relay's own time can show that. But that
+    /// may lag, so the device's may excuse a Gap.
+    pub(in crate::group) fn rules_out_gap(&self, cx: &Scope) -> bool {
+        is_recent(cx.device.log_ms(), self.read_ms, &cx.device.retention.presented)
+            && self.was_current(cx)
+    }
+
+    /// Has it leave the connection to other groups until this time, unless the user is waiting.
+    pub(in crate::group) fn put_off_until(&mut self, time_ms: u64) {
+        self.follow_from_ms = time_ms;
+    }
+
+    pub(in crate::group) fn put_off_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(self.follow_from_ms).filter(|it| *it > now_ms)
+    }
+
+    pub(in crate::group) fn note_sent_ahead(&mut self, stamp: Stamp) {
+        self.sent_ahead_stamp = stamp;
+    }
+
+    /// Takes a record while old ones are being fetched again. Returns whether it is the next of those.
+    pub(in crate::group) fn pass_again(&mut self, record: u64) -> bool {
+        self.has_turned_back = true;
+        let is_next = self.again == Some(record);
+        if is_next {
+            self.again = record.checked_add(1);
+            self.repeat.reset();
+        }
+        is_next
+    }
+
+    pub(in crate::group) fn is_fetching_before(&self, record: u64) -> bool {
+        self.again.is_some_and(|next| next < record)
     }
 
     /// Whether the device has all that the log held when it began to follow.
@@ -81,6 +210,7 @@ impl Feed {
     /// Moves the cursor past a record.
     pub(in crate::group) fn pass(&mut self, record: &Record) {
         self.cursor += 1;
+        self.read_ms = record.time_ms;
         self.last = Stamp { time_ms: record.time_ms, tag: record.time_tag };
     }
 
@@ -221,4 +351,8 @@ impl Feed {
             cx.event(GroupEvent::Progress { done: total, total });
         }
     }
+}
+
+fn is_recent(now_ms: u64, time_ms: u64, retention: &Retention) -> bool {
+    now_ms.saturating_sub(time_ms) < retention.kept_ms(now_ms) / 2
 }

@@ -12,7 +12,7 @@ use crate::group::Group;
 
 impl Group {
     pub(crate) fn is_paused(&self) -> bool {
-        self.breaker.is_open() || self.suspected || self.consent.blocks()
+        self.breaker.pauses() || self.consent.blocks()
     }
 
     /// Stops the group's records, and every request that would be repeated.
@@ -24,7 +24,7 @@ impl Group {
 
     /// Pauses the group while the device looks for the one that breaks its connection, or ends that.
     pub(crate) fn set_suspected(&mut self, suspected: bool) {
-        self.suspected = suspected;
+        self.breaker.set_suspected(suspected);
     }
 
     pub(crate) fn broke_connection(&self) -> bool {
@@ -32,7 +32,7 @@ impl Group {
     }
 
     pub(crate) fn set_aside(&mut self, trouble: Trouble, cx: &mut Scope) {
-        self.breaker.trip(trouble, self.feed.cursor, cx);
+        self.breaker.trip(trouble, self.feed.cursor(), cx);
     }
 
     /// What the relay served at the cursor is invalid. It will be asked for again, in the end from
@@ -43,7 +43,7 @@ impl Group {
         misbehaviour: RelayMisbehaviour,
         cx: &mut Scope,
     ) {
-        if self.breaker.trip(Trouble::Unusable(misbehaviour.to_string()), self.feed.cursor, cx) {
+        if self.breaker.trip(Trouble::Unusable(misbehaviour.to_string()), self.feed.cursor(), cx) {
             cx.alarm(record, misbehaviour);
         }
     }

@@ -5,14 +5,17 @@
 //! a time, [saves](super::saved_commits) and [applies](super::expiry) them. A device with a long
 //! backlog fetches them first too, for the lookahead.
 
+mod ahead;
+
 use hawser_protocol::limits::RANGE_BYTES;
-use hawser_protocol::wire::{Range, ReadRange, Reason, Refusal, Stamp};
+use hawser_protocol::wire::{Range, ReadRange, Reason, Record, Refusal, Stamp};
 
 use super::feed::Feed;
 use super::lookahead::{LaterSeat, Lookahead};
 use super::saved_commits::SavedCommits;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
+use crate::store::LoadError;
 
 /// The size of a connection's first page. Each later one is twice as large, as in TCP's slow start,
 /// so that a few seconds on a slow link save something and a fast link needs few round trips.
@@ -23,16 +26,16 @@ const QUOTA_DIVISOR: u64 = 32;
 const FAILURES: u32 = 4;
 
 #[derive(Default)]
-pub(crate) struct Prefetch {
-    pub(crate) saved: SavedCommits,
+pub(in crate::group) struct Prefetch {
+    saved: SavedCommits,
     /// While saved commits are being applied in place of expired records: the first that is kept.
-    pub(in crate::group) replays_until: Option<u64>,
+    replays_until: Option<u64>,
     /// Whether the relay has given all that it has, since the Gap that began that.
     is_exhausted: bool,
-    pub(in crate::group) lookahead: Option<Box<Lookahead>>,
-    pub(in crate::group) later_seat: Option<Box<LaterSeat>>,
+    lookahead: Option<Box<Lookahead>>,
+    later_seat: Option<Box<LaterSeat>>,
     /// Whether each seat is to have a lookahead, until the device has caught up.
-    pub(in crate::group) wants_lookahead: bool,
+    wants_lookahead: bool,
     is_fetching: bool,
     /// Whether the relay has answered on this connection, which it does only if it has the saved commits.
     is_answered: bool,
@@ -92,7 +95,7 @@ impl Prefetch {
     }
 
     pub(in crate::group) fn is_needed(&self, epoch: u64, feed: &Feed) -> bool {
-        let needs_proof = !self.is_proved() && feed.head() > Some(feed.cursor);
+        let needs_proof = !self.is_proved() && feed.head() > Some(feed.cursor());
         feed.head() > Some(self.finished_head) && (feed.may_hold_commit_after(epoch) || needs_proof)
     }
 
@@ -130,7 +133,7 @@ impl Prefetch {
             let ahead = self.lookahead_epoch().filter(|_| self.is_proved());
             if let Some(first) = ahead.map(|it| it + 1).filter(|it| *it < request.first) {
                 request =
-                    ReadRange { first, cursor: feed.cursor, stamp: Stamp::default(), ..request };
+                    ReadRange { first, cursor: feed.cursor(), stamp: Stamp::default(), ..request };
             }
             self.asked = Some(request.first);
             cx.device.request(request, &mut self.repeat);
@@ -144,7 +147,7 @@ impl Prefetch {
     fn next_request(&self, epoch: u64, feed: &Feed, cx: &Scope) -> ReadRange {
         let (epoch, cursor, stamp) = match self.saved.last_page() {
             Some(page) if page.last_epoch > epoch => (page.last_epoch, page.cursor, page.stamp),
-            _ => (epoch, feed.cursor, Stamp::default()),
+            _ => (epoch, feed.cursor(), Stamp::default()),
         };
         let (first, last) = (epoch.saturating_add(1), u64::MAX);
         ReadRange { group: cx.group, cursor, stamp, commits: true, first, last, max_bytes: 0 }
@@ -228,5 +231,67 @@ impl Prefetch {
             self.asked = None;
             self.failures += 1;
         }
+    }
+
+    pub(in crate::group) fn saved(&self) -> &SavedCommits {
+        &self.saved
+    }
+
+    pub(in crate::group) fn load_index(&mut self, value: &[u8]) -> Result<(), LoadError> {
+        self.saved.load_index(value)
+    }
+
+    pub(in crate::group) fn save_page(
+        &mut self,
+        first_epoch: u64,
+        evicts: bool,
+    ) -> Option<Vec<u8>> {
+        self.saved.save_page(first_epoch, evicts)
+    }
+
+    pub(in crate::group) fn load_page(&mut self, first_epoch: u64, value: &[u8]) {
+        self.saved.load_page(first_epoch, value);
+    }
+
+    /// The page of saved commits that a replay is waiting for.
+    pub(in crate::group) fn wanted_page(&self) -> Option<u64> {
+        self.replays_until.and_then(|_| self.saved.missing_page())
+    }
+
+    pub(in crate::group) fn forget_through(&mut self, epoch: u64, cx: &mut Scope) {
+        self.saved.forget_through(epoch, cx);
+    }
+
+    pub(in crate::group) fn forget_saved(&mut self, cx: &mut Scope) {
+        self.saved.clear(cx);
+    }
+
+    pub(in crate::group) fn replays_until(&self) -> Option<u64> {
+        self.replays_until
+    }
+
+    pub(in crate::group) fn end_replay(&mut self) -> Option<u64> {
+        self.replays_until.take()
+    }
+
+    /// The saved commits after this epoch and before this record, as far as one page has them. It is
+    /// empty if there are no more, and `None` if a page must first be fetched or read from the store.
+    pub(in crate::group) fn next_commits(
+        &mut self,
+        epoch: u64,
+        first_kept: u64,
+        feed: &Feed,
+        cx: &mut Scope,
+    ) -> Option<Vec<Record>> {
+        self.saved.forget_through(epoch, cx);
+        let mut commits = match self.saved.first_page_after(epoch) {
+            None if cx.device.config.reads_pages => return None,
+            commits => commits.unwrap_or_default(),
+        };
+        if commits.is_empty() && feed.cursor() < first_kept && self.fetch_more() {
+            return None;
+        }
+        commits.retain(|commit| commit.number < first_kept);
+        Some(commits)
     }
 }

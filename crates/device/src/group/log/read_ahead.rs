@@ -22,7 +22,7 @@ impl ReadAhead {
     /// `None` unless the group is a member's, and is about to read this record.
     pub(crate) fn at(group: &Group, record: u64) -> Option<Box<Self>> {
         let member = group.standing.member()?;
-        (group.feed.cursor == record && !group.is_paused()).then(|| {
+        (group.feed.cursor() == record && !group.is_paused()).then(|| {
             Box::new(Self {
                 keys: Lookahead::new(&member.keys),
                 roster: member.roster.clone(),

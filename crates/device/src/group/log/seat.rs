@@ -44,8 +44,10 @@ impl Group {
             member.announce(0, cx.device.log_ms(), Via::Founding, cx);
         }
         cx.touch(Part::Header);
-        let (membership, read_ms) = (Membership::Member(Box::new(member)), cx.device.log_ms());
-        Self { name, standing: Standing::new(membership), read_ms, recovery, ..Self::default() }
+        let standing = Standing::new(Membership::Member(Box::new(member)));
+        let mut group = Self { name, standing, recovery, ..Self::default() };
+        group.feed.note_read(cx.device.log_ms());
+        group
     }
 
     /// Where in the log an intent stands that is made now.
@@ -78,7 +80,7 @@ impl Group {
             if !self.feed.has_head() {
                 self.feed.restart();
             }
-        } else if seat.record >= self.feed.cursor {
+        } else if seat.record >= self.feed.cursor() {
             let is_new = self.seats.note_offer(seat, self.standing.roster().is_some(), log_ms);
             // Only a Head that comes after this offer is sure to cover the removal before it.
             if is_new && self.standing.skipped().is_some() && self.feed.has_head() {
@@ -89,7 +91,7 @@ impl Group {
 
     /// Sends the Create, Enter and Follow that it takes to be reading the log.
     pub(in crate::group) fn seek_seat(&mut self, cx: &mut Scope) {
-        let (group, cursor) = (cx.group, self.feed.cursor);
+        let (group, cursor) = (cx.group, self.feed.cursor());
         self.seats.forget_offers_before(cursor);
         self.notice_expired_commit(cx);
         if let Membership::Lost { epoch } = *self.standing.membership()
@@ -155,7 +157,7 @@ impl Group {
         shelf: &mut Shelf,
         cx: &mut Scope,
     ) -> Option<Peer> {
-        self.prefetch.later_seat.iter_mut().for_each(|it| it.handle_entry(entry, shelf, cx));
+        self.prefetch.handle_entry(entry, shelf, cx);
         let checked = self.compare_epochs(entry, cx);
         let lost = matches!(*self.standing.membership(), Membership::Lost { epoch } if epoch <= entry.epoch)
             && entry.asked == self.wanted_epoch();
@@ -177,12 +179,12 @@ impl Group {
         self.doubt.weigh_entry(entry, &roster, cx);
         if lost && self.doubt.is_open() && entry.asked == CURRENT_EPOCH {
             self.seats.want_oldest_tree(true);
-            self.restart_at(self.feed.cursor);
+            self.restart_at(self.feed.cursor());
             return None;
         }
-        self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
-        self.sent_ahead.end_before(self.feed.cursor, &mut self.outbox, cx);
-        (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
+        self.restart_at(self.feed.cursor().max(entry.record.saturating_add(1)));
+        self.sent_ahead.end_before(self.feed.cursor(), &mut self.outbox, cx);
+        self.feed.note_entry(entry.time_ms);
         self.name.learn(&LabelTexts::default(), cx.group, &roster);
         let signer = roster.signer_of(&entry.group_info);
         self.blame.note_committer(signer.as_ref().map(|signer| signer.device));
@@ -298,11 +300,8 @@ impl Group {
         self.stand(Membership::Removed, cx);
         self.checks.end_seat(cx);
         self.intents.forget_succession(cx);
-        self.feed.finish(cx);
-        // The stamp shows whether the relays lose the end of this seat.
-        let last = if self.feed.rolled_back { <_>::default() } else { self.feed.last };
-        self.restart_at(self.feed.cursor);
-        self.feed.last = last;
+        self.feed.close(cx);
+        self.seats.rewind();
     }
 
     /// The device has ended, so all that was waiting ends too. It will never read whether a message was logged.
@@ -314,7 +313,7 @@ impl Group {
     }
 
     pub(in crate::group) fn restart_at(&mut self, cursor: u64) {
-        self.feed = crate::group::Feed::at(cursor);
+        self.feed.restart_at(cursor);
         self.seats.rewind();
     }
 

@@ -143,7 +143,7 @@ impl Group {
             self.sent_ahead.skip_used_keys(&mut member.keys, cx);
             self.sent_ahead.forget_used_keys(&member.keys, &self.outbox, cx);
         }
-        self.feed.sent_ahead_stamp = self.sent_ahead.stamp();
+        self.feed.note_sent_ahead(self.sent_ahead.stamp());
     }
 
     /// The device has come to a message of its own that may have been sent ahead. The gate would not

@@ -7,13 +7,14 @@ impl Group {
     /// The greatest age that an unread record may have, or `None` if the device has nothing to read.
     pub(crate) fn unread_age_ms(&self, cx: &Context) -> Option<u64> {
         let is_outside = self.standing.is_outside();
-        if is_outside || self.feed.rolled_back || (cx.connected && self.is_caught_up()) {
+        if is_outside || self.feed.is_rolled_back() || (cx.connected && self.is_caught_up()) {
             return None;
         }
-        let since_read_ms = cx.log_ms().saturating_sub(self.read_ms);
+        let since_read_ms = cx.log_ms().saturating_sub(self.feed.read_ms());
         // The device's own clock may be wrong, so it counts only until a relay has shown a backlog.
         let has_backlog = cx.connected && self.feed.has_had_head();
-        let since_current_ms = cx.now_ms.checked_sub(self.current_ms).filter(|_| !has_backlog);
+        let since_current_ms =
+            cx.now_ms.checked_sub(self.feed.current_ms()).filter(|_| !has_backlog);
         Some(since_read_ms.min(since_current_ms.unwrap_or(u64::MAX)))
     }
 
@@ -22,7 +23,7 @@ impl Group {
     pub(crate) fn request_age_ms(&self, cx: &Context) -> Option<u64> {
         match *self.standing.membership() {
             Membership::Invited | Membership::Removed if self.has_seats() => {
-                Some(cx.log_ms().saturating_sub(self.read_ms.max(self.seats.offered_ms())))
+                Some(cx.log_ms().saturating_sub(self.feed.read_ms().max(self.seats.offered_ms())))
             }
             Membership::Watching(_) if self.consent.is_overdue() && !self.is_idle() => {
                 Some(u64::MAX)
@@ -34,10 +35,10 @@ impl Group {
     /// A time before which the device has read or saved every commit. It is `u64::MAX` if it has
     /// all that the relay has told of.
     pub(crate) fn commits_kept_until_ms(&self) -> u64 {
-        match self.prefetch.saved.last_page() {
+        match self.prefetch.saved().last_page() {
             Some(page) if !self.feed.may_hold_commit_after(page.last_epoch) => u64::MAX,
-            Some(page) => page.stamp.time_ms.max(self.read_ms),
-            None => self.read_ms,
+            Some(page) => page.stamp.time_ms.max(self.feed.read_ms()),
+            None => self.feed.read_ms(),
         }
     }
 }

@@ -18,7 +18,7 @@ impl Group {
         sent: &Failure,
         cx: &mut Scope,
     ) {
-        self.intents.carry(is_read.then_some(self.feed.cursor), cx);
+        self.intents.carry(is_read.then_some(self.feed.cursor()), cx);
         self.intents.fail_removals_of_seat();
         self.fail_held(cx);
         let unsent = self.outbox.take_unsent(sent, cx);
@@ -35,7 +35,7 @@ impl Group {
     /// The leader says that the device has no seat.
     pub(in crate::group) fn handle_no_seat(&mut self, cx: &mut Scope) {
         // Another copy of the device may have done what is queued, in a seat that is forgotten by now.
-        let is_blind = cx.device.may_have_expired(self.read_ms);
+        let is_blind = cx.device.may_have_expired(self.feed.read_ms());
         let sent = if is_blind { Failure::Unknown } else { Failure::Moot };
         self.outbox.fail_all(&sent, &Failure::Moot, cx);
         self.intents.end_leaves(cx);

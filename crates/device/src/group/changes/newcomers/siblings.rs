@@ -23,7 +23,7 @@ impl Group {
 
     /// Queues the addition, unless this device is leaving. It yields to every removal that is unread.
     pub(crate) fn add_sibling(&mut self, other: DeviceId, cx: &mut Scope) -> Option<IntentId> {
-        let (aim, asked) = (Intent::Add(vec![other]).into(), Asked::at(self.feed.cursor));
+        let (aim, asked) = (Intent::Add(vec![other]).into(), Asked::at(self.feed.cursor()));
         let is_staying = !self.is_leaving(cx.device.id);
         is_staying.then(|| self.intents.push(aim, asked, self.outbox.last_id(), cx))
     }
