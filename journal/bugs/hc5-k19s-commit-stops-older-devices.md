@@ -11,7 +11,7 @@ Found by: the independent test of the fixes at `c8a84c5a`.
 **Fix.**
 
 - The commit of a departure keeps the rule while another admin stays.
-- An admin's device [replaces the rule](../../crates/device/src/group/changes/upgrade.rs) in its own name when it is upgraded, and before it leaves. Under the new rule both releases name the same successor.
+- An admin's device [replaces the rule](../../crates/device/src/group/changes/intents/succession.rs) in its own name when it is upgraded, and before it leaves. Under the new rule both releases name the same successor.
 - An upgrade forgets every group's back-off.
 
 That left an admin who was never upgraded. The independent test of the fixes at `211d478a` found two more cases (GD1): her leave was already queued when she upgraded, or she became the admin afterwards.

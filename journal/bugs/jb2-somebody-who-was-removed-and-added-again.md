@@ -8,7 +8,7 @@ Found by: the independent test of the record against every promise at `9c3e7339`
 
 **Cause.** The command is queued in the old seat, and fails when the device reads of that seat's end. A key stayed bound to the failure.
 
-**Fix.** When a seat ends, the library [keeps what it is sure not to have done](../../crates/device/src/group/membership/next_seat.rs), and takes more, until it enters the next seat or the group's leader says that there is none.
+**Fix.** When a seat ends, the library [keeps what it is sure not to have done](../../crates/device/src/group/dispatch/seats.rs), and takes more, until it enters the next seat or the group's leader says that there is none.
 A message that waits for a removal still fails with that. An addition or an edit goes on only if it was asked for on the present link, as an older one could undo a change from between the seats.
 A message that has failed for want of a seat no longer holds its key.
 

@@ -10,7 +10,7 @@ and never read the messages of day 3 or of a moment before.
 **The cause.** Any Gap made the device wipe its keys and rejoin at the current epoch.
 
 **The fix.** It keeps them as a [reader](x1-poison-cost-the-keys-of-earlier-epochs.md), follows from the first record that is kept, and applies
-each commit that it meets ([`expiry.rs`](../../crates/device/src/group/log/expiry.rs)).
+each commit that it meets ([`expiry.rs`](../../crates/device/src/group/dispatch/backlog.rs)).
 
 - It gives the keys up only when the next commit, or the current epoch's Entry, shows that a commit has expired. It then rejoins as before.
 - Until it knows, it signs nothing, because a member may have been removed in what it skipped.

@@ -4,7 +4,7 @@
 members, a restored device's key change and a pending succession. The web app then showed only "Sending". Intent 0 meant "hold everything", and message 0 "skip the holds".
 That was too coarse: an Answer, which gives away epochs' secrets, skipped them too, and was safe only because another function withdrew it first.
 
-**The rule.** Three of the ten went with [the lead](the-lead-is-a-copy.md). For the rest, [`posting.rs`](../../crates/device/src/group/posting.rs) reduces a group to plain `SendFacts`, and
+**The rule.** Three of the ten went with [the lead](the-lead-is-a-copy.md). For the rest, [`posting.rs`](../../crates/device/src/group/dispatch/sending.rs) reduces a group to plain `SendFacts`, and
 [`permit`](../../crates/device/src/group/send/permit.rs) maps those and a message's class to a permit, a `Wait` or a refusal. The permit's only method consumes it and encrypts. The apps show the same function's `Wait`.
 `Group::advance` still skips its requests while offline, paused or behind, but the permit would refuse by itself.
 

@@ -6,36 +6,29 @@
 
 mod changes;
 mod checks;
-mod consent;
 mod delayed_message;
 mod delivery;
 mod dispatch;
 mod draft;
 mod log;
 mod membership;
-mod planted;
-mod posting;
 mod recovery;
-mod refusals;
 mod saved;
 mod send;
 mod turns;
 mod view;
 
-use bytes::Bytes;
-use hawser_protocol::wire::{Follow, Reason, Who};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Follow, Refusal};
 
 use crate::base::consent::Consent;
-use crate::base::error::CommandError;
-use crate::base::event::{GroupEvent, MessageId};
-use crate::base::intent::{Intent, IntentId};
+use crate::base::event::{RelayMisbehaviour, Trouble};
 use crate::base::retry_timer::RetryTimer;
-use crate::context::Scope;
+use crate::context::{Context, Scope};
 use crate::trust::roster::Roster;
 pub(crate) use changes::asked::Asked;
 use changes::claims::Claims;
-use changes::intents::{IntentKind, Intents};
+use changes::intents::Intents;
 use changes::name::Name;
 pub(crate) use changes::name::founding_texts;
 use changes::pending_commits::PendingCommits;
@@ -85,93 +78,6 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub(crate) fn send(
-        &mut self,
-        content: Content,
-        cx: &mut Scope,
-    ) -> Result<MessageId, CommandError> {
-        self.check_may_write(self.outbox.is_full(), cx)?;
-        let id = self.outbox.push(content, self.intents.last_id(), cx);
-        self.outbox.date_newest(cx);
-        if let Some(hold) = self.hold(id, cx.group, cx.device) {
-            cx.event(GroupEvent::Held { id, hold });
-        }
-        Ok(id)
-    }
-
-    /// The messages that were held for a removal that has failed must not go.
-    fn fail_held(&mut self, cx: &mut Scope) {
-        if let Some((intent, denial)) = self.intents.take_failed_removal() {
-            self.outbox.withdraw_if(|pending| intent <= pending.after, &denial, cx);
-        }
-    }
-
-    pub(crate) fn dismiss_failed_removal(&mut self, cx: &mut Scope) {
-        self.intents.dismiss_failure(cx);
-    }
-
-    fn is_leaving(&self, me: DeviceId) -> bool {
-        self.removals.is_departing(me) || self.intents.has_leave()
-    }
-
-    /// Has a blank take the place of a queued message.
-    pub(crate) fn withdraw(&mut self, id: MessageId, denial: Denial, cx: &mut Scope) {
-        self.outbox.withdraw(id, denial, cx);
-    }
-
-    /// Whether another copy of the device may have sent a message, in records that this one has not read.
-    pub(crate) fn may_be_sent_by_copy(&self, id: MessageId) -> bool {
-        let has_read_all = self.standing.member().is_some() && self.is_caught_up();
-        self.outbox.is_shared(id) && !has_read_all
-    }
-
-    pub(crate) fn request_change(
-        &mut self,
-        intent: Intent,
-        cx: &mut Scope,
-    ) -> Result<IntentId, CommandError> {
-        self.check_open(self.intents.is_full())?;
-        let is_in_vain = match intent {
-            Intent::Leave => false,
-            // A removal goes ahead of a leave that is still queued.
-            Intent::Remove(_) | Intent::RemovePeople(_) => self.removals.is_departing(cx.device.id),
-            _ => self.is_leaving(cx.device.id),
-        };
-        if is_in_vain {
-            return Err(CommandError::Leaving);
-        }
-        let aim = changes::intents::IntentKind::from(intent);
-        if matches!(aim, changes::intents::IntentKind::Leave) {
-            self.replace_old_rule(cx);
-        }
-        let asked = self.position_of(aim.takes_access(), cx);
-        Ok(self.intents.push(aim, asked, self.outbox.last_id(), cx))
-    }
-
-    pub(crate) fn rename(&mut self, edit: &str, cx: &mut Scope) -> Result<IntentId, CommandError> {
-        if self.roster().is_some_and(|it| !it.may_rename(cx.device.id)) {
-            return Err(Reason::Forbidden.because("only admins may rename the group").into());
-        }
-        self.check_may_write(self.intents.is_full(), cx)?;
-        let asked = self.position_of(false, cx);
-        Ok(self.intents.push_rename(edit, asked, self.outbox.last_id(), cx))
-    }
-
-    fn check_may_write(&self, full: bool, cx: &Scope) -> Result<(), CommandError> {
-        self.check_open(full)?;
-        if self.is_leaving(cx.device.id) {
-            return Err(CommandError::Leaving);
-        }
-        if self.intents.is_failure_untold() { Err(CommandError::RemovalFailed) } else { Ok(()) }
-    }
-
-    fn check_open(&self, full: bool) -> Result<(), CommandError> {
-        if self.status() == Status::Removed && !self.seats.may_have_next() {
-            return Err(CommandError::NotAMember);
-        }
-        if full { Err(CommandError::OutboxFull) } else { Ok(()) }
-    }
-
     /// Starts afresh on a new connection. Returns the cursor to follow, if the Hello has room.
     pub(crate) fn greet(&mut self, has_room: bool, cx: &Scope) -> Option<Follow> {
         self.feed.reconnect();
@@ -406,50 +312,89 @@ impl Group {
         self.standing.roster()
     }
 
-    pub(crate) fn is_unposted(&self, id: MessageId) -> bool {
-        self.outbox.is_unposted(id)
+    /// A paused group keeps its cursor, its keys and all that is queued, so it loses nothing that the
+    /// relay still has when it resumes. To the other members the device is simply offline.
+    pub(crate) fn is_paused(&self) -> bool {
+        self.breaker.pauses() || self.consent.blocks()
     }
 
-    pub(crate) fn means_to_send(&self, id: MessageId) -> bool {
-        self.outbox.means_to_send(id)
+    /// Stops the group's records, and every request that would be repeated.
+    fn pause(&mut self, cx: &mut Scope) {
+        self.feed.unfollow(cx);
+        self.rewind();
+        self.repeats().into_iter().for_each(RetryTimer::reset);
     }
 
-    pub(crate) fn revise(
-        &mut self,
-        id: MessageId,
-        payload: Bytes,
-        is_paused: bool,
-        cx: &mut Scope,
-    ) -> bool {
-        self.outbox.revise(id, payload, is_paused, cx)
+    /// Pauses the group while the device looks for the one that breaks its connection, or ends that.
+    pub(crate) fn set_suspected(&mut self, suspected: bool) {
+        self.breaker.set_suspected(suspected);
     }
 
-    pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
-        self.outbox.date_changes(cx);
+    pub(crate) fn broke_connection(&self) -> bool {
+        self.breaker.broke_connection()
     }
 
-    /// An earlier release saved the group. What that one could not get past, this one may.
-    pub(crate) fn note_upgrade(&mut self, cx: &mut Scope) {
-        self.breaker.forget_failures(cx);
-        self.replace_old_rule(cx);
-        self.ask_for_successor(cx);
+    pub(crate) fn set_aside(&mut self, trouble: Trouble, cx: &mut Scope) {
+        self.breaker.trip(trouble, self.feed.cursor(), cx);
     }
 
-    /// Has an admin replace the rule by which anyone may remove her. Until that is done, only the
-    /// relays keep a member from doing so.
-    pub(in crate::group) fn replace_old_rule(&mut self, cx: &mut Scope) {
-        let Some(policy) = self.roster().map(|it| it.policy()) else { return };
-        if policy.remove() == Who::Anyone
-            && policy.is_admin(cx.device.identity.account())
-            && !self.is_leaving(cx.device.id)
-        {
-            let asked = self.position_of(false, cx);
-            self.intents.push(IntentKind::SUCCESSION, asked, self.outbox.last_id(), cx);
+    /// What the relay served at the cursor is invalid. It will be asked for again, in the end from
+    /// another relay, but the alarm is raised only once.
+    fn reject(&mut self, record: u64, misbehaviour: RelayMisbehaviour, cx: &mut Scope) {
+        if self.breaker.trip(Trouble::Unusable(misbehaviour.to_string()), self.feed.cursor(), cx) {
+            cx.alarm(record, misbehaviour);
         }
     }
 
-    pub(in crate::group) fn ask_for_successor(&mut self, cx: &mut Scope) {
-        let asked = self.position_of(false, cx);
-        self.intents.ask_for_successor(asked, cx);
+    /// Tries a group that was set aside again at once.
+    pub(crate) fn retry(&mut self) {
+        self.breaker.half_open();
+    }
+
+    fn note_refusal(&mut self, refusal: &Refusal) {
+        if self.repeats().iter().any(|repeat| repeat.is_persistent()) {
+            self.breaker.note_stuck(Trouble::Refused(refusal.detail.clone()));
+        }
+    }
+
+    /// Whether what is queued has to wait for hours, as behind a daily quota.
+    fn is_put_off(&self) -> bool {
+        self.outbox.repeat.is_barred_for_long() || self.turns.repeat.is_barred_for_long()
+    }
+
+    /// Whether something is queued that can be expected to go soon.
+    pub(crate) fn has_prompt_work(&self) -> bool {
+        let is_suspended = self.intents.is_put_off();
+        let is_waiting = self.is_put_off() || self.is_waiting_for_room();
+        let can_go = match is_suspended {
+            true => !is_waiting && self.outbox.first().is_some(),
+            false => !is_waiting && self.breaker.trouble().is_none(),
+        };
+        let is_removing =
+            self.intents.has_removal() && (is_suspended || self.breaker.trouble().is_none());
+        self.has_operations() && (can_go || is_removing)
+    }
+
+    pub(crate) fn note_unanswered(&mut self) {
+        self.breaker.note_stuck(Trouble::Unanswered);
+    }
+
+    pub(crate) fn take_need_for_other_relay(&mut self) -> bool {
+        self.breaker.take_need_for_other_relay()
+    }
+
+    pub(crate) fn view<'a>(&'a self, id: GroupId, device: &'a Context) -> GroupView<'a> {
+        GroupView::new(id, self, device)
+    }
+
+    fn status(&self) -> Status {
+        match self.standing.membership() {
+            _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
+            Membership::Member(member) if member.metadata.creating => Status::Creating,
+            Membership::Member(_) => Status::Member,
+            Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,
+            Membership::Removed if !self.seats.has_offer() => Status::Removed,
+            Membership::Removed | Membership::Invited => Status::Joining,
+        }
     }
 }

@@ -2,4 +2,9 @@
 //!
 //! A rule that needs only one owner's state belongs in that owner.
 
-mod turns;
+mod answers;
+mod backlog;
+mod consent;
+mod records;
+mod seats;
+mod sending;

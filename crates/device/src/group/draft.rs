@@ -51,7 +51,7 @@ impl Member {
     ) -> Result<(), Vec<(DeviceId, Error)>> {
         let (group, epoch) = (cx.group, self.roster.epoch());
         let basis = basis(agenda, None);
-        if pending_commits.proposals.as_ref().is_none_or(|offer| offer.basis != basis) {
+        if pending_commits.proposals().is_none_or(|offer| offer.basis != basis) {
             let (now, trust) = (unix_time(cx.device.log_ms()), &cx.device.trust);
             let unfit: Vec<_> = (agenda.add.iter())
                 .filter_map(|(device, package)| {
@@ -73,9 +73,9 @@ impl Member {
             let intents = intents.copied().collect();
             let upload = Upload { epoch: epoch + 1, commit: None, intents, repair: false };
             let request = Propose { group, epoch, proposals }.into();
-            pending_commits.proposals = Some(Box::new(SentCommit { basis, request, upload }));
+            pending_commits.keep_proposals(SentCommit { basis, request, upload });
         }
-        pending_commits.proposals.iter().for_each(|offer| offer.send(cx));
+        pending_commits.proposals().iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -115,7 +115,7 @@ impl Member {
             return Err(Pass::Idle);
         }
         let basis = basis(agenda, Some(turn));
-        if pending_commits.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
+        if pending_commits.commit().is_none_or(|offer| offer.basis != basis) {
             let cited = if agenda.alone { &[][..] } else { &turn.proposals };
             let built = match self.build(gifts, agenda, turn, cited, &newcomers, cx) {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.
@@ -140,7 +140,7 @@ impl Member {
             }
             draft.offer(basis, agenda.intents.clone(), turn, pending_commits, cx);
         }
-        pending_commits.commit.iter().for_each(|offer| offer.send(cx));
+        pending_commits.commit().iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -333,8 +333,7 @@ impl Draft {
         let upload =
             Upload { epoch: turn.epoch + 1, commit: Some(name), intents, repair: turn.repair };
         pending_commits.hold_commit(built.pending, cx);
-        pending_commits.commit =
-            Some(Box::new(SentCommit { basis, request: request.into(), upload }));
+        pending_commits.keep_commit(SentCommit { basis, request: request.into(), upload });
     }
 }
 
@@ -347,7 +346,7 @@ pub(super) fn external_commit(
     cx: &mut Scope,
 ) -> Result<(), Denial> {
     let basis = hash(&[&turn.group_info]);
-    if pending_commits.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
+    if pending_commits.commit().is_none_or(|offer| offer.basis != basis) {
         let info = GroupInfo::from_bytes(&turn.group_info)?;
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
         let (me, trust, rng) = (device.identity.mls(), &device.trust, device.rng.rng());
@@ -361,7 +360,7 @@ pub(super) fn external_commit(
             cx,
         );
     }
-    pending_commits.commit.iter().for_each(|offer| offer.send(cx));
+    pending_commits.commit().iter().for_each(|offer| offer.send(cx));
     Ok(())
 }
 

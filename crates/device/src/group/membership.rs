@@ -1,12 +1,12 @@
 //! Whether a device is a member of a group, and with which keys.
 
 pub(super) mod member;
-pub(super) mod next_seat;
 pub(super) mod read_keys;
 mod reading;
 pub(super) mod seating;
 pub(super) mod seats;
 pub(super) mod unseating;
+pub(super) mod welcome;
 
 use hawser_mls::{PublicGroup, Write};
 use hawser_protocol::wire::Revocation;

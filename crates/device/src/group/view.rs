@@ -6,8 +6,8 @@ use bytes::Bytes;
 use hawser_protocol::wire::Policy;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
+use super::Group;
 use super::send::content::Content;
-use super::{Group, Membership};
 use crate::base::consent::GroupRequest;
 use crate::base::event::{MessageId, Peer, Person, Trouble, UnverifiedRejoin};
 use crate::base::handle_set::HandleSet;
@@ -57,24 +57,11 @@ pub struct GroupView<'a> {
     device: &'a Context,
 }
 
-impl Group {
-    pub(crate) fn view<'a>(&'a self, id: GroupId, device: &'a Context) -> GroupView<'a> {
-        GroupView { id, group: self, device }
-    }
-
-    pub(super) fn status(&self) -> Status {
-        match self.standing.membership() {
-            _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
-            Membership::Member(member) if member.metadata.creating => Status::Creating,
-            Membership::Member(_) => Status::Member,
-            Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,
-            Membership::Removed if !self.seats.has_offer() => Status::Removed,
-            Membership::Removed | Membership::Invited => Status::Joining,
-        }
-    }
-}
-
 impl<'a> GroupView<'a> {
+    pub(super) fn new(id: GroupId, group: &'a Group, device: &'a Context) -> Self {
+        Self { id, group, device }
+    }
+
     /// Its id.
     pub fn id(&self) -> GroupId {
         self.id

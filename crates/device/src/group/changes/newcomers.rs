@@ -6,8 +6,6 @@
 //! member therefore acts on one only if it remembers every removal since, and saw no reseat. The
 //! removal of any device of the newcomer's account voids it, as that may have been of the person.
 
-mod siblings;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use hawser_mls::{Held, PendingCommit, UpdateSecret};
-use hawser_protocol::wire::Request;
+use hawser_protocol::wire::{Request, Subject};
 
 use crate::base::event::{GroupEvent, Upload};
 use crate::context::Scope;
@@ -25,10 +25,10 @@ pub(in crate::group) struct PendingCommits {
     commits: Vec<PendingCommit>,
     updates: Vec<UpdateSecret>,
     /// Another copy of the device may hold some of them.
-    pub(in crate::group) copied: bool,
+    copied: bool,
     /// The newest of each kind. These are not saved, as new ones can be made.
-    pub(in crate::group) commit: Option<Box<SentCommit>>,
-    pub(in crate::group) proposals: Option<Box<SentCommit>>,
+    commit: Option<Box<SentCommit>>,
+    proposals: Option<Box<SentCommit>>,
 }
 
 impl SentCommit {
@@ -102,5 +102,32 @@ impl PendingCommits {
             copied,
             ..Self::default()
         })
+    }
+
+    pub(in crate::group) fn is_copied(&self) -> bool {
+        self.copied
+    }
+
+    /// The newest commit that has been made in this epoch.
+    pub(in crate::group) fn commit(&self) -> Option<&SentCommit> {
+        self.commit.as_deref()
+    }
+
+    pub(in crate::group) fn proposals(&self) -> Option<&SentCommit> {
+        self.proposals.as_deref()
+    }
+
+    pub(in crate::group) fn keep_commit(&mut self, sent: SentCommit) {
+        self.commit = Some(Box::new(sent));
+    }
+
+    pub(in crate::group) fn keep_proposals(&mut self, sent: SentCommit) {
+        self.proposals = Some(Box::new(sent));
+    }
+
+    /// The newest commit, or else the newest proposals, will not be sent again. Their secrets stay.
+    pub(in crate::group) fn take_refused(&mut self, subject: Subject) -> Option<Upload> {
+        let sent = if subject == Subject::Commit { &mut self.commit } else { &mut self.proposals };
+        sent.take().map(|it| it.upload)
     }
 }

@@ -8,12 +8,12 @@ use hawser_protocol::wire::{
     Enter, Entry, Range, ReadRange, Record, Refusal, Subject, record::Body,
 };
 
-use super::seat::join;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
 use crate::directory::shelf::Shelf;
 use crate::group::changes::name::Name;
 use crate::group::changes::pending_commits::PendingCommits;
+use crate::group::membership::welcome::join;
 use crate::trust::roster::Roster;
 
 /// The size of a page of a later seat's commits.

@@ -2,7 +2,7 @@
 //!
 //! A message can be decrypted only after every earlier commit has been applied. The relays keep
 //! commits after the rest of the log has expired, and a device that meets a Gap fetches them a page at
-//! a time, [saves](super::saved_commits) and [applies](super::expiry) them. A device with a long
+//! a time, [saves](super::saved_commits) and [applies](crate::group::dispatch) them. A device with a long
 //! backlog fetches them first too, for the lookahead.
 
 mod ahead;

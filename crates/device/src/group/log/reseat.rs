@@ -11,18 +11,13 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use hawser_mls::{CommitRequest, KeyPackage, LeafIndex, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
-use hawser_protocol::wire::{Certificate, CommitBody, Record, Turn};
+use hawser_protocol::wire::{Certificate, Turn};
 
-use super::seat::{open_welcome, unopened};
-use crate::base::event::Via;
 use crate::context::Scope;
-use crate::directory::shelf::Shelf;
 use crate::group::changes::name::Name;
 use crate::group::changes::pending_commits::PendingCommits;
 use crate::group::draft::{Draft, Pass};
 use crate::group::membership::member::Member;
-use crate::group::{Group, Membership};
-use crate::trust::roster::Verdict;
 
 /// One package that expired on the way to the relay would have the whole commit refused.
 const MARGIN_MS: u64 = 10 * 60 * 1000;
@@ -67,7 +62,7 @@ impl Member {
         let draft =
             Draft::check(built, Vec::new(), true, &self.roster, cx).map_err(|_| Pass::Idle)?;
         draft.offer(hash(&[b"reseat"]), Vec::new(), turn, pending_commits, cx);
-        pending_commits.commit.iter().for_each(|offer| offer.send(cx));
+        pending_commits.commit().iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -103,43 +98,5 @@ impl Member {
         let member = self.roster.member(certificate.device())?;
         (member.credential() == credential && valid_until_ms(&package.leaf_node) >= until_ms)
             .then(|| (member.leaf(), package.clone()))
-    }
-}
-
-impl Group {
-    /// Enters the epoch of a commit that has given this device a new leaf.
-    pub(in crate::group) fn take_new_leaf(
-        &mut self,
-        record: &Record,
-        body: &CommitBody,
-        verdict: &Verdict,
-        shelf: &mut Shelf,
-        cx: &mut Scope,
-    ) {
-        let roster = verdict.next.clone();
-        let Some((member, info)) =
-            open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
-        else {
-            if self.standing.must_rejoin() && !self.standing.has_current_keys() {
-                return self.watch_commit(record, verdict, cx);
-            }
-            // The relay chose the package, and could have chosen one whose secret is long gone.
-            let added = verdict.commit.added().iter();
-            let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
-            let mut authors = Vec::new();
-            if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
-                authors = self.blame.accuse_of_welcome(verdict, cx);
-            }
-            let cause = unopened(record.time_ms, &roster, shelf, cx);
-            return self.watch(roster, record.number, cause, authors, cx);
-        };
-        member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
-        self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
-        if self.standing.must_rejoin() {
-            self.stand(Membership::watching(roster, self.standing.is_blind(), false), cx);
-            self.standing.replace_read_keys(Some(Box::new(member)));
-        } else {
-            self.stand(Membership::Member(Box::new(member)), cx);
-        }
     }
 }

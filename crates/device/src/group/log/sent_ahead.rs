@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use hawser_mls::PendingCommit;
 use hawser_protocol::wire::Stamp;
 
-use crate::base::event::{MessageId, RelayMisbehaviour};
+use crate::base::event::MessageId;
 use crate::context::Scope;
-use crate::group::Group;
 use crate::group::changes::pending_commits::PendingCommits;
 use crate::group::send::outbox::{Logged, Outbox};
 use crate::store::{LoadError, Part, decode, encode};
@@ -42,7 +41,7 @@ impl SentAhead {
     }
 
     /// Wipes those of the device's own message keys that have been used.
-    fn skip_used_keys(&self, keys: &mut hawser_mls::Group, cx: &mut Scope) {
+    pub(in crate::group) fn skip_used_keys(&self, keys: &mut hawser_mls::Group, cx: &mut Scope) {
         if !self.generations.is_empty()
             && let Some(&used) = self.generations.get(&name(keys))
             && used > keys.own_generation()
@@ -53,7 +52,12 @@ impl SentAhead {
     }
 
     /// Forgets those that have been skipped, once none of their ciphertexts is outstanding.
-    fn forget_used_keys(&mut self, keys: &hawser_mls::Group, outbox: &Outbox, cx: &mut Scope) {
+    pub(in crate::group) fn forget_used_keys(
+        &mut self,
+        keys: &hawser_mls::Group,
+        outbox: &Outbox,
+        cx: &mut Scope,
+    ) {
         if !self.generations.is_empty()
             && outbox.has_room_ahead()
             && self.generations.remove(&name(keys)).is_some()
@@ -63,7 +67,12 @@ impl SentAhead {
     }
 
     /// The device is in this epoch. It is given that epoch's secrets, and earlier ones are forgotten.
-    fn hand_over(&mut self, epoch: u64, to: &mut PendingCommits, cx: &mut Scope) {
+    pub(in crate::group) fn hand_over(
+        &mut self,
+        epoch: u64,
+        to: &mut PendingCommits,
+        cx: &mut Scope,
+    ) {
         for (secret, copied) in self.commits.extract_if(.., |(it, _)| it.epoch().0 <= epoch) {
             if secret.epoch().0 == epoch {
                 to.adopt(secret, copied);
@@ -130,35 +139,9 @@ impl SentAhead {
         }
         Ok(())
     }
-}
 
-impl Group {
-    /// Takes over what was used or made in the current epoch. This must precede any encryption, and
-    /// any commit that is applied.
-    pub(in crate::group) fn absorb_sent_ahead(&mut self, cx: &mut Scope) {
-        let epoch = self.roster().map_or(u64::MAX, |roster| roster.epoch());
-        self.sent_ahead.hand_over(epoch, &mut self.pending_commits, cx);
-        self.sent_ahead.forget_ended(&self.outbox, cx);
-        if let Some(member) = self.standing.member_mut() {
-            self.sent_ahead.skip_used_keys(&mut member.keys, cx);
-            self.sent_ahead.forget_used_keys(&member.keys, &self.outbox, cx);
-        }
-        self.feed.note_sent_ahead(self.sent_ahead.stamp());
-    }
-
-    /// The device has come to a message of its own that may have been sent ahead. The gate would not
-    /// have taken that if an earlier record showed a member to be going.
-    pub(in crate::group) fn check_sent_ahead(&self, record: u64, epoch: u64, cx: &mut Scope) {
-        if let Some(member) = self.standing.member()
-            && self.sent_ahead.generations.keys().any(|it| it.0 == epoch)
-        {
-            let departing =
-                self.removals.departing().iter().copied().filter(|_| !self.removals.is_doubted());
-            let mut going = departing.chain(member.revoked.announced());
-            if let Some(device) = going.find(|it| member.roster.contains(*it)) {
-                cx.alarm(record, RelayMisbehaviour::IgnoredRemoval { device });
-            }
-        }
+    pub(in crate::group) fn has_used(&self, epoch: u64) -> bool {
+        self.generations.keys().any(|it| it.0 == epoch)
     }
 }
 

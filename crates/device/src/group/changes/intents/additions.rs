@@ -100,4 +100,16 @@ impl Intents {
             }
         }
     }
+
+    pub(in crate::group) fn reconnect(&mut self) {
+        self.note_follow();
+        self.looks_again = true;
+    }
+
+    /// Has the people who are being added looked up again, once on each connection.
+    pub(in crate::group) fn look_again_if_new(&mut self, roster: &Roster, cx: &mut Scope) {
+        if std::mem::take(&mut self.looks_again) {
+            self.look_again(roster, cx);
+        }
+    }
 }

@@ -2,22 +2,25 @@
 
 use std::sync::Arc;
 
-use hawser_mls::{GroupInfo, TreeSource, Welcome};
 use hawser_protocol::Denial;
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::wire::{Ask, Enter, Entry, Head, LabelTexts, Reason, Record, Seat};
+use hawser_protocol::wire::{
+    Ask, CommitBody, Enter, Entry, Head, LabelTexts, Reason, Record, Seat,
+};
 
+use super::consent::marked_request;
 use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Via};
 use crate::base::peer::Peer;
 use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
+use crate::group::changes::claims::Claims;
 use crate::group::changes::name::Name;
-use crate::group::consent::marked_request;
 use crate::group::membership::Standing;
 use crate::group::membership::member::Member;
 use crate::group::membership::unseating::Unseating;
+use crate::group::membership::welcome::{lacks_leaf, open_welcome, unopened};
 use crate::group::recovery::EpochRecovery;
-use crate::group::{Asked, Group, Membership, NO_EPOCH};
+use crate::group::{Group, Membership, NO_EPOCH};
 use crate::store::Part;
 use crate::trust::roster::{Roster, Verdict};
 
@@ -48,17 +51,6 @@ impl Group {
         let mut group = Self { name, standing, recovery, ..Self::default() };
         group.feed.note_read(cx.device.log_ms());
         group
-    }
-
-    /// Where in the log an intent stands that is made now.
-    pub(in crate::group) fn position_of(&self, takes_access: bool, cx: &Scope) -> Asked {
-        let offered = self.seats.last_offer().map_or(0, |(record, _)| record.saturating_add(1));
-        let position = self.feed.known_end().max(offered).max(self.intents.queries().known_end);
-        let mut asked = Asked::on_present_links(position, cx.device);
-        if self.is_paused() || (!takes_access && cx.device.connected && self.feed.has_head()) {
-            asked.fix();
-        }
-        asked
     }
 
     pub(crate) fn handle_head(&mut self, head: &Head, cx: &mut Scope) {
@@ -254,7 +246,8 @@ impl Group {
         let (roster, key) = (verdict.next.clone(), cx.device.identity.key());
         let join = |own| hawser_mls::Group::join_by_commit(&verdict.commit, own, key.clone()).ok();
         if let Some(keys) = self.pending_commits.held().commits.iter().find_map(join) {
-            let key_origin = KeyOrigin { copied: self.pending_commits.copied, last_resort: false };
+            let key_origin =
+                KeyOrigin { copied: self.pending_commits.is_copied(), last_resort: false };
             let member = Member::new(keys, roster, record.time_ms, key_origin, cx);
             self.intents.note_new_key(verdict.next.epoch(), cx);
             let via = Via::Rejoining(Arc::clone(&verdict.change));
@@ -329,62 +322,83 @@ impl Group {
             self.checks.leave_log(cx);
             self.prefetch.clear(cx);
         }
-        self.claims = crate::group::Claims::default();
+        self.claims = Claims::default();
         self.turns.next_epoch();
         self.outbox.rewind();
         self.outbox.repeat.reset();
         cx.touch(Part::Header);
         cx.touch(Part::Watched);
     }
-}
 
-/// The membership and the GroupInfo that a Welcome holds for one of the device's packages.
-pub(in crate::group) fn open_welcome(
-    welcome: &[u8],
-    roster: &Roster,
-    time_ms: u64,
-    reseats: bool,
-    shelf: &mut Shelf,
-    cx: &mut Scope,
-) -> Option<(Member, GroupInfo)> {
-    let (number, keys, info) = join(welcome, roster, shelf, cx)?;
-    let key_origin =
-        if reseats { shelf.lend(number) } else { shelf.spend(number, time_ms, cx.device) };
-    let member = Member::new(keys, roster.clone(), time_ms, key_origin, cx);
-    Some((member, info))
-}
+    /// [Closes](Self::close) the seat, but for the messages and intents that can go on in another.
+    /// A device learns of a removal and of a later addition one after the other. So whatever it is sure not to
+    /// have done stays queued, until it enters the next seat or the group's leader says that there is none.
+    /// `is_read` says whether the cursor is at the commit that ends it.
+    pub(in crate::group) fn close_for_next_seat(
+        &mut self,
+        epoch: u64,
+        is_read: bool,
+        sent: &Failure,
+        cx: &mut Scope,
+    ) {
+        self.intents.carry(is_read.then_some(self.feed.cursor()), cx);
+        self.intents.fail_removals_of_seat();
+        self.fail_held(cx);
+        let unsent = self.outbox.take_unsent(sent, cx);
+        self.seats.expect_next(is_read && !self.feed.is_caught_up());
+        self.close(epoch, sent, cx);
+        self.outbox.requeue(unsent, cx);
+    }
 
-/// The package that opens a Welcome, with the keys and the GroupInfo. It changes nothing.
-pub(in crate::group) fn join(
-    welcome: &[u8],
-    roster: &Roster,
-    shelf: &Shelf,
-    cx: &Scope,
-) -> Option<(u64, hawser_mls::Group, GroupInfo)> {
-    let welcome = Welcome::from_bytes(welcome).ok()?;
-    let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
-    shelf.secrets().find_map(|(number, package)| {
-        let joined =
-            hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
-        joined.ok().map(|(keys, info)| (number, keys, info))
-    })
-}
+    /// Whether the leader is to be asked if the device has a seat.
+    pub(in crate::group) fn asks_for_next_seat(&self) -> bool {
+        self.seats.may_have_next() || self.has_operations()
+    }
 
-/// Whether nothing that is sealed to the device's leaf can be opened here. Its key package bears the
-/// device's signature, so either another copy made that, or its secret has been erased.
-fn lacks_leaf(roster: &Roster, shelf: &Shelf, cx: &Scope) -> bool {
-    roster.member(cx.device.id).is_some_and(|it| shelf.leaf_secret(it.encryption_key()).is_none())
-}
+    /// The leader says that the device has no seat.
+    pub(in crate::group) fn handle_no_seat(&mut self, cx: &mut Scope) {
+        // Another copy of the device may have done what is queued, in a seat that is forgotten by now.
+        let is_blind = cx.device.may_have_expired(self.feed.read_ms());
+        let sent = if is_blind { Failure::Unknown } else { Failure::Moot };
+        self.outbox.fail_all(&sent, &Failure::Moot, cx);
+        self.intents.end_leaves(cx);
+        self.intents.end_all(self.seats.past().ended.unwrap_or(0), is_blind, cx);
+        self.seats.note_none();
+    }
 
-/// Why a Welcome of this time would not open. One that is past retention can outlast its key
-/// package's secret, and then the committer is not to blame. This node's time may lag behind the one
-/// by which the secret was erased.
-pub(in crate::group) fn unopened(
-    time_ms: u64,
-    roster: &Roster,
-    shelf: &Shelf,
-    cx: &Scope,
-) -> GapCause {
-    let is_old = cx.device.may_have_expired(time_ms) || time_ms < shelf.ledger.expired_ms;
-    if is_old && lacks_leaf(roster, shelf, cx) { GapCause::Expired } else { GapCause::Unreadable }
+    /// Enters the epoch of a commit that has given this device a new leaf.
+    pub(in crate::group) fn take_new_leaf(
+        &mut self,
+        record: &Record,
+        body: &CommitBody,
+        verdict: &Verdict,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        let roster = verdict.next.clone();
+        let Some((member, info)) =
+            open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
+        else {
+            if self.standing.must_rejoin() && !self.standing.has_current_keys() {
+                return self.watch_commit(record, verdict, cx);
+            }
+            // The relay chose the package, and could have chosen one whose secret is long gone.
+            let added = verdict.commit.added().iter();
+            let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
+            let mut authors = Vec::new();
+            if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
+                authors = self.blame.accuse_of_welcome(verdict, cx);
+            }
+            let cause = unopened(record.time_ms, &roster, shelf, cx);
+            return self.watch(roster, record.number, cause, authors, cx);
+        };
+        member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
+        self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
+        if self.standing.must_rejoin() {
+            self.stand(Membership::watching(roster, self.standing.is_blind(), false), cx);
+            self.standing.replace_read_keys(Some(Box::new(member)));
+        } else {
+            self.stand(Membership::Member(Box::new(member)), cx);
+        }
+    }
 }

@@ -6,13 +6,13 @@ use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn};
 use hawser_protocol::{AccountId, DeviceId};
 
-use super::membership::unseating::Unseating;
-use super::{Group, Membership, Status};
 use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::{Failure, GroupEvent};
 use crate::base::peer::Peer;
 use crate::context::{Context, Scope};
+use crate::group::membership::unseating::Unseating;
+use crate::group::{Group, Membership, Status};
 use crate::store::Part;
 use crate::trust::roster::Roster;
 
@@ -46,7 +46,7 @@ impl Group {
     }
 
     /// Whether this is the Entry of the next membership that is on offer.
-    pub(super) fn is_offered(&self, entry: &Entry) -> bool {
+    pub(in crate::group) fn is_offered(&self, entry: &Entry) -> bool {
         let is_outside = self.standing.is_outside();
         // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
         let is_welcomed = !entry.welcome.is_empty() || entry.record == 0;
@@ -212,7 +212,7 @@ impl Group {
     }
 
     /// Tells the user that the seat has ended.
-    pub(super) fn note_removal(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
+    pub(in crate::group) fn note_removal(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
         self.sent_ahead.end_before(u64::MAX, &mut self.outbox, cx);
         self.seats.note_end(epoch, matches!(self.consent, Consent::Pending(_)));
         cx.event(how.event(epoch));
