@@ -1,8 +1,9 @@
 //! What every part of a device works with: who it is, the time, chance, and the way out.
 
 pub(crate) mod config;
+pub(crate) mod skew;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::{KeyPackage, Unverified};
@@ -15,6 +16,7 @@ use crate::base::event::{Event, GroupEvent, RelayMisbehaviour};
 use crate::base::retry_timer::RetryTimer;
 use crate::base::rng::DeviceRng;
 use crate::context::config::Config;
+use crate::context::skew::Skew;
 use crate::files::uploads::Uploads;
 use crate::store::output::DurableOutput;
 use crate::store::{Key, Part};
@@ -37,19 +39,27 @@ pub(crate) struct Context {
     pub(crate) verdicts: Verdicts,
     /// Groups' Lookups, until the directory takes them.
     pub(crate) inquiries: Vec<(GroupId, Lookup)>,
-    /// The devices whose revocation has been asked for, and not answered.
-    pub(crate) revoking: BTreeSet<DeviceId>,
     pub(crate) retention: KnownRetention,
     pub(crate) now_ms: u64,
-    /// How far the relays' clock is ahead of the device's.
-    pub(crate) skew_ms: i64,
-    /// From when the clock is trusted to erase things: at a greeting, or once none has come in time.
-    pub(crate) clock_trusted_ms: u64,
+    pub(crate) skew: Skew,
+    /// Whether a relay has accepted the device. If not, there is no point in making requests.
+    pub(crate) connected: bool,
+    pub(crate) link: LinkFacts,
+    /// The files of the groups' queued messages.
+    pub(crate) uploads: Uploads,
+    /// When each person's token bucket for requests of missed epochs will be full again. It is one for
+    /// all groups, as the answers count against one daily quota. This is not saved.
+    pub(crate) rations: BTreeMap<AccountId, u64>,
+    /// Set while a [`FrameQueue`](crate::FrameQueue) delivers a frame.
+    pub(crate) checked: Option<Box<CheckedAhead>>,
+}
+
+/// What the device has learnt of its link and its relay, by which the layers above pace their requests.
+#[derive(Debug, Default)]
+pub(crate) struct LinkFacts {
     /// When the last Hello was sent.
     pub(crate) hello_ms: u64,
     pub(crate) reach: Reach,
-    /// Whether a relay has accepted the device. If not, there is no point in making requests.
-    pub(crate) connected: bool,
     /// Whether its relay has long been silent. No further message is then posted, so that the user
     /// can still correct or cancel it.
     pub(crate) is_relay_silent: bool,
@@ -61,13 +71,10 @@ pub(crate) struct Context {
     pub(crate) page_bytes: u64,
     /// Whether some group had gone unread for days when this connection began.
     pub(crate) has_old_backlog: bool,
-    /// The files of the groups' queued messages.
-    pub(crate) uploads: Uploads,
-    /// When each person's token bucket for requests of missed epochs will be full again. It is one for
-    /// all groups, as the answers count against one daily quota. This is not saved.
-    pub(crate) rations: BTreeMap<AccountId, u64>,
-    /// Set while a [`FrameQueue`](crate::FrameQueue) delivers a frame.
-    pub(crate) checked: Option<Box<CheckedAhead>>,
+    /// The time in the last Ready, from which packed messages are dated.
+    pub(crate) ready_ms: u64,
+    /// What the last [`Event::RelaysFull`] said.
+    pub(crate) relays_full: bool,
 }
 
 /// Counters that show whether the device has lost touch with the relays between two moments.
@@ -87,7 +94,7 @@ impl Context {
 
     /// The time by the relays' clock, which is what lifetimes are judged by.
     pub(crate) fn log_ms(&self) -> u64 {
-        self.now_ms.saturating_add_signed(self.skew_ms)
+        self.now_ms.saturating_add_signed(self.skew.ms())
     }
 
     /// The relays have handed out this key package. They took it only while it was valid.
@@ -100,14 +107,14 @@ impl Context {
     /// The relays' clock is known to have passed this time. The skew is too small if the device
     /// slept between a Ready's arrival and its reading.
     pub(crate) fn note_passed(&mut self, time_ms: u64) {
-        self.skew_ms = self.skew_ms.saturating_add_unsigned(time_ms.saturating_sub(self.log_ms()));
+        self.skew.raise(time_ms.saturating_sub(self.log_ms()));
     }
 
     /// So many bytes of a backlog's first step, or fewer if that is old. The device's connections
     /// may then be too short for a whole step, and each must still save some commits.
     pub(crate) fn first_step_bytes(&self, bytes: u32) -> u32 {
         const DIVISOR: u32 = 8;
-        if self.has_old_backlog { bytes / DIVISOR } else { bytes }
+        if self.link.has_old_backlog { bytes / DIVISOR } else { bytes }
     }
 
     /// Whether a record of this time may have expired, by the relays' clock.
@@ -153,7 +160,7 @@ impl Context {
     }
 
     pub(crate) fn arm(&mut self, repeat: &mut RetryTimer) {
-        repeat.arm(&mut self.rng, self.now_ms + self.busy_ms);
+        repeat.arm(&mut self.rng, self.now_ms + self.link.busy_ms);
     }
 
     /// Takes a "not now".

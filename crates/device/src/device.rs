@@ -14,20 +14,26 @@ mod frame_queue;
 mod lookups;
 mod notices;
 mod packing;
+mod presence;
 mod push;
 mod requests;
 mod saved;
+mod wake;
 mod window;
+mod worklist;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Awaited, Federation, Invitation, Retention, request};
-use hawser_protocol::{BadCredential, Denial, GroupId, Identity, Trust};
+use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
 
 use self::chunks::ChunkReceiver;
+use self::presence::Presence;
+use self::wake::Wake;
 use self::window::ReceiveWindow;
+use self::worklist::Worklist;
 use crate::account::OwnAccount;
 use crate::account::push::PushReporter;
 use crate::base::event::{Event, Trouble};
@@ -48,9 +54,6 @@ use crate::store::output::DurableOutput;
 use crate::trust::retention::KnownRetention;
 use crate::trust::revocations::Revocations;
 pub use frame_queue::{Arrival, FrameQueue, VerifyJob};
-
-/// A device that is running is given the time far more often than this.
-const LEAP_MS: u64 = 60 * 60 * 1000;
 
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.
 const SILENCES: u8 = 4;
@@ -92,35 +95,11 @@ pub struct Device {
     next_offers: Option<cursors::NextOffers>,
     isolation: Isolation,
     push: PushReporter,
-    /// The groups that the current call has changed.
-    stirred: Vec<GroupId>,
-    /// The latest revocation that every group has been advanced for.
-    revocations_seen: u64,
-    /// The groups that need something from the relay, and those in which the user is waiting.
-    unsettled: BTreeSet<GroupId>,
-    operations: BTreeSet<GroupId>,
-    /// Whether the user is waiting to hear from a relay at all.
-    expectant: bool,
-    /// What the last [`Event::RelaysFull`] said.
-    relays_full: bool,
-    /// Whether a frame is partly transferred.
-    mid_frame: bool,
-    /// Whether repeats wait for the next whole frame, whatever their timers say.
-    repeats_held: bool,
-    /// Whether a relay has given its time since the device's last leapt.
-    knows_skew: bool,
+    work: Worklist,
+    wake: Wake,
+    presence: Presence,
     window: ReceiveWindow,
     chunks: ChunkReceiver,
-    /// The time in the last Ready, from which packed messages are dated.
-    ready_ms: u64,
-    /// Whether a suspended group, or one that is looking ahead, may be waiting for commits.
-    awaits_commits: bool,
-    /// A Hello spends the invitation, so nothing is dialled until the key is safe.
-    identity_saved: bool,
-    online: bool,
-    rejection: Option<Denial>,
-    /// No later than the earliest deadline.
-    wake_ms: Option<u64>,
 }
 
 impl Device {
@@ -154,7 +133,7 @@ impl Device {
         let mut device = Self::assemble(identity, federation, config, rng);
         device.cx.output.touch(Key::Format);
         device.cx.output.touch(Key::Identity);
-        device.identity_saved = device.cx.output.is_saved();
+        device.presence = Presence::new(device.cx.output.is_saved());
         device
     }
 
@@ -190,19 +169,12 @@ impl Device {
                 lookups: Default::default(),
                 verdicts: Default::default(),
                 inquiries: Vec::new(),
-                revoking: BTreeSet::new(),
+
                 retention: KnownRetention::default(),
                 now_ms: 0,
-                skew_ms: 0,
-                clock_trusted_ms: u64::MAX,
-                hello_ms: 0,
-                reach: Default::default(),
                 connected: false,
-                is_relay_silent: false,
-                busy_ms: 0,
-                has_slow_link: false,
-                page_bytes: 0,
-                has_old_backlog: false,
+                link: Default::default(),
+                skew: Default::default(),
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
                 checked: None,
@@ -218,23 +190,11 @@ impl Device {
             next_offers: None,
             isolation: Isolation::default(),
             push: PushReporter::default(),
-            stirred: Vec::new(),
-            revocations_seen: 0,
-            unsettled: BTreeSet::new(),
-            operations: BTreeSet::new(),
-            expectant: false,
-            relays_full: false,
-            mid_frame: false,
-            repeats_held: false,
-            knows_skew: false,
+            work: Worklist::default(),
+            wake: Wake::default(),
+            presence: Presence::default(),
             window: ReceiveWindow::default(),
             chunks: ChunkReceiver::default(),
-            ready_ms: 0,
-            awaits_commits: false,
-            identity_saved: true,
-            online: false,
-            rejection: None,
-            wake_ms: None,
         }
     }
 
@@ -258,7 +218,7 @@ impl Device {
     /// Connects, and stays connected by whatever means until told otherwise.
     pub fn go_online(&mut self, now_ms: u64) {
         self.set_time(now_ms);
-        if !std::mem::replace(&mut self.online, true) && self.identity_saved {
+        if self.presence.go_online() {
             self.connection.start();
         }
         self.settle();
@@ -267,7 +227,7 @@ impl Device {
     /// Closes every link. Commands still work, and wait for the next connection.
     pub fn go_offline(&mut self) {
         self.report_going_offline();
-        self.online = false;
+        self.presence.go_offline();
         self.connection.stop();
         self.settle();
     }
@@ -285,18 +245,16 @@ impl Device {
     /// When to call [`Self::handle_timeout`], in O(1). Only that call moves this later, so a
     /// timer rarely needs resetting, and sometimes fires with nothing to do.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.wake_ms
+        self.wake.due_ms()
     }
 
     /// Does whatever is due. Calling it early is harmless.
     pub fn handle_timeout(&mut self, now_ms: u64) {
         self.set_time(now_ms);
-        self.wake_ms = None;
-        // The answer may be in or behind a long frame, and a repeat would only fetch another.
-        self.repeats_held = self.mid_frame || self.connection.is_probing();
+        self.wake.fire(self.connection.is_probing());
         self.repeat_requests();
         if self.inbox.review_ms.take_if(|due_ms| *due_ms <= self.cx.now_ms).is_some() {
-            self.stirred.extend(self.inbox.requests());
+            self.work.stir_all(self.inbox.requests());
         }
         self.settle();
     }
@@ -306,7 +264,7 @@ impl Device {
     pub fn handle_activity(&mut self, link: LinkId, now_ms: u64) {
         self.set_time(now_ms);
         if self.connection.is_current(link) {
-            self.mid_frame = true;
+            self.wake.note_partial_frame();
             self.connection.heard(self.cx.now_ms);
             self.settle();
         } else {
@@ -349,17 +307,14 @@ impl Device {
     }
 
     fn set_time(&mut self, now_ms: u64) {
-        /// How long a relay has to correct the clock of a device that has just been loaded.
-        const GREETING_MS: u64 = 4000;
-        self.knows_skew &= now_ms <= self.cx.now_ms.saturating_add(LEAP_MS);
+        self.cx.skew.note_time(self.cx.now_ms, now_ms);
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
-        self.cx.clock_trusted_ms = self.cx.clock_trusted_ms.min(now_ms.saturating_add(GREETING_MS));
     }
 
     /// Forgets the requests that have waited too long, so that they are sent again.
     fn repeat_requests(&mut self) {
         let now_ms = self.cx.now_ms;
-        if !self.cx.connected || self.repeats_held {
+        if !self.cx.connected || self.wake.holds_repeats() {
             return;
         }
         if self.shelf.repeat.expire(now_ms) {
@@ -390,15 +345,13 @@ impl Device {
         if ignored {
             self.connection.try_elsewhere(&mut self.cx.rng, now_ms);
         }
-        self.stirred.extend(self.groups.keys());
+        self.work.stir_all(self.groups.keys().copied());
     }
 
     /// Works on a group, which is advanced when the current call ends.
     fn stir(&mut self, id: GroupId) -> Option<(&mut Group, Scope<'_>)> {
         let group = self.groups.get_mut(&id)?;
-        if self.stirred.last() != Some(&id) {
-            self.stirred.push(id);
-        }
+        self.work.stir(id);
         Some((group, self.cx.scope(id)))
     }
 
@@ -417,32 +370,28 @@ impl Device {
                 group.revocation_refused(device, &denial, &mut self.cx.scope(*id));
             }
         }
-        if self.cx.revoking != *self.account.revoking() {
-            self.cx.revoking = self.account.revoking().clone();
-            self.stirred.extend(self.groups.keys());
+        if self.cx.revoked.asked != *self.account.revoking() {
+            self.cx.revoked.asked = self.account.revoking().clone();
+            self.work.stir_all(self.groups.keys().copied());
         }
-        if std::mem::replace(&mut self.revocations_seen, self.cx.revoked.latest())
-            != self.cx.revoked.latest()
-        {
-            self.stirred.extend(self.groups.keys());
+        if self.work.note_revocations(self.cx.revoked.latest()) {
+            self.work.stir_all(self.groups.keys().copied());
         }
         if std::mem::take(&mut self.cx.verdicts.has_news) {
-            self.stirred.extend(&self.unsettled);
+            self.work.stir_unsettled();
         }
-        while !self.stirred.is_empty() {
-            self.stirred.sort_unstable();
-            self.stirred.dedup();
-            while let Some(id) = self.stirred.pop() {
+        while self.work.begin_pass() {
+            while let Some(id) = self.work.next_stirred() {
                 self.advance_group(id);
             }
             self.reconsider_provisional();
             self.sweep_requests();
-            self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
+            self.work.stir_all(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
             self.advance_backlogs();
             while let Some(id) =
-                self.isolation.release(|id| self.unsettled.contains(&id), self.cx.now_ms)
+                self.isolation.release(|id| self.work.unsettled().contains(&id), self.cx.now_ms)
             {
                 self.groups.entry(id).and_modify(|group| group.set_suspected(false));
                 self.advance_group(id);
@@ -470,16 +419,17 @@ impl Device {
             self.wake_by(self.account.renewal_ms(&self.cx));
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
-            let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+            let mut unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
             let is_awaited = unsettled.clone().any(|it| it.has_message_behind_backlog());
             let has_backlog = || unsettled.any(|it| it.may_have_backlog());
             let full_bytes = self.cx.config.credit_bytes;
-            let bytes = self.window.take_credit(full_bytes, self.awaits_commits, has_backlog);
+            let bytes =
+                self.window.take_credit(full_bytes, self.work.awaits_commits(), has_backlog);
             if let Some(credit) = self.window.announce(bytes, is_awaited) {
                 self.cx.output.request(credit.into());
             }
         }
-        if self.relays_full && !self.is_waiting_for_room() {
+        if self.cx.link.relays_full && !self.is_waiting_for_room() {
             self.set_relays_full(false);
         }
         self.connection.send(self.cx.output.take_requests().into_iter().inspect(|it| {
@@ -490,8 +440,8 @@ impl Device {
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
         self.wake_by(self.connection.deadline());
-        self.wake_by(self.connection.silent_ms().filter(|_| !self.cx.is_relay_silent));
-        let reach = &mut self.cx.reach;
+        self.wake_by(self.connection.silent_ms().filter(|_| !self.cx.link.is_relay_silent));
+        let reach = &mut self.cx.link.reach;
         (reach.link, reach.links_made) = self.connection.link_numbers();
         reach.challenged_ms = self.connection.challenged_ms;
     }
@@ -501,12 +451,9 @@ impl Device {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
-        let list =
-            |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
-        list(&mut self.unsettled, !group.is_settled());
-        list(&mut self.operations, group.has_operations() && !group.is_paused());
+        self.work.note(id, group.is_settled(), group.has_operations() && !group.is_paused());
         self.inbox.note(id, &group.consent);
-        self.awaits_commits |= group.is_feed_suspended();
+        self.work.await_commits_if(group.is_feed_suspended());
         // A stranger's group is no reason to disturb the others.
         if group.take_need_for_other_relay() && group.consent.request().is_none() {
             self.connection.try_elsewhere(&mut self.cx.rng, self.cx.now_ms);
@@ -516,24 +463,24 @@ impl Device {
     }
 
     fn is_waiting_for_room(&self) -> bool {
-        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let mut unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
         self.shelf.repeat.is_waiting_for_room()
             || self.cx.uploads.repeat.is_waiting_for_room()
             || unsettled.any(|group| group.is_waiting_for_room())
     }
 
     fn set_relays_full(&mut self, full: bool) {
-        if std::mem::replace(&mut self.relays_full, full) != full {
+        if std::mem::replace(&mut self.cx.link.relays_full, full) != full {
             self.cx.output.event(Event::RelaysFull(full));
         }
     }
 
     fn wait(&self) -> Wait {
         let is_asking = self.directory.is_waiting() || self.account.has_operations();
-        if self.expectant || !self.operations.is_empty() || is_asking {
+        if self.presence.is_expectant() || !self.work.operations().is_empty() || is_asking {
             Wait::Operation
         } else if self.cx.connected
-            && !(self.unsettled.is_empty()
+            && !(self.work.unsettled().is_empty()
                 && self.downloads.is_empty()
                 && !self.chunks.is_downloading())
         {
@@ -553,19 +500,19 @@ impl Device {
 
     fn notice_silence(&mut self) {
         let is_silent = self.connection.silent_ms().is_some_and(|it| it <= self.cx.now_ms);
-        if std::mem::replace(&mut self.cx.is_relay_silent, is_silent) != is_silent
+        if std::mem::replace(&mut self.cx.link.is_relay_silent, is_silent) != is_silent
             && self.cx.connected
         {
             self.cx.output.event(Event::Stalled(self.serving_relay().is_none()));
-            self.stirred.extend(&self.unsettled);
+            self.work.stir_unsettled();
         }
     }
 
     fn repeat_by(&mut self, deadline: Option<u64>) {
-        self.wake_by(deadline.filter(|_| self.cx.connected && !self.repeats_held));
+        self.wake_by(deadline.filter(|_| self.cx.connected && !self.wake.holds_repeats()));
     }
 
     fn wake_by(&mut self, deadline: Option<u64>) {
-        self.wake_ms = self.wake_ms.into_iter().chain(deadline).min();
+        self.wake.by(deadline);
     }
 }

@@ -100,7 +100,7 @@ impl Directory {
         }
         if self.is_waiting() {
             let devices: usize = self.lookups.values().map(|(it, _)| it.devices.len()).sum();
-            self.repeat.arm(&mut cx.rng, cx.now_ms + cx.busy_ms + devices as u64 * UPLOAD_MS);
+            self.repeat.arm(&mut cx.rng, cx.now_ms + cx.link.busy_ms + devices as u64 * UPLOAD_MS);
         }
     }
 

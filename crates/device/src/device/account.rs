@@ -30,7 +30,7 @@ impl Device {
     /// Why the relays have [turned it away](crate::Event::Rejected), unless one has accepted it
     /// since. A revocation or an expiry is saved, but is only a relay's word: going online asks again.
     pub fn rejection(&self) -> Option<&Denial> {
-        self.rejection.as_ref()
+        self.presence.rejection()
     }
 
     /// Fails if it has been told that it is revoked or has expired, so that nothing which it

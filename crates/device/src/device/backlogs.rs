@@ -23,7 +23,7 @@ impl Device {
     pub fn look_ahead(&mut self, now_ms: u64) {
         self.set_time(now_ms);
         self.groups.values_mut().for_each(|it| it.look_ahead(self.cx.connected));
-        self.awaits_commits = true;
+        self.work.set_awaits_commits(true);
         self.size_pages();
         self.settle();
     }
@@ -47,28 +47,29 @@ impl Device {
 
     /// Divides the receive window among the groups that fetch commits at once.
     pub(super) fn size_pages(&mut self) {
-        if !self.awaits_commits {
+        if !self.work.awaits_commits() {
             return;
         }
-        let unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
         let sharers =
             unsettled.filter(|it| it.lacks_commits()).take(FETCHES_AT_ONCE).count().max(1);
-        self.cx.page_bytes = self.window.size_bytes() / sharers as u64;
+        self.cx.link.page_bytes = self.window.size_bytes() / sharers as u64;
     }
 
     pub(super) fn advance_backlogs(&mut self) {
-        if !std::mem::take(&mut self.awaits_commits) {
+        if !self.work.awaits_commits() {
             return;
         }
+        self.work.set_awaits_commits(false);
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
         let is_awaited = |id: &GroupId| self.groups.get(id).is_some_and(|it| it.may_have_backlog());
-        let is_user_waiting = self.operations.iter().any(is_awaited);
+        let is_user_waiting = self.work.operations().iter().any(is_awaited);
         for is_accepted in [true, false] {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)
             };
-            let mut due = Vec::from_iter(self.unsettled.iter().copied().filter(is_due));
+            let mut due = Vec::from_iter(self.work.unsettled().iter().copied().filter(is_due));
             due.sort_by_cached_key(|id| self.groups[id].commits_kept_until_ms());
             let mut fetchers = due.clone();
             if is_user_waiting {
@@ -94,6 +95,6 @@ impl Device {
                 }
             }
         }
-        self.awaits_commits = fetching > 0;
+        self.work.set_awaits_commits(fetching > 0);
     }
 }

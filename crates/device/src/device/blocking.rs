@@ -32,7 +32,7 @@ impl Device {
             return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
         }
         self.blocks.add(Person { account, person: handle.into() }, &mut self.cx);
-        self.stirred.extend(self.groups.keys());
+        self.work.stir_all(self.groups.keys().copied());
         self.hurry();
         Ok(())
     }
@@ -60,7 +60,7 @@ impl Device {
 
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
-            self.stirred.extend(self.inbox.requests());
+            self.work.stir_all(self.inbox.requests());
             Vec::from_iter(self.accepted_groups())
                 .into_iter()
                 .for_each(|id| self.adopt_acceptance(id));

@@ -72,7 +72,7 @@ impl Device {
 
     /// Unlike other credit, this does not wait for the disk, as chunks are not saved.
     pub(super) fn advance_chunks(&mut self) {
-        self.chunks.reassembly.retain(|id| self.unsettled.contains(&id));
+        self.chunks.reassembly.retain(|id| self.work.unsettled().contains(&id));
         let credit = self.chunks.window.take_credit();
         self.connection.send(credit.map(|bytes| ChunkCredit { bytes }.into()));
     }

@@ -12,13 +12,14 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
-use super::{Device, LEAP_MS};
+use super::Device;
 use crate::account::Announcement;
 use crate::base::error::CommandError;
 use crate::base::event::{LookupId, MessageId, Peer};
 use crate::base::intent::{Intent, IntentId};
 use crate::base::label::Label;
 use crate::context::Scope;
+use crate::context::skew::LEAP_MS;
 use crate::group::{Content, Group, GroupView, founding_texts};
 use crate::trust::roster::Roster;
 
@@ -186,7 +187,7 @@ impl Device {
 
     /// Whether it has been told to [go online](Self::go_online), connected or not.
     pub fn is_online(&self) -> bool {
-        self.online
+        self.presence.is_online()
     }
 
     /// Deletes the [delayed](GroupView::delayed) messages that a group has paged out, if it holds over
@@ -221,7 +222,7 @@ impl Device {
     /// An app should call this when it is opened.
     pub fn expect_news(&mut self, now_ms: u64) {
         self.set_time(now_ms);
-        self.expectant = true;
+        self.presence.expect_if(true);
         self.hurry();
     }
 
@@ -320,14 +321,14 @@ impl Device {
     /// with the others or has long been silent, and so can save nothing.
     pub fn serving_relay(&self) -> Option<&Relay> {
         let relay =
-            self.relay().filter(|_| !self.connection.is_stalled() && !self.cx.is_relay_silent);
+            self.relay().filter(|_| !self.connection.is_stalled() && !self.cx.link.is_relay_silent);
         relay.map(|index| &self.federation.relays[index])
     }
 
     /// Whether it is connected and up to date, waits for nothing, and has nothing unsaved.
     pub fn is_settled(&self) -> bool {
         self.is_account_settled()
-            && self.unsettled.is_empty()
+            && self.work.unsettled().is_empty()
             && !self.awaits_offers()
             && !self.awaits_hold()
             && self.groups().all(|group| group.trouble().is_none())
@@ -337,10 +338,10 @@ impl Device {
     /// it, and again after its time has leapt, as it cannot tell a suspension from a clock that was set.
     pub fn clock_skew_ms(&self, now_ms: u64) -> Option<i64> {
         let skew_ms = match now_ms.abs_diff(self.cx.now_ms) {
-            ..=LEAP_MS => Some(self.cx.skew_ms),
+            ..=LEAP_MS => Some(self.cx.skew.ms()),
             _ => self.cx.log_ms().checked_signed_diff(now_ms),
         };
-        skew_ms.filter(|_| self.knows_skew)
+        skew_ms.filter(|_| self.cx.skew.is_known())
     }
 
     /// Whether the relays have turned down its invitation, so that nothing is lost by discarding it. Any
@@ -367,7 +368,7 @@ impl Device {
 
     /// Whether it waits for nothing in this group.
     pub fn is_group_settled(&self, group: GroupId) -> bool {
-        !self.unsettled.contains(&group)
+        !self.work.unsettled().contains(&group)
     }
 
     /// Whether it is [settled](Self::is_settled), its groups apart.
@@ -417,7 +418,7 @@ impl Device {
         self.cx.config.shared.iter().for_each(|shared| shared.offer(id, &roster));
         let group = Group::found(texts, keys, roster, creating, &mut self.cx.scope(id));
         self.groups.insert(id, Box::new(group));
-        self.stirred.push(id);
+        self.work.stir(id);
         self.hurry();
         Ok(id)
     }

@@ -36,7 +36,7 @@ impl Device {
     pub(super) fn greet_groups(&mut self) -> Cursors {
         self.inbox.backlog.note_greeted(self.cx.now_ms);
         self.declines.note_greeted();
-        self.cx.has_old_backlog = self.may_have_old_backlog();
+        self.cx.link.has_old_backlog = self.may_have_old_backlog();
         let most = self.cx.config.cursors_at_once.get();
         let mut groups = Vec::from_iter(&mut self.groups);
         groups.sort_by_key(|(_, group)| !group.consent.is_given());

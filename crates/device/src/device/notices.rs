@@ -34,7 +34,7 @@ impl Device {
         self.set_time(now_ms);
         let bytes = frame.len();
         for notice in notices(&frame) {
-            match notice.and_then(|it| self.unpack(link, self.ready_ms, it)) {
+            match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
                 Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
                     self.set_aside_unusable(id, denial);
@@ -49,9 +49,8 @@ impl Device {
             self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
             self.size_pages();
             self.connection.heard(self.cx.now_ms);
-            self.expectant &= !self.cx.connected;
-            self.mid_frame = false;
-            if std::mem::take(&mut self.repeats_held) {
+            self.presence.note_frame(self.cx.connected);
+            if self.wake.note_whole_frame() {
                 self.repeat_requests();
             }
         }
@@ -111,8 +110,10 @@ impl Device {
                 });
             }
             Kind::Head(head) => {
-                self.awaits_commits |= head.suspended
-                    || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead());
+                self.work.await_commits_if(
+                    head.suspended
+                        || self.groups.get(&head.group).is_some_and(|it| it.is_looking_ahead()),
+                );
                 self.tell(head.group, |group, cx| group.handle_head(&head, cx));
             }
             Kind::SeatList(list) => self.tell(list.group, |it, cx| it.handle_seat_list(&list, cx)),
@@ -174,7 +175,7 @@ impl Device {
             Kind::Pong(_) => {
                 self.connection.heard_pong(self.cx.now_ms);
                 self.chunks.note_ping(self.connection.round_trip_ms());
-                self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+                self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
             }
             Kind::Challenge(_) | Kind::Ready(_) | Kind::Recovery(_) | Kind::Referral(_) => {}
             Kind::PackedMessage(_) | Kind::Echo(_) | Kind::Chunk(_) => {}
@@ -182,8 +183,8 @@ impl Device {
     }
 
     fn set_busy_ms(&mut self, busy_ms: u64) {
-        self.cx.busy_ms = busy_ms.min(BUSY_MS);
-        self.connection.set_busy_ms(self.cx.busy_ms);
+        self.cx.link.busy_ms = busy_ms.min(BUSY_MS);
+        self.connection.set_busy_ms(self.cx.link.busy_ms);
     }
 
     pub(super) fn set_aside_unusable(&mut self, id: GroupId, denial: Denial) {
@@ -205,7 +206,7 @@ impl Device {
         self.push.handle_retry(&mut self.cx);
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
-        self.stirred.extend(&self.unsettled);
+        self.work.stir_unsettled();
     }
 
     /// For notices that may hold a Welcome.
@@ -216,9 +217,7 @@ impl Device {
     ) {
         if let Some(group) = self.groups.get_mut(&id) {
             run(group, &mut self.shelf, &mut self.cx.scope(id));
-            if self.stirred.last() != Some(&id) {
-                self.stirred.push(id);
-            }
+            self.work.stir(id);
         }
     }
 
@@ -231,7 +230,7 @@ impl Device {
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
         self.set_busy_ms(0);
-        self.cx.hello_ms = self.cx.now_ms;
+        self.cx.link.hello_ms = self.cx.now_ms;
         self.shelf.rewind();
         self.shelf.repeat.reset();
         self.directory.rewind();
@@ -241,12 +240,12 @@ impl Device {
         self.blocks.repeat.reset();
         self.restart_files();
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
-        self.awaits_commits = false;
+        self.work.set_awaits_commits(false);
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
-        self.cx.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+        self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
         let hello = Hello {
-            slow: self.cx.has_slow_link,
+            slow: self.cx.link.has_slow_link,
             cursors: followed,
             accepted,
             unfollowed,
@@ -264,16 +263,14 @@ impl Device {
     }
 
     fn handle_ready(&mut self, ready: Ready) {
-        if self.rejection.take().is_some() {
+        if self.presence.note_acceptance() {
             self.cx.output.touch(Key::Rejection);
         }
         self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
-        self.ready_ms = ready.time_ms;
+        self.cx.link.ready_ms = ready.time_ms;
         self.connection.set_idle_limit(ready.idle_s);
-        self.cx.clock_trusted_ms = 0;
-        self.knows_skew = true;
-        self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
+        self.cx.skew.note_greeting(ready.time_ms, self.cx.now_ms);
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });
         }
@@ -287,7 +284,7 @@ impl Device {
         self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);
         ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
-        self.stirred.extend(self.groups.keys());
+        self.work.stir_all(self.groups.keys().copied());
     }
 
     fn learn_relays(&mut self, listed: &[Relay]) {
@@ -318,11 +315,11 @@ impl Device {
         let of_device = refusal.subject() == Subject::Hello
             || matches!(reason, Reason::Revoked | Reason::Expired);
         if reason.is_final() && of_device && self.connection.is_current(link) {
-            self.online = false;
+            self.presence.go_offline();
             self.connection.stop();
             self.notice_disconnection();
             self.cx.output.touch(Key::Rejection);
-            let denial = self.rejection.insert(reason.because(&refusal.detail)).clone();
+            let denial = self.presence.note_rejection(reason.because(&refusal.detail)).clone();
             if self.ending().is_some() {
                 self.abandon_work(&denial);
             }
@@ -379,7 +376,7 @@ impl Device {
     pub(super) fn asker(&self, id: u64) -> Option<GroupId> {
         let asked =
             |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
-        self.operations.iter().copied().find(asked)
+        self.work.operations().iter().copied().find(asked)
     }
 }
 

@@ -17,7 +17,7 @@ impl Device {
         link: LinkId,
         frame: &Bytes,
     ) -> impl Iterator<Item = Result<Notice, BadNotice>> {
-        let mut ready_ms = self.ready_ms;
+        let mut ready_ms = self.cx.link.ready_ms;
         notices(frame).map(move |notice| {
             if let Ok(Notice { kind: Some(Kind::Ready(ready)) }) = &notice {
                 ready_ms = ready.time_ms;

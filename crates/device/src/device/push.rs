@@ -72,7 +72,7 @@ impl Device {
     pub fn set_awake(&mut self, awake: bool, now_ms: u64) {
         self.set_time(now_ms);
         // It has pinged so seldom that its link may be long dead.
-        self.expectant |= awake && self.push.will_wake();
+        self.presence.expect_if(awake && self.push.will_wake());
         self.push.set_awake(awake);
         self.settle();
     }

@@ -83,7 +83,7 @@ impl Device {
     /// Whether an accepted group is still being read, so that it is not known who the contacts are.
     fn are_contacts_stale(&self) -> bool {
         let is_stale = |it: &Group| it.consent.is_given() && it.is_behind();
-        self.unsettled.iter().filter_map(|id| self.groups.get(id)).any(|it| is_stale(it))
+        self.work.unsettled().iter().filter_map(|id| self.groups.get(id)).any(|it| is_stale(it))
     }
 
     /// Judges again what was judged by old rosters, once those have been brought up to date.
@@ -103,7 +103,7 @@ impl Device {
                 (pending.adder.clone(), true)
             }
             Consent::Implied(adder) if adder.account != self.account() => (*adder.clone(), false),
-            _ => return self.stirred.push(id),
+            _ => return self.work.stir(id),
         };
         let bytes = group.has_member(self.id()).then_some(0);
         let consent = self.classify(id, group.place_since(self.account()), adder);
@@ -188,7 +188,7 @@ impl Device {
     pub(super) fn ask_for_offers(&mut self) {
         let Some(due_ms) = self.inbox.backlog.deadline() else { return };
         let is_entering = |id: &GroupId| self.groups[id].is_fetching_tree();
-        if self.unsettled.iter().any(is_entering) {
+        if self.work.unsettled().iter().any(is_entering) {
             return;
         }
         if self.cx.now_ms < due_ms {
@@ -233,7 +233,7 @@ impl Device {
     pub(super) fn advance_hold(&mut self) {
         let (leaves_ms, now_ms) = (self.inbox.hold.leaves_ms, self.cx.now_ms);
         self.wake_by(leaves_ms.filter(|it| *it > now_ms));
-        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let mut unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
         self.inbox.hold.is_leaving =
             leaves_ms.is_some_and(|it| it <= now_ms) && unsettled.any(|it| it.is_behind());
         let Some(left_ms) = self.inbox.hold.left_ms(&self.cx) else { return };
@@ -244,7 +244,7 @@ impl Device {
             let is_due = it.is_behind() && !self.inbox.hold.would_cover(it, &self.cx);
             !it.consent.blocks() && (is_due || it.is_fetching_tree())
         };
-        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        let mut unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
         let is_fetching = unsettled.any(|it| is_fetching(it));
         if !self.inbox.hold.exists() {
             self.inbox.hold.send(&mut self.cx);

@@ -61,7 +61,7 @@ impl Device {
                 Key::Rejection => {
                     let (has_expired, detail): (bool, &str) = decode(value)?;
                     let reason = if has_expired { Reason::Expired } else { Reason::Revoked };
-                    device.rejection = Some(reason.because(detail));
+                    device.presence.note_rejection(reason.because(detail));
                 }
                 Key::Push => device.push.settings = decode(value)?,
                 Key::Shares => device.account.shares = decode(value)?,
@@ -85,7 +85,7 @@ impl Device {
             // Its adder may have been judged by rosters that were out of date.
             device.inbox.provisional.extend(group.consent.request().map(|_| id));
             device.groups.insert(id, group);
-            device.stirred.push(id);
+            device.work.stir(id);
         }
         for (key, value) in &values {
             if let (Key::Page(id, page), false) = (key, device.cx.config.reads_pages) {
@@ -127,10 +127,7 @@ impl Device {
 
     /// The last batch is durable.
     pub fn handle_saved(&mut self) {
-        if self.cx.output.end_batch()
-            && !std::mem::replace(&mut self.identity_saved, true)
-            && self.online
-        {
+        if self.cx.output.end_batch() && self.presence.note_saved() {
             self.connection.start();
         }
         self.settle();
@@ -141,7 +138,8 @@ impl Device {
     pub fn poll_read(&self) -> Option<Vec<u8>> {
         let wanted = |id: &GroupId| Some(Key::Page(*id, self.groups.get(id)?.wanted_page()?));
         // The page may be in the batch that is being saved.
-        let key = self.unsettled.iter().find_map(wanted).filter(|_| self.cx.output.is_saved());
+        let key =
+            self.work.unsettled().iter().find_map(wanted).filter(|_| self.cx.output.is_saved());
         key.as_ref().map(encode)
     }
 

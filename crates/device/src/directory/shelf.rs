@@ -365,7 +365,7 @@ impl Shelf {
         let public = secrets.key_package().to_bytes().into();
         self.ledger.packages_made += 1;
         let package =
-            Package { secrets, last_resort, usable_until_ms: until_ms, skew_ms: cx.skew_ms };
+            Package { secrets, last_resort, usable_until_ms: until_ms, skew_ms: cx.skew.ms() };
         self.packages.insert(self.ledger.packages_made, package);
         cx.output.touch(Key::Package(self.ledger.packages_made));
         public

@@ -115,7 +115,7 @@ impl Turns {
                 agenda.unreadable.unwrap_or(0),
             );
             let ask = Ask {
-                slow: cx.device.has_slow_link,
+                slow: cx.device.link.has_slow_link,
                 group: cx.group,
                 need: need.into(),
                 removals,
@@ -185,7 +185,7 @@ impl Turns {
         // Nobody has committed a departure from before this connection, and the relay may not look
         // for somebody again before it ends. A device with intents stays, and may do both in one
         // commit.
-        let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
+        let connected_ms = cx.device.now_ms.saturating_sub(cx.device.link.hello_ms);
         let is_stale =
             intents.is_empty() && facts.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
         let has_departure = !removals.is_empty();

@@ -28,6 +28,8 @@ struct Known {
 
 #[derive(Debug, Default)]
 pub(crate) struct Revocations {
+    /// The devices whose revocation has been asked for, and not answered.
+    pub(crate) asked: BTreeSet<DeviceId>,
     known: BTreeMap<DeviceId, Known>,
     /// These are not saved, as no group holds its messages for them after a restart.
     acquitted: BTreeSet<DeviceId>,

@@ -93,7 +93,7 @@ impl Device {
                     && it.trouble().is_none()
                     && !it.is_caught_up())
         };
-        let unsettled = self.unsettled.iter().filter_map(|id| self.group(*id));
+        let unsettled = self.work.unsettled().iter().filter_map(|id| self.group(*id));
         !self.blocks.is_settled()
             || (has_heirs && self.awaits_offers())
             || !self.account.shares.is_settled()

@@ -68,7 +68,7 @@ impl Device {
             // A group that has just been entered is unsettled until its log has been read.
             let ids = match is_new {
                 true => Vec::from_iter(self.groups.keys().copied()),
-                false => Vec::from_iter(self.unsettled.iter().copied()),
+                false => Vec::from_iter(self.work.unsettled().iter().copied()),
             };
             for id in ids {
                 let group = self.groups.get_mut(&id).filter(|_| !order.groups.contains_key(&id));

@@ -35,7 +35,7 @@ impl Asked {
     pub(crate) fn on_present_links(position: u64, cx: &Context) -> Self {
         Self {
             position,
-            links_made: Some(cx.reach.links_made),
+            links_made: Some(cx.link.reach.links_made),
             asked_ms: cx.now_ms,
             is_final: false,
         }
@@ -47,8 +47,8 @@ impl Asked {
 
     /// Whether it was made with the present link in reach.
     pub(in crate::group) fn is_on_same_link(self, cx: &Context) -> bool {
-        cx.reach.link.zip(self.links_made).is_some_and(|(link, made)| link < made)
-            && cx.reach.challenged_ms <= self.asked_ms + IN_REACH_MS
+        cx.link.reach.link.zip(self.links_made).is_some_and(|(link, made)| link < made)
+            && cx.link.reach.challenged_ms <= self.asked_ms + IN_REACH_MS
     }
 
     /// The relay says that the log reaches this far.

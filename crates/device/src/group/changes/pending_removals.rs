@@ -76,7 +76,7 @@ impl PendingRemovals {
         let is_other = |device: &DeviceId| {
             *device != cx.device.id && roster.is_some_and(|it| it.contains(*device))
         };
-        self.is_revoking = cx.device.revoking.iter().any(is_other);
+        self.is_revoking = cx.device.revoked.asked.iter().any(is_other);
     }
 
     /// See [`Roster::policy_after`].

@@ -250,7 +250,7 @@ impl Group {
     fn send_facts(&self, device: &Context) -> SendFacts {
         let member = self.standing.member();
         SendFacts {
-            is_offline: !device.connected || device.is_relay_silent,
+            is_offline: !device.connected || device.link.is_relay_silent,
             is_paused: self.is_paused(),
             is_rolled_back: self.feed.is_refused(),
             is_unconfirmed: self.doubt.is_unconfirmed(),

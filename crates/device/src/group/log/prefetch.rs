@@ -127,7 +127,7 @@ impl Prefetch {
             let credit = cx.device.config.credit_bytes / if has_quota { QUOTA_DIVISOR } else { 1 };
             let first_bytes = cx.device.first_step_bytes(FIRST_PAGE_BYTES) as usize;
             let bytes = (first_bytes << self.full_pages.min(8)).min(RANGE_BYTES);
-            let max_bytes = credit.min(cx.device.page_bytes).clamp(1, bytes as u64) as u32;
+            let max_bytes = credit.min(cx.device.link.page_bytes).clamp(1, bytes as u64) as u32;
             let mut request = ReadRange { max_bytes, ..self.next_request(epoch, feed, cx) };
             // It may need commits that were saved before it began. A request for those proves nothing.
             let ahead = self.lookahead_epoch().filter(|_| self.is_proved());

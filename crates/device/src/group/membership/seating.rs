@@ -83,7 +83,8 @@ impl Seating {
                 if stage != Stage::Due {
                     self.repeat.reset();
                 }
-                let (last_sequence, slow) = (last_sequence.unwrap_or(0), cx.device.has_slow_link);
+                let (last_sequence, slow) =
+                    (last_sequence.unwrap_or(0), cx.device.link.has_slow_link);
                 let offer = OfferSeats { group: cx.group, last_sequence, slow };
                 cx.device.request(offer, &mut self.repeat);
                 self.stage = offered;

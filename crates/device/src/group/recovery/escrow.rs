@@ -337,7 +337,7 @@ impl Escrow {
         let (now_ms, log_ms) = (cx.device.now_ms, cx.device.log_ms());
         let span_ms = 2 * cx.device.longest_retention().kept_ms(log_ms);
         let left_ms = |kept: &Kept| kept.time_ms.saturating_add(span_ms).saturating_sub(log_ms);
-        let trusted_ms = cx.device.clock_trusted_ms;
+        let trusted_ms = cx.device.skew.trusted_ms();
         if trusted_ms <= now_ms && self.epochs.values().next().is_some_and(|it| left_ms(it) == 0) {
             // Taking a little more makes this rare.
             let old = self.epochs.iter().take_while(|(_, it)| left_ms(it) <= span_ms / 64);

@@ -44,7 +44,8 @@ impl GapNotes {
         if !delayed.awaits_anchored() {
             (self.next, self.is_reading, self.read) = <_>::default();
         } else if self.read.due_ms <= now_ms {
-            (self.is_reading, self.read.due_ms) = (true, now_ms + SILENCE_MS + cx.device.busy_ms);
+            (self.is_reading, self.read.due_ms) =
+                (true, now_ms + SILENCE_MS + cx.device.link.busy_ms);
             cx.device.output.request(ReadGapAnswer { group: cx.group, next: self.next }.into());
         }
         if self.deposit.due_ms <= now_ms

@@ -183,7 +183,7 @@ impl Outbox {
         let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
         let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
         let unlogged = number(0)..number(self.pending_messages.len());
-        let most = self.flight.size(unlogged, cx.device.now_ms, cx.device.busy_ms);
+        let most = self.flight.size(unlogged, cx.device.now_ms, cx.device.link.busy_ms);
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(pending) = self.pending_messages.get_mut(self.posted) else { break };
             if self.is_draining && self.posted > 0 && pending.fingerprints.is_empty() {

@@ -52,7 +52,7 @@ impl Outbox {
         }
         let Some((change, payload)) = Change::parse(&received.payload) else { return };
         let other_ms = if payload.made_ms > 0 { payload.made_ms } else { received.time_ms };
-        let skew_ms = cx.device.skew_ms;
+        let skew_ms = cx.device.skew.ms();
         let is_stale = |pending: &PendingMessage| {
             made_ms(pending, skew_ms) < other_ms.min(received.time_ms)
                 && Change::of(&pending.content).is_some_and(|(it, _)| it == change)
@@ -85,7 +85,7 @@ impl Outbox {
 /// Has an edit or a reaction say when it was made.
 fn date(pending: &mut PendingMessage, cx: &mut Scope) {
     let Some((_, payload)) = Change::of(&pending.content) else { return };
-    let dated = Payload { made_ms: made_ms(pending, cx.device.skew_ms), ..payload }.to_bytes();
+    let dated = Payload { made_ms: made_ms(pending, cx.device.skew.ms()), ..payload }.to_bytes();
     if dated.len() <= PAYLOAD_BYTES {
         pending.content = Content::Payload(dated);
         cx.touch(Part::PendingMessage(pending.id));

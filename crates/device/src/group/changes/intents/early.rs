@@ -136,7 +136,7 @@ impl Intents {
         }
         queries.last_id += 1;
         let wait_ms = FIRST_WAIT_MS << queries.repeats.min(MOST_DOUBLINGS);
-        queries.repeat_ms = Some(cx.device.now_ms + cx.device.busy_ms + wait_ms);
+        queries.repeat_ms = Some(cx.device.now_ms + cx.device.link.busy_ms + wait_ms);
         queries.repeats += 1;
         let mut partitions = BTreeSet::from_iter(queries.unanswered().map(|it| partition(it)));
         for at in &ready {

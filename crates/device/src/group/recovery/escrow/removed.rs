@@ -234,5 +234,5 @@ impl Escrow {
 }
 
 fn is_revoked(device: DeviceId, cx: &Scope) -> bool {
-    cx.device.revoked.contains(&device) || cx.device.revoking.contains(&device)
+    cx.device.revoked.contains(&device) || cx.device.revoked.asked.contains(&device)
 }
