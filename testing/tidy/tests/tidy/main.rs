@@ -6,3 +6,4 @@ mod imports;
 mod modules;
 mod mutants;
 mod tree;
+mod types;
