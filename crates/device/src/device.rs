@@ -169,7 +169,6 @@ impl Device {
                 lookups: Default::default(),
                 verdicts: Default::default(),
                 inquiries: Vec::new(),
-
                 retention: KnownRetention::default(),
                 now_ms: 0,
                 connected: false,
