@@ -174,6 +174,6 @@ impl Senders {
         device: DeviceId,
         value: &[u8],
     ) -> Result<(), LoadError> {
-        decode(value).map(|sender| drop(self.0.insert(device, sender)))
+        decode(value).map(|sender| _ = self.0.insert(device, sender))
     }
 }
