@@ -5,16 +5,15 @@
 //! epoch's Entry does if there is none. Until then the device signs nothing, since its roster may be
 //! stale. Either way it rejoins before it sends, as it has lost count of its own messages.
 //!
-//! The relays keep commits for far longer than the log. The device [fetches](super::prefetch) and
+//! The relays keep commits for far longer than the log. The device [fetches](crate::group::log::prefetch) and
 //! applies those of the expired part first, so it skips only the records between them.
 
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal, Retention};
+use hawser_protocol::wire::{Entry, Gap, Range, Reason, Record, Refusal};
 
-use super::lookahead::{LaterSeat, Lookahead};
 use crate::base::consent::Consent;
 use crate::base::event::{GapCause, GroupEvent, RelayMisbehaviour};
-use crate::context::Scope;
+use crate::context::{Context, Scope};
 use crate::directory::shelf::Shelf;
 use crate::group::{Group, Membership};
 use crate::store::Part;
@@ -24,7 +23,7 @@ impl Group {
     /// Asks for the next page of a long backlog's commits, if one is needed.
     pub(in crate::group) fn fetch_commits(&mut self, cx: &mut Scope) {
         self.begin_lookahead();
-        self.prefetch.later_seat.iter_mut().for_each(|it| it.advance(cx));
+        self.prefetch.advance_later_seat(cx);
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let has_quota = matches!(self.consent, Consent::Pending(_));
             self.prefetch.advance(epoch, has_quota, &self.feed, cx);
@@ -33,25 +32,25 @@ impl Group {
 
     /// Sends what it takes to be reading the log.
     pub(in crate::group) fn follow(&mut self, cx: &mut Scope) {
-        if self.prefetch.replays_until.is_some() {
+        if self.prefetch.replays_until().is_some() {
             // The only answer would be the same Gap.
             return self.feed.repeat.reset();
         }
-        if cx.device.now_ms < self.feed.follow_from_ms && !self.has_operations() {
+        if self.feed.put_off_ms(cx.device.now_ms).is_some() && !self.has_operations() {
             return;
         }
-        self.feed.fetch_again(self.delayed.first_due(), cx);
+        self.feed.fetch_again(self.recovery.first_due(), cx);
         self.feed.advance(cx);
     }
 
     /// Has it leave the connection to other groups until this time.
     pub(crate) fn follow_from(&mut self, time_ms: u64) {
-        self.feed.follow_from_ms = time_ms;
+        self.feed.put_off_until(time_ms);
     }
 
     /// When it last had all that the log held, by the device's own clock.
     pub(crate) fn caught_up_ms(&self) -> u64 {
-        self.current_ms
+        self.feed.current_ms()
     }
 
     /// Begins to fetch the backlog's commits, if any are missing. Returns whether it has.
@@ -90,45 +89,30 @@ impl Group {
             // The last connection's Head says nothing of the backlog.
             self.feed.restart();
         }
-        self.prefetch.wants_lookahead |= self.roster().is_some() && self.may_have_backlog();
+        if self.roster().is_some() && self.may_have_backlog() {
+            self.prefetch.want_lookahead();
+        }
         self.begin_lookahead();
     }
 
-    fn begin_lookahead(&mut self) {
-        let (Membership::Member(member), true) = (&self.membership, self.prefetch.wants_lookahead)
-        else {
-            return;
-        };
-        if let Some((&record, &epoch)) = self.seats.last_key_value()
-            && self.consent.request().is_none()
-            && self.prefetch.later_seat.as_ref().is_none_or(|it| it.record != record)
-        {
-            self.prefetch.later_seat = Some(LaterSeat::new(record, epoch).into());
-        }
-        if self.prefetch.lookahead.is_none() {
-            let (keys, roster) = (Some(member.keys.clone()), member.roster.clone());
-            self.prefetch.look_ahead(Lookahead { keys, roster, name: self.name.clone() });
-        }
-    }
-
     pub(crate) fn is_looking_ahead(&self) -> bool {
-        let is_in_later_seat = self.prefetch.later_seat.as_ref().is_some_and(|it| !it.is_done);
-        (is_in_later_seat || self.prefetch.is_looking_ahead(&self.feed)) && self.may_have_backlog()
+        (self.prefetch.is_in_later_seat() || self.prefetch.is_looking_ahead(&self.feed))
+            && self.may_have_backlog()
     }
 
     /// Whether no commit that the relay has told of can still change the latest name.
     pub(in crate::group) fn has_latest_name(&self) -> bool {
-        if let Some(seat) = &self.prefetch.later_seat {
-            return seat.is_done && seat.lookahead.as_ref().is_some_and(|it| it.keys.is_some());
+        if let Some(has_followed) = self.prefetch.has_followed_later_seat() {
+            return has_followed;
         }
-        let ahead = self.prefetch.lookahead.as_ref().and_then(|it| it.epoch());
+        let is_ahead = self.prefetch.is_lookahead_keyed() == Some(true);
         let has_commits = |it: &Roster| self.feed.may_hold_commit_after(it.epoch());
         self.feed.has_head()
-            && self.seats.is_empty()
-            && self.skipped.is_none()
+            && !self.seats.has_offer()
+            && self.standing.skipped().is_none()
             && self
                 .roster()
-                .is_some_and(|it| !has_commits(it) || (ahead.is_some() && !self.is_looking_ahead()))
+                .is_some_and(|it| !has_commits(it) || (is_ahead && !self.is_looking_ahead()))
     }
 
     pub(crate) fn is_feed_suspended(&self) -> bool {
@@ -141,17 +125,10 @@ impl Group {
 
     pub(crate) fn handle_range(&mut self, range: Range, shelf: &mut Shelf, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch).filter(|_| range.commits) {
-            if self
-                .prefetch
-                .later_seat
-                .as_mut()
-                .is_some_and(|it| it.handle_range(&range, shelf, cx))
-            {
+            if self.prefetch.handle_later_range(&range, shelf, cx) {
                 return;
             }
-            if let Some(lookahead) = &mut self.prefetch.lookahead {
-                lookahead.follow(&range.records, &self.pending_commits, shelf, cx);
-            }
+            self.prefetch.show_lookahead(&range.records, &self.pending_commits, shelf, cx);
             self.prefetch.handle_range(range, epoch, &self.feed, cx);
             self.replay(shelf, cx);
         }
@@ -159,29 +136,22 @@ impl Group {
 
     pub(in crate::group) fn commits_refused(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if self.prefetch.handle_refusal(refusal, &self.feed, cx) {
-            self.prefetch.saved.clear(cx);
+            self.prefetch.forget_saved(cx);
         } else if refusal.reason() == Reason::NotAMember {
             // The seat may have been forgotten since the Gap, which the answer to a Follow settles.
-            self.prefetch.replays_until.take().into_iter().for_each(|_| self.feed.restart());
-        } else if !self.prefetch.is_fetching() && self.prefetch.saved.last_page().is_none() {
+            self.prefetch.end_replay().into_iter().for_each(|_| self.feed.restart());
+        } else if !self.prefetch.is_fetching() && self.prefetch.saved().last_page().is_none() {
             self.end_replay(cx);
         }
     }
 
     pub(crate) fn handle_gap(&mut self, gap: &Gap, shelf: &mut Shelf, cx: &mut Scope) {
-        if self.feed.again.is_some_and(|next| next < gap.first_kept) {
+        if self.feed.is_fetching_before(gap.first_kept) {
             self.give_up_left(gap.first_kept, cx);
-        } else if gap.first_kept > self.feed.cursor {
+        } else if gap.first_kept > self.feed.cursor() {
             self.lose(gap.first_kept, cx);
             self.replay(shelf, cx);
         }
-    }
-
-    /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
-    pub(in crate::group) fn was_current(&self, cx: &Scope) -> bool {
-        let (now_ms, retention) = (cx.device.now_ms, &cx.device.retention.presented);
-        // A time far in the future shows that the clock has been wrong.
-        is_recent(now_ms, now_ms.saturating_sub(now_ms.abs_diff(self.current_ms)), retention)
     }
 
     /// The records before this one have expired unread.
@@ -189,13 +159,11 @@ impl Group {
         if self.roster().is_none() {
             return;
         }
-        let from = self.feed.cursor;
-        // Only the relay's own time can show it to be wrong. But that may lag, so the device's may excuse it.
-        let retention = &cx.device.retention.presented;
-        if is_recent(cx.device.log_ms(), self.read_ms, retention) && self.was_current(cx) {
+        let from = self.feed.cursor();
+        if self.feed.rules_out_gap(cx) {
             return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
         }
-        if first_kept > from && self.keys_mut().is_none_or(|it| !it.metadata.creating) {
+        if first_kept > from && self.standing.reader().is_none_or(|it| !it.is_creating()) {
             self.prefetch.replay_until(first_kept);
             self.feed.fetch_again(None, cx);
         } else {
@@ -207,24 +175,19 @@ impl Group {
     /// Applies the commits among the expired records, and goes on to the first record that is kept.
     /// It stops at a page that must be fetched or read from the store, and is then called again.
     pub(crate) fn replay(&mut self, shelf: &mut Shelf, cx: &mut Scope) {
-        while let Some(first_kept) = self.prefetch.replays_until
+        while let Some(first_kept) = self.prefetch.replays_until()
             && let Some(epoch) = self.roster().map(Roster::epoch)
         {
-            self.prefetch.saved.forget_through(epoch, cx);
-            let mut commits = match self.prefetch.saved.first_page_after(epoch) {
-                None if cx.device.config.reads_pages => return,
-                commits => commits.unwrap_or_default(),
-            };
-            if commits.is_empty() && self.feed.cursor < first_kept && self.prefetch.fetch_more() {
+            let Some(commits) = self.prefetch.next_commits(epoch, first_kept, &self.feed, cx)
+            else {
                 return;
-            }
-            commits.retain(|commit| commit.number < first_kept);
+            };
             if commits.is_empty() {
                 self.end_replay(cx);
             } else if !commits.iter().all(|commit| self.replay_commit(commit, shelf, cx)) {
-                self.prefetch.saved.clear(cx);
+                self.prefetch.forget_saved(cx);
                 // The commits are asked for again after the next Gap, which another relay may send.
-                self.prefetch.replays_until = None;
+                self.prefetch.end_replay();
                 self.feed.restart();
             }
         }
@@ -232,7 +195,7 @@ impl Group {
 
     /// No more commits can be had from before the first record that is kept.
     fn end_replay(&mut self, cx: &mut Scope) {
-        if let Some(first_kept) = self.prefetch.replays_until.take() {
+        if let Some(first_kept) = self.prefetch.end_replay() {
             self.skip_to(first_kept, cx);
             self.feed.restart();
         }
@@ -244,16 +207,11 @@ impl Group {
         self.skip_to(commit.number, cx);
         self.handle_record(commit, shelf, cx);
         // It is put off while earlier messages are to be fetched again, but those have expired too.
-        if self.feed.cursor == commit.number && self.delayed.first_due().is_some() {
+        if self.feed.cursor() == commit.number && self.recovery.first_due().is_some() {
             self.give_up_left(u64::MAX, cx);
             self.handle_record(commit, shelf, cx);
         }
         self.roster().map(Roster::epoch) > epoch
-    }
-
-    /// The page of saved commits that [`Self::replay`] is waiting for.
-    pub(in crate::group) fn wanted_commit_page(&self) -> Option<u64> {
-        self.prefetch.replays_until.and_then(|_| self.prefetch.saved.missing_page())
     }
 
     /// Takes a page of saved commits from the store, or the news that it is not there.
@@ -265,45 +223,39 @@ impl Group {
         cx: &mut Scope,
     ) {
         match page {
-            Some(page) => self.prefetch.saved.load_page(first_epoch, page),
-            None => self.prefetch.saved.clear(cx),
+            Some(page) => self.prefetch.load_page(first_epoch, page),
+            None => self.prefetch.forget_saved(cx),
         }
         self.replay(shelf, cx);
     }
 
     fn report_gap(&mut self, cx: &mut Scope) {
-        if self.skipped.is_none() {
-            let is_early = cx.device.retention.is_cut_short(self.current_ms, cx.device.now_ms);
+        if self.standing.skipped().is_none() {
+            let is_early =
+                cx.device.retention.is_cut_short(self.feed.current_ms(), cx.device.now_ms);
             let cause = if is_early { GapCause::ExpiredEarly } else { GapCause::Expired };
-            cx.event(GroupEvent::Gap { from: self.feed.cursor, cause, authors: Vec::new() });
+            cx.event(GroupEvent::Gap { from: self.feed.cursor(), cause, authors: Vec::new() });
         }
     }
 
     /// Moves the cursor over expired records, if any lie before this one, and keeps the keys.
     fn skip_to(&mut self, next: u64, cx: &mut Scope) {
-        let records = next.saturating_sub(self.feed.cursor);
+        let records = next.saturating_sub(self.feed.cursor());
         let Some(roster) = self.roster().filter(|_| records > 0).cloned() else { return };
         self.report_gap(cx);
-        self.keys_mut().into_iter().for_each(|member| member.note_skipped(records));
+        self.standing.reader().into_iter().for_each(|it| it.note_skipped(records));
         self.senders.lose_count(cx);
-        self.escrow.note_skipped(roster.epoch(), cx);
-        self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
-        self.skipped = Some(next);
+        self.recovery.note_skipped(roster.epoch(), cx);
+        self.stand(Membership::blind(roster), cx);
+        self.standing.skip_to(next);
         self.restart_at(next);
         self.sent_ahead.end_before(next, &mut self.outbox, cx);
     }
 
-    /// Whether it has met a commit that shows an earlier one to have expired. A message of its own
-    /// epoch may have lost the race to both, so it reads others' messages until that epoch leaves
-    /// the window. It takes the log up again from before the commit.
-    pub(in crate::group) fn is_reading_ahead(&self) -> bool {
-        let reached = self.reader.as_ref().map(|reader| reader.metadata.window.epoch());
-        self.skipped.is_some() && reached > self.roster().map(Roster::epoch)
-    }
-
     /// A commit was among the records that were skipped, so the keys open nothing more.
     pub(in crate::group) fn break_off(&mut self, cx: &mut Scope) {
-        if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.skipped) {
+        if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.standing.skipped())
+        {
             self.feed.unfollow(cx);
             self.stand_lost(epoch, cursor, cx);
         }
@@ -311,13 +263,15 @@ impl Group {
 
     /// Whether it has read all that is kept, and still cannot tell if it has skipped a commit.
     pub(in crate::group) fn needs_current_epoch(&self) -> bool {
-        self.skipped.is_some() && self.feed.is_caught_up()
+        self.standing.skipped().is_some() && self.feed.is_caught_up()
     }
 
     /// Breaks off once all is read, if a commit is known to have been skipped. A removal was, if a
     /// later seat is on offer and the records that are kept hold none.
     pub(in crate::group) fn notice_expired_commit(&mut self, cx: &mut Scope) {
-        if self.needs_current_epoch() && (self.is_reading_ahead() || !self.seats.is_empty()) {
+        if self.needs_current_epoch()
+            && (self.standing.is_reading_ahead() || self.seats.has_offer())
+        {
             self.break_off(cx);
         }
     }
@@ -330,12 +284,13 @@ impl Group {
         cx: &mut Scope,
     ) -> Option<Roster> {
         // A commit that is still to be read will tell, and messages may come before it.
-        let tells = self.skipped.is_some()
+        let tells = self.standing.skipped().is_some()
             && entry.asked == CURRENT_EPOCH
-            && entry.record < self.feed.cursor;
-        let roster = self.roster().filter(|_| tells && !self.is_reading_ahead())?;
+            && entry.record < self.feed.cursor();
+        let roster = self.roster().filter(|_| tells && !self.standing.is_reading_ahead())?;
         if roster.is_of(entry) {
-            (self.skipped, self.join_sent) = (None, false);
+            self.standing.end_skip();
+            self.seats.rewind();
             cx.touch(Part::Header);
             return None;
         }
@@ -350,10 +305,9 @@ impl Group {
 
     /// The Welcome into this epoch has expired, but the seat may still be there.
     pub(in crate::group) fn welcome_expired(&mut self, epoch: u64, cx: &mut Scope) {
-        if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
-            let (from, _) = seat.remove_entry();
+        if let Some(from) = self.seats.take_offer(epoch) {
             self.outbox.renumber(0, cx);
-            self.intents.note_seat(from, self.past.ended.is_none(), cx);
+            self.intents.note_seat(from, self.seats.past().ended.is_none(), cx);
             self.senders.seat(cx.device.id, epoch, 0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
@@ -362,18 +316,57 @@ impl Group {
 
     pub(in crate::group) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
         self.intents.suspend(cx);
-        self.remember(cx);
-        self.wants_oldest_tree = false;
+        self.doubt.remember(self.standing.roster(), &self.senders, cx);
+        self.seats.want_oldest_tree(false);
         // Otherwise it could take a Removal from before its seat for its own departure.
         let seated = self.senders.seated(cx.device.id);
         self.stand(Membership::Lost { epoch }, cx);
         self.senders.seat(cx.device.id, seated, 0, cx);
         self.pending_commits.clear(cx);
-        self.departing.clear();
+        self.removals.forget_devices();
         self.restart_at(cursor);
     }
-}
 
-fn is_recent(now_ms: u64, time_ms: u64, retention: &Retention) -> bool {
-    now_ms.saturating_sub(time_ms) < retention.kept_ms(now_ms) / 2
+    fn begin_lookahead(&mut self) {
+        let offer = self.seats.last_offer().filter(|_| self.consent.request().is_none());
+        self.prefetch.begin_lookahead(self.standing.member(), &self.name, offer);
+    }
+
+    /// The greatest age that an unread record may have, or `None` if the device has nothing to read.
+    pub(crate) fn unread_age_ms(&self, cx: &Context) -> Option<u64> {
+        let is_outside = self.standing.is_outside();
+        if is_outside || self.feed.is_rolled_back() || (cx.connected && self.is_caught_up()) {
+            return None;
+        }
+        let since_read_ms = cx.log_ms().saturating_sub(self.feed.read_ms());
+        // The device's own clock may be wrong, so it counts only until a relay has shown a backlog.
+        let has_backlog = cx.connected && self.feed.has_had_head();
+        let since_current_ms =
+            cx.now_ms.checked_sub(self.feed.current_ms()).filter(|_| !has_backlog);
+        Some(since_read_ms.min(since_current_ms.unwrap_or(u64::MAX)))
+    }
+
+    /// The same for a request, which may also have later memberships to enter. One that is overdue
+    /// and lacks keys is as old as can be, as it can get them only at the end of its log.
+    pub(crate) fn request_age_ms(&self, cx: &Context) -> Option<u64> {
+        match *self.standing.membership() {
+            Membership::Invited | Membership::Removed if self.has_seats() => {
+                Some(cx.log_ms().saturating_sub(self.feed.read_ms().max(self.seats.offered_ms())))
+            }
+            Membership::Watching(_) if self.consent.is_overdue() && !self.is_idle() => {
+                Some(u64::MAX)
+            }
+            _ => self.unread_age_ms(cx),
+        }
+    }
+
+    /// A time before which the device has read or saved every commit. It is `u64::MAX` if it has
+    /// all that the relay has told of.
+    pub(crate) fn commits_kept_until_ms(&self) -> u64 {
+        match self.prefetch.saved().last_page() {
+            Some(page) if !self.feed.may_hold_commit_after(page.last_epoch) => u64::MAX,
+            Some(page) => page.stamp.time_ms.max(self.feed.read_ms()),
+            None => self.feed.read_ms(),
+        }
+    }
 }
