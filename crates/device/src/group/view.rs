@@ -6,8 +6,8 @@ use bytes::Bytes;
 use hawser_protocol::wire::Policy;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
+use super::Group;
 use super::send::content::Content;
-use super::{Group, Membership};
 use crate::base::consent::GroupRequest;
 use crate::base::event::{MessageId, Peer, Person, Trouble, UnverifiedRejoin};
 use crate::base::handle_set::HandleSet;
@@ -57,24 +57,11 @@ pub struct GroupView<'a> {
     device: &'a Context,
 }
 
-impl Group {
-    pub(crate) fn view<'a>(&'a self, id: GroupId, device: &'a Context) -> GroupView<'a> {
-        GroupView { id, group: self, device }
-    }
-
-    pub(super) fn status(&self) -> Status {
-        match &self.membership {
-            _ if self.is_unconfirmed() => Status::Unconfirmed,
-            Membership::Member(member) if member.metadata.creating => Status::Creating,
-            Membership::Member(_) => Status::Member,
-            Membership::Watching { .. } | Membership::Lost { .. } => Status::Rejoining,
-            Membership::Removed if self.seats.is_empty() => Status::Removed,
-            Membership::Removed | Membership::Invited => Status::Joining,
-        }
-    }
-}
-
 impl<'a> GroupView<'a> {
+    pub(super) fn new(id: GroupId, group: &'a Group, device: &'a Context) -> Self {
+        Self { id, group, device }
+    }
+
     /// Its id.
     pub fn id(&self) -> GroupId {
         self.id
@@ -90,11 +77,7 @@ impl<'a> GroupView<'a> {
     /// It is empty if the device has missed a rename, as the old name may be another group's by now.
     pub fn latest_name(&self) -> &'a str {
         let epoch = self.group.roster().map(|it| it.epoch());
-        let prefetch = &self.group.prefetch;
-        let later = prefetch.later_seat.as_ref().and_then(|it| it.lookahead.as_ref());
-        let ahead = later.filter(|it| it.keys.is_some()).or(prefetch.lookahead.as_deref());
-        let ahead = ahead.filter(|it| Some(it.roster.epoch()) > epoch);
-        let name = ahead.map_or(&self.group.name, |it| &it.name);
+        let name = self.group.prefetch.name_after(epoch).unwrap_or(&self.group.name);
         name.unverified().filter(|_| !name.is_outdated()).unwrap_or(name.label().name)
     }
 
@@ -111,8 +94,7 @@ impl<'a> GroupView<'a> {
     /// Whether [looking ahead](crate::Device::look_ahead) has yet to show that its keys follow the log.
     #[doc(hidden)]
     pub fn has_unproved_keys(&self) -> bool {
-        let has_stopped =
-            self.group.prefetch.lookahead.as_ref().is_some_and(|it| it.keys.is_none());
+        let has_stopped = self.group.prefetch.is_lookahead_keyed() == Some(false);
         has_stopped || self.is_looking_ahead() || self.status() == Status::Rejoining
     }
 
@@ -129,7 +111,7 @@ impl<'a> GroupView<'a> {
 
     /// A number that changes as the daily check of its members goes on, while that lasts.
     pub fn check_progress(&self) -> Option<u64> {
-        self.group.recheck.answered().map(|it| it.high)
+        self.group.checks.progress()
     }
 
     /// What it is for, which the relay does not know either. It may be empty.
@@ -144,7 +126,7 @@ impl<'a> GroupView<'a> {
 
     /// What the user is to judge, while the status is [`Status::Unconfirmed`].
     pub fn unverified_rejoin(&self) -> Option<UnverifiedRejoin> {
-        self.group.unverified_rejoin()
+        self.group.doubt.question(self.group.roster())
     }
 
     /// Who added the device, if that was a stranger and the user has yet to answer.
@@ -186,13 +168,13 @@ impl<'a> GroupView<'a> {
 
     /// The number of the next record to read.
     pub fn cursor(&self) -> u64 {
-        self.group.feed.cursor
+        self.group.feed.cursor()
     }
 
     /// A number that changes whenever a record is read, or commits are saved ahead of the cursor.
     #[doc(hidden)]
     pub fn progress(&self) -> u64 {
-        let saved = self.group.prefetch.saved.last_page();
+        let saved = self.group.prefetch.saved().last_page();
         self.cursor().wrapping_add(saved.map_or(0, |page| page.last_epoch))
     }
 
@@ -237,8 +219,7 @@ impl<'a> GroupView<'a> {
 
     /// Whether the last admin is departing, so that the next commit may give anybody her rights.
     pub fn awaits_succession(&self) -> bool {
-        let Group { departing, intents, .. } = self.group;
-        self.group.roster().is_some_and(|it| it.may_come_to_post(departing, &intents.striking))
+        self.group.roster().is_some_and(|it| self.group.removals.may_come_to_post(it))
     }
 
     /// How many devices are members, in O(1).
@@ -283,7 +264,7 @@ impl<'a> GroupView<'a> {
 
     /// Whether the log says that this device is to be removed, and no commit has done so yet.
     pub fn is_departing(&self, device: DeviceId) -> bool {
-        self.group.departing.contains(&device)
+        self.group.removals.is_departing(device)
     }
 
     /// Whether this device is a member, and the log does not say that it is to be removed.
@@ -319,7 +300,7 @@ impl<'a> GroupView<'a> {
 
     /// The messages that are not yet saved or failed, in order. The timeline has none of them.
     pub fn unsent(&self) -> impl Iterator<Item = (MessageId, &'a Bytes)> + use<'a> {
-        self.group.outbox.pending_messages.iter().filter_map(|pending| match &pending.content {
+        self.group.outbox.messages().filter_map(|pending| match &pending.content {
             Content::Payload(payload) => Some((pending.id, payload)),
             _ => None,
         })
@@ -361,7 +342,7 @@ impl<'a> GroupView<'a> {
     /// How many of others' messages are delayed: a poisoned commit or Welcome has kept the device
     /// from reading them, or they wait behind one of their sender's that it has.
     pub fn delayed(&self) -> usize {
-        self.group.delayed.count()
+        self.group.recovery.delayed_count()
     }
 
     /// Whether devices are due a seat that this one is giving them, or will once it has caught up.
@@ -388,7 +369,7 @@ impl<'a> GroupView<'a> {
     /// Whether the relay says that a person who was [looked for](crate::Device::look_for_members)
     /// is a member. `None` until it answers. It is not asked once the device has caught up.
     pub fn has_found(&self, person: &str) -> Option<bool> {
-        self.group.intents.queries.has_found(person)
+        self.group.intents.queries().has_found(person)
     }
 
     /// `Some` once the relay says that a removal or a leave is in force, in records that the device
@@ -400,25 +381,22 @@ impl<'a> GroupView<'a> {
     /// Whether the device has read a removal's request in the log, so that the group takes no
     /// message until a member has committed it.
     pub fn is_removal_logged(&self, intent: IntentId) -> bool {
-        self.group.intents.is_logged(intent, &self.group.departing)
+        self.group.intents.is_logged(intent, &self.group.removals)
     }
 
     /// Whether messages are turned down with [`RemovalFailed`](crate::CommandError::RemovalFailed).
     pub fn has_failed_removal(&self) -> bool {
-        self.group.intents.is_failure_untold
+        self.group.intents.is_failure_untold()
     }
 
     /// The intents that have not ended, in order.
     pub fn intents(&self) -> impl Iterator<Item = IntentId> + use<'a> {
-        self.group.intents.pending.iter().filter(|it| it.aim.is_users()).map(|intent| intent.id)
+        self.group.intents.of_user()
     }
 
     /// The device's keys, for exporting secrets or for a test that plays an attacker. A copy must
     /// never be used to encrypt.
     pub fn keys(&self) -> Option<&'a hawser_mls::Group> {
-        match &self.group.membership {
-            Membership::Member(member) => Some(&member.keys),
-            _ => None,
-        }
+        self.group.standing.member().map(|it| &it.keys)
     }
 }

@@ -4,52 +4,23 @@
 //! its record. Seats, sequence numbers and the policy carry on.
 //!
 //! That puts every leaf under a last-resort key, whose secret is kept for months. So a device does
-//! it only with [`Evidence`] of its own, and never on the relay's word.
+//! it only with [evidence](crate::group::checks::blame) of its own, and never on the relay's word.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use hawser_mls::{CommitRequest, KeyPackage, LeafIndex, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
-use hawser_protocol::wire::{Certificate, CommitBody, Record, Turn};
-use serde::{Deserialize, Serialize};
+use hawser_protocol::wire::{Certificate, Turn};
 
-use super::seat::{open_welcome, unopened};
-use crate::base::event::Via;
 use crate::context::Scope;
-use crate::directory::shelf::Shelf;
 use crate::group::changes::name::Name;
 use crate::group::changes::pending_commits::PendingCommits;
 use crate::group::draft::{Draft, Pass};
-use crate::group::{Group, Member, Membership};
-use crate::trust::roster::Verdict;
+use crate::group::membership::member::Member;
 
 /// One package that expired on the way to the relay would have the whole commit refused.
 const MARGIN_MS: u64 = 10 * 60 * 1000;
-
-/// How long evidence is acted on, by the device's own clock. Recovery takes seconds, and a relay
-/// must not be able to save a reseat for a moment of its choosing.
-const EVIDENCE_MS: u64 = 60 * 60 * 1000;
-
-/// That this device could not use a commit, though it had the keys to and a member had signed every
-/// byte, or was then left out of a reseat. It justifies one reseat, by anyone.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(in crate::group) struct Evidence {
-    /// The epoch that the commit began.
-    epoch: u64,
-    found_ms: u64,
-}
-
-impl Evidence {
-    pub(in crate::group) fn new(epoch: u64, cx: &Scope) -> Self {
-        Self { epoch, found_ms: cx.device.now_ms }
-    }
-
-    /// The epoch that could not be entered, unless that was too long ago.
-    pub(in crate::group) fn epoch(self, cx: &Scope) -> Option<u64> {
-        (cx.device.now_ms.abs_diff(self.found_ms) < EVIDENCE_MS).then_some(self.epoch)
-    }
-}
 
 impl Member {
     /// Answers a Turn that holds the other members' key packages.
@@ -91,7 +62,7 @@ impl Member {
         let draft =
             Draft::check(built, Vec::new(), true, &self.roster, cx).map_err(|_| Pass::Idle)?;
         draft.offer(hash(&[b"reseat"]), Vec::new(), turn, pending_commits, cx);
-        pending_commits.commit.iter().for_each(|offer| offer.send(cx));
+        pending_commits.commit().iter().for_each(|offer| offer.send(cx));
         Ok(())
     }
 
@@ -127,48 +98,5 @@ impl Member {
         let member = self.roster.member(certificate.device())?;
         (member.credential() == credential && valid_until_ms(&package.leaf_node) >= until_ms)
             .then(|| (member.leaf(), package.clone()))
-    }
-}
-
-impl Group {
-    /// Enters the epoch of a commit that has given this device a new leaf.
-    pub(in crate::group) fn take_new_leaf(
-        &mut self,
-        record: &Record,
-        body: &CommitBody,
-        verdict: &Verdict,
-        shelf: &mut Shelf,
-        cx: &mut Scope,
-    ) {
-        let roster = verdict.next.clone();
-        let Some((member, info)) =
-            open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
-        else {
-            if self.must_rejoin() && !self.has_current_keys() {
-                return self.watch_commit(record, verdict, cx);
-            }
-            // The relay chose the package, and could have chosen one whose secret is long gone.
-            let added = verdict.commit.added().iter();
-            let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
-            let mut authors = Vec::new();
-            if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
-                self.evidence = Some(Evidence::new(roster.epoch(), cx));
-                authors.extend(roster.peer(verdict.change.committer));
-            }
-            let cause = unopened(record.time_ms, &roster, shelf, cx);
-            return self.watch(roster, record.number, cause, authors, cx);
-        };
-        member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
-        self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
-        if self.must_rejoin() {
-            self.stand(
-                Membership::Watching { roster, blind: self.is_blind(), unreadable: false },
-                cx,
-            );
-            self.drop_reader();
-            self.reader = Some(Box::new(member));
-        } else {
-            self.stand(Membership::Member(Box::new(member)), cx);
-        }
     }
 }
