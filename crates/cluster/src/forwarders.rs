@@ -93,6 +93,17 @@ impl Region {
         (forwarder != standby).then_some(Sources { forwarder, standby })
     }
 
+    /// The same for one or more `recipients` of a small offer. These take no turns: whoever leads,
+    /// they go to the same node while it is prompt, and so share frames.
+    pub(crate) fn choose_steadily(
+        recipients: &[(NodeId, Option<Duration>)],
+        leader: NodeId,
+    ) -> Option<Sources> {
+        let forwarder = prompt_nodes(recipients).into_iter().min()?;
+        let standby = recipients.iter().map(|it| it.0).find(|node| *node != forwarder);
+        Some(Sources { forwarder, standby: standby.unwrap_or(leader) })
+    }
+
     /// A leader sends each of its shards once to every region, which counts against its share.
     pub(crate) fn set_leaders(&mut self, leaders: &[Option<NodeId>], regions: usize) {
         for &node in &self.nodes {

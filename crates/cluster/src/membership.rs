@@ -86,6 +86,26 @@ impl Membership {
         self.spare(present) >= 0
     }
 
+    /// Tells these voters, and the outgoing ones, from any others.
+    pub(crate) fn voters_checksum(&self) -> u32 {
+        let mut checksum = crc32fast::Hasher::new();
+        checksum.update(&(self.voters.len() as u64).to_le_bytes());
+        self.replicas().for_each(|id| checksum.update(&id.0.to_le_bytes()));
+        checksum.finalize()
+    }
+
+    /// How many of these replicas, which must all differ, make a quorum when taken in order.
+    pub(crate) fn first_quorum(&self, mut ids: impl Iterator<Item = ReplicaId>) -> Option<usize> {
+        let mut lacking = [&self.voters, &self.outgoing].map(|it| (it, majority(it.len())));
+        let last = ids.position(|id| {
+            for (_, count) in lacking.iter_mut().filter(|(set, _)| set.contains(&id)) {
+                *count = count.saturating_sub(1);
+            }
+            lacking[0].1 == 0 && (lacking[1].1 == 0 || !self.is_joint())
+        });
+        last.map(|at| at + 1)
+    }
+
     /// Whether another branch of this log, which is shard 0's, made a list of nodes. One on which this
     /// node is dead stands all the same, as the operator has gone on without this log.
     pub(crate) fn disowns(&self, list: &NodeList, me: NodeId) -> bool {

@@ -1,9 +1,11 @@
 //! The wire format of *payloads*: the data of large entries, which travels apart from their appends.
 
 use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType};
 
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId};
+use crate::membership::Membership;
 
 /// One replica's leadership of a shard, in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,10 +39,12 @@ pub(crate) struct Reference {
     pub(crate) sources: Sources,
 }
 
+/// A whole entry of its leader's term.
 pub(crate) struct Payload {
     pub(crate) id: PayloadId,
     /// The nodes to pass it on to.
     pub(crate) forward_to: Vec<NodeId>,
+    entry_type: EntryType,
     pub(crate) data: Bytes,
 }
 
@@ -87,19 +91,38 @@ impl Reference {
 
 impl Payload {
     /// For its receiver alone.
-    pub(crate) fn new(id: PayloadId, data: Bytes) -> Self {
-        Self { id, forward_to: Vec::new(), data }
+    pub(crate) fn new(id: PayloadId, entry: &Entry) -> Self {
+        Self { id, forward_to: Vec::new(), entry_type: entry.entry_type, data: entry.data.clone() }
+    }
+
+    /// A copy that is not to be passed on.
+    pub(crate) fn alone(&self) -> Self {
+        Self { forward_to: Vec::new(), data: self.data.clone(), ..*self }
+    }
+
+    pub(crate) fn is_proposal(&self) -> bool {
+        self.entry_type == EntryType::EntryNormal
+    }
+
+    pub(crate) fn to_entry(&self) -> Entry {
+        let Self { id: PayloadId { leader, index }, entry_type, .. } = *self;
+        Entry { entry_type, term: leader.term, index, data: self.data.clone(), ..Entry::default() }
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
         self.id.encode(out);
-        out.varint(self.forward_to.len() as u64);
+        out.varint((self.forward_to.len() as u64) << 1 | u64::from(!self.is_proposal()));
         self.forward_to.iter().for_each(|node| out.node(*node));
         out.bytes(&self.data);
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let id = PayloadId::decode(input)?;
-        Ok(Self { id, forward_to: input.list(Reader::node)?, data: input.bytes()? })
+        let header = input.varint()?;
+        let entry_type =
+            [EntryType::EntryNormal, EntryType::EntryConfChangeV2][header as usize & 1];
+        let forward_to = (0..header >> 1).map(|_| input.node()).collect::<Result<_, _>>()?;
+        let payload = Self { id, forward_to, entry_type, data: input.bytes()? };
+        Membership::from_entry(&payload.to_entry()).map(|_| payload)
     }
 }

@@ -8,10 +8,10 @@
 use raft::eraftpb::Entry;
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::ids::ReplicaId;
+use crate::ids::{NodeId, ReplicaId};
 
 /// Names all that a leader has proposed in its term, up to an index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Prefix {
     pub(crate) index: u64,
     pub(crate) checksum: u32,
@@ -35,6 +35,10 @@ pub(crate) struct Question {
     pub(crate) skipped: u64,
     /// Of consecutive prefixes. The voter is to confirm the last, and may have promised any.
     pub(crate) checksums: Vec<u32>,
+    /// Of the prefix before those.
+    pub(crate) before: u32,
+    /// The collectors to witness to, each with the place in `checksums` of what it was offered.
+    pub(crate) collectors: Vec<(usize, NodeId)>,
 }
 
 /// A voter's answer. To a question that has no checksums, it has only the round.
@@ -46,6 +50,8 @@ pub(crate) struct Answer {
     pub(crate) prefix: Prefix,
     /// Where its log ends, or zero if that has nothing of this term.
     pub(crate) logged: u64,
+    /// Whether that log has another entry than the question shows, at the same index and term.
+    pub(crate) is_contradicted: bool,
 }
 
 impl Prefix {
@@ -75,8 +81,20 @@ impl Promise {
 
 impl Question {
     fn prefixes(&self) -> impl Iterator<Item = Prefix> {
-        let indexes = self.logged + self.skipped + 1..;
-        indexes.zip(&self.checksums).map(|(index, &checksum)| Prefix { index, checksum })
+        (0..self.checksums.len()).map(|at| self.prefix(at))
+    }
+
+    /// The prefix at this place in `checksums`.
+    pub(crate) fn prefix(&self, at: usize) -> Prefix {
+        Prefix { index: self.logged + self.skipped + 1 + at as u64, checksum: self.checksums[at] }
+    }
+
+    /// Whether the leader has proposed this entry at its index. None if the question does not show.
+    pub(crate) fn shows(&self, entry: &Entry) -> Option<bool> {
+        let at = entry.index.checked_sub(self.logged + self.skipped + 1)? as usize;
+        let shown = *self.checksums.get(at)?;
+        let checksum = at.checked_sub(1).map_or(self.before, |it| self.checksums[it]);
+        Some(Prefix { index: entry.index - 1, checksum }.then(entry).checksum == shown)
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -84,7 +102,12 @@ impl Question {
         if !self.checksums.is_empty() {
             let numbers = [self.logged, self.skipped, self.checksums.len() as u64];
             numbers.into_iter().for_each(|it| out.varint(it));
-            self.checksums.iter().for_each(|it| out.checksum(*it));
+            self.checksums.iter().chain([&self.before]).for_each(|it| out.checksum(*it));
+            out.varint(self.collectors.len() as u64);
+            for &(at, node) in &self.collectors {
+                out.varint(at as u64);
+                out.node(node);
+            }
         }
     }
 
@@ -97,15 +120,22 @@ impl Question {
         if logged.max(skipped) > u64::MAX / 4 {
             return Err(Malformed("index"));
         }
-        Ok(Self { round, logged, skipped, checksums: input.list(Reader::checksum)? })
+        let (checksums, before): (Vec<_>, _) = (input.list(Reader::checksum)?, input.checksum()?);
+        let collectors = input.list(|it| match it.varint()? {
+            at if at < checksums.len() as u64 => Ok((at as usize, it.node()?)),
+            _ => Err(Malformed("collector")),
+        })?;
+        Ok(Self { round, logged, skipped, checksums, before, collectors })
     }
 }
 
 impl Answer {
     pub(crate) fn encode(&self, out: &mut Writer) {
-        out.varint(self.round << 1 | u64::from(self.prefix.index > 0));
-        if self.prefix.index > 0 {
-            [self.logged, self.prefix.index].into_iter().for_each(|it| out.varint(it));
+        let has_more = self.prefix.index > 0 || self.is_contradicted;
+        out.varint(self.round << 1 | u64::from(has_more));
+        if has_more {
+            out.varint(self.logged << 1 | u64::from(self.is_contradicted));
+            out.varint(self.prefix.index);
             out.checksum(self.prefix.checksum);
         }
     }
@@ -115,9 +145,9 @@ impl Answer {
         if !has_more {
             return Ok(Self { round, ..Self::default() });
         }
-        let logged = input.varint()?;
+        let (logged, is_contradicted) = input.varint().map(|it| (it >> 1, it & 1 != 0))?;
         let prefix = Prefix { index: input.varint()?, checksum: input.checksum()? };
-        Ok(Self { round, prefix, logged })
+        Ok(Self { round, prefix, logged, is_contradicted })
     }
 }
 
@@ -132,7 +162,7 @@ mod tests {
             Some(prefix.checksum)
         });
         let checksums = prefixes.skip((logged + skipped) as usize).collect();
-        Question { round: 1, logged, skipped, checksums }
+        Question { round: 1, logged, skipped, checksums, ..Question::default() }
     }
 
     #[test]

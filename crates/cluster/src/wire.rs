@@ -20,6 +20,7 @@ use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
+use crate::offer::{Offer, OfferId};
 use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::promise::{Answer, Question};
 use crate::request::Request;
@@ -72,6 +73,11 @@ pub(crate) enum ShardItem {
     /// Asks a follower whether it is still in the sender's term, and to confirm what that has proposed.
     Confirm(Envelope, Question),
     Confirmed(Envelope, Answer),
+    Offer(Box<Offer>),
+    /// Tells an offer's collector that this replica has confirmed it.
+    Witness(OfferId, ReplicaId),
+    /// Tells it that the leader has logged the entry.
+    Cleared(OfferId),
 }
 
 /// Sent to every peer on every heartbeat.
@@ -187,7 +193,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgRequestVoteResponse,
     MessageType::MsgTimeoutNow,
 ];
-/// Tags from here on are Raft messages, in the order above.
+/// The tags that begin here are Raft messages, in the order above.
 const FIRST_RAFT_TAG: u8 = 19;
 
 impl Item {
@@ -318,6 +324,9 @@ impl ShardItem {
             Self::PayloadPending(_) => 13,
             Self::Confirm(..) => 16,
             Self::Confirmed(..) => 17,
+            Self::Offer(_) => 32,
+            Self::Witness(..) => 33,
+            Self::Cleared(_) => 34,
             Self::Diverged(_) => 14,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
@@ -338,6 +347,12 @@ impl ShardItem {
                 envelope.encode(out);
                 answer.encode(out);
             }
+            Self::Offer(offer) => offer.encode(out),
+            Self::Witness(id, by) => {
+                id.encode(out);
+                out.nonce(*by);
+            }
+            Self::Cleared(id) => id.encode(out),
             Self::Diverged(dissent) => dissent.encode(out),
             Self::RecoveryVoteRequest { envelope, founding } => {
                 envelope.encode(out);
@@ -384,6 +399,9 @@ impl ShardItem {
             13 => Self::PayloadPending(PayloadId::decode(input)?),
             16 => Self::Confirm(Envelope::decode(input, route)?, Question::decode(input)?),
             17 => Self::Confirmed(Envelope::decode(input, route)?, Answer::decode(input)?),
+            32 => Self::Offer(Box::new(Offer::decode(input)?)),
+            33 => Self::Witness(OfferId::decode(input)?, input.nonce(route.from)?),
+            34 => Self::Cleared(OfferId::decode(input)?),
             14 => Self::Diverged(Box::new(Dissent::decode(input, route)?)),
             _ => {
                 let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));

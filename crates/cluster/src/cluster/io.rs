@@ -193,6 +193,7 @@ impl Cluster {
             shard.request_overdue_payloads(&mut self.context);
             shard.ask_if_due(&mut self.context);
             shard.log_confirmed(&mut self.context);
+            shard.bypass_stalled_collectors(&mut self.context);
             shard.resume();
         }
         if self.is_beat_due(now) {
@@ -227,7 +228,12 @@ impl Cluster {
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
         let context = &self.context;
         let timers = |it: &Replica| {
-            [it.payload_due(context), it.round_due(context), it.reservation_due(context)]
+            [
+                it.payload_due(context),
+                it.round_due(context),
+                it.reservation_due(context),
+                it.collector_due(),
+            ]
         };
         let shards = self.shards.iter().flat_map(timers);
         frames.chain(shards).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)

@@ -359,17 +359,22 @@ pub(super) struct HeartbeatFields {
     pub(super) leader_commit: u64,
     /// Whether the follower has caught up.
     pub(super) caught_up: bool,
+    /// Whether the leader commits without the follower's region, which gets entries late.
+    pub(super) bypassed: bool,
 }
 
 impl HeartbeatFields {
     pub(super) fn read(message: &Message) -> Option<Self> {
-        (message.msg_type == MessageType::MsgHeartbeat)
-            .then_some(Self { leader_commit: message.index, caught_up: message.log_term > 0 })
+        (message.msg_type == MessageType::MsgHeartbeat).then_some(Self {
+            leader_commit: message.index,
+            caught_up: message.log_term & 1 != 0,
+            bypassed: message.log_term & 2 != 0,
+        })
     }
 
     pub(super) fn write(self, message: &mut Message) {
         message.index = self.leader_commit;
-        message.log_term = self.caught_up.into();
+        message.log_term = u64::from(self.caught_up) | u64::from(self.bypassed) << 1;
     }
 }
 

@@ -6,14 +6,17 @@
 //!
 //! Each round also names the leader's [reservations](super::reservations), and a voter that confirms
 //! those makes a [promise](crate::promise). Answers count by what they promise, as a leader that is
-//! put back with its memory repeats the numbers of its rounds.
+//! put back with its memory repeats the numbers of its rounds. Voters also witness to the
+//! [collectors](super::collector) that a question names.
 
 use std::time::{Duration, Instant};
 
 use super::Replica;
 use crate::context::Context;
-use crate::ids::ReplicaId;
+use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
+use crate::offer::OfferId;
+use crate::payload::Leader;
 use crate::promise::{Answer, Promise, Question};
 use crate::storage::DiskError;
 use crate::wire::{Envelope, Item, ShardItem};
@@ -21,6 +24,9 @@ use crate::wire::{Envelope, Item, ShardItem};
 /// With this much queueing on the way to the nearest quorum, nobody can tell who will answer first.
 /// All voters are then asked, but no more often than this.
 const QUEUEING: Duration = Duration::from_millis(9);
+
+/// One more voter than a quorum needs is asked for every so many, so that a late one delays nothing.
+const VOTERS_PER_SPARE: usize = 16;
 
 /// One round in which a leader [asks](crate::Cluster::confirm_leadership) whether it still leads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,6 +44,8 @@ pub(super) struct Rounds {
     rest_until: Option<Instant>,
     /// `begun` at the last heartbeats, the latest first.
     at_beats: [u64; 2],
+    /// Those of the offers since anyone was last asked. They are asked too.
+    pub(super) collectors: Vec<NodeId>,
 }
 
 /// How far a leader has got with having one voter confirm it.
@@ -45,9 +53,11 @@ pub(super) struct Rounds {
 pub(super) struct Confirmations {
     /// The latest round that the voter has answered, and the last index that it has confirmed.
     round: u64,
-    index: u64,
+    pub(super) index: u64,
     /// What it will have promised once it has had every question. Zero if one may have been lost.
     asked_index: u64,
+    /// The last index that it has been asked about at all. It witnesses to each offer only once.
+    shown_index: u64,
 }
 
 impl Replica {
@@ -67,9 +77,9 @@ impl Replica {
 
     pub(crate) fn ask_if_due(&mut self, context: &mut Context) {
         if self.round_due(context).is_some_and(|due| due <= context.now) {
-            let nearest = self.nearest_quorum(context);
+            let (nearest, spares) = self.nearest_quorum(context);
             let queued = |id: &ReplicaId| context.peers.get(&id.node())?.round_trip_queued();
-            match nearest.iter().any(|id| queued(id) > Some(QUEUEING)) {
+            match nearest.iter().filter(|id| queued(id) > Some(QUEUEING)).count() > spares {
                 true => self.ask(self.membership.replicas().collect(), QUEUEING, context),
                 false => self.ask(nearest, Duration::ZERO, context),
             }
@@ -93,23 +103,42 @@ impl Replica {
         id == self.id() || self.confirmations(id).round >= number
     }
 
-    /// The voters that should answer soonest, this one included.
-    fn nearest_quorum(&self, context: &Context) -> Vec<ReplicaId> {
-        let lateness = |id: &ReplicaId| match context.peers.get(&id.node()) {
-            _ if *id == self.id() => Some(Duration::ZERO),
-            Some(peer) if self.is_present(*id, context) => {
+    /// How long a voter may well take to answer. None if it is silent.
+    fn lateness(&self, id: ReplicaId, context: &Context) -> Option<Duration> {
+        match context.peers.get(&id.node()) {
+            _ if id == self.id() => Some(Duration::ZERO),
+            Some(peer) if peer.live && self.is_present(id, context) => {
                 peer.lateness(context.now, &context.config.timing)
             }
             _ => None,
+        }
+    }
+
+    pub(super) fn review_quorum_regions(&mut self, context: &Context) {
+        let answers = |id: &ReplicaId| self.lateness(*id, context).is_some();
+        let answering = Vec::from_iter(self.membership.replicas().filter(answers));
+        if let Some(leadership) = &mut self.leadership {
+            leadership.quorum_regions.review(&self.membership, answering.into_iter(), context);
+        }
+    }
+
+    /// The voters that should answer soonest, this one included. For an offer they are of the regions
+    /// that are counted on, if possible, and there are some spares, whose number is returned too.
+    fn nearest_quorum(&self, context: &Context) -> (Vec<ReplicaId>, usize) {
+        let offering = self.leadership.as_ref().filter(|it| !it.rounds.collectors.is_empty());
+        let regions = offering.map(|it| &it.quorum_regions);
+        let rank = |id: ReplicaId| {
+            let lateness = self.lateness(id, context);
+            let is_counted = regions.is_none_or(|it| it.counts_on(id.node(), context));
+            (lateness.is_none() || !is_counted, lateness.unwrap_or(Duration::MAX), id)
         };
-        let mut voters = Vec::from_iter(self.membership.replicas());
-        voters.sort_by_cached_key(|id| (lateness(id).unwrap_or(Duration::MAX), *id));
+        let mut voters = Vec::from_iter(self.membership.replicas().map(rank));
+        voters.sort_unstable();
         voters.dedup();
-        let is_short =
-            |count: &usize| !self.membership.has_quorum(|id| voters[..*count].contains(&id));
-        let count = Vec::from_iter(0..voters.len()).partition_point(is_short);
-        voters.truncate(count);
-        voters
+        let count = self.membership.first_quorum(voters.iter().map(|it| it.2)).unwrap_or(0);
+        let wanted = regions.map_or(0, |_| voters.len().div_ceil(VOTERS_PER_SPARE));
+        let spares = voters[count..].iter().take(wanted).filter(|it| !it.0).count();
+        (voters[..count + spares].iter().map(|it| it.2).collect(), spares)
     }
 
     /// Asks every voter, if a round is overdue. For each heartbeat.
@@ -125,27 +154,33 @@ impl Replica {
     }
 
     /// An answer to the latest round serves for all earlier ones.
-    fn ask(&mut self, voters: Vec<ReplicaId>, rest: Duration, context: &mut Context) {
+    fn ask(&mut self, mut voters: Vec<ReplicaId>, rest: Duration, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
         let (term, number) = (leadership.term(), leadership.rounds.begun);
         (leadership.rounds.asked, leadership.rounds.rest_until) =
             (number, Some(context.now + rest));
+        for node in leadership.rounds.collectors.drain(..) {
+            voters.extend(
+                leadership.followers.get(&node).map(|it| it.id).filter(|id| !voters.contains(id)),
+            );
+        }
         let (logged, end) = (self.node.last_index(), self.reserved_end());
         for to in voters {
             if self.has_answered(to, number) {
                 continue;
             }
-            // The voter must be shown the prefix that it has promised.
-            let Confirmations { index, asked_index, .. } = self.confirmations(to);
-            let skipped = index.max(asked_index).saturating_sub(logged + 1);
-            let reservations = self.leadership.as_ref().map(|it| &it.reservations);
-            let checksums = reservations.map(|it| it.checksums(skipped)).unwrap_or_default();
+            let Confirmations { index, asked_index, shown_index, .. } = self.confirmations(to);
+            let Some(leadership) = &self.leadership else { return };
+            let is_counted = leadership.quorum_regions.counts_on(to.node(), context);
+            let witnessed = if is_counted { shown_index.max(index) } else { end };
+            let question =
+                leadership.reservations.question(number, logged, index.max(asked_index), witnessed);
             if let Some(follower) = self.follower_mut(to) {
                 follower.confirmations.asked_index = end;
+                follower.confirmations.shown_index = end;
             }
-            let question = Question { round: number, logged, skipped, checksums };
             let envelope = Envelope { from: self.id(), to, term };
-            self.send_express(to, ShardItem::Confirm(envelope, question), context);
+            self.send_express(to.node(), ShardItem::Confirm(envelope, question), context);
         }
     }
 
@@ -165,15 +200,53 @@ impl Replica {
             if self.promise.term < term {
                 self.promise = Promise::none(id, term);
             }
-            if !self.promise.extend(question) {
-                answer.round = 0;
-            }
-            context.has_new_promise = true;
-            answer.prefix = self.promise.prefix;
             answer.logged = if self.end().term == term { self.end().index } else { 0 };
+            let is_shown = self.is_log_shown(question, answer.logged, context);
+            answer.is_contradicted = is_shown == Some(false);
+            context.has_new_promise = true;
+            if answer.is_contradicted || !self.promise.extend(question) {
+                answer.round = 0;
+            } else if is_shown.is_some() {
+                self.witness(Leader { id: asked.from, term }, question, context);
+            }
+            answer.prefix = self.promise.prefix;
         }
         let envelope = Envelope { from: id, to: asked.from, term };
-        self.send_express(asked.from, ShardItem::Confirmed(envelope, answer), context);
+        self.send_express(asked.from.node(), ShardItem::Confirmed(envelope, answer), context);
+    }
+
+    /// Whether a question shows the entries up to `end` that this replica has had from a collector,
+    /// and not promised. False if they are others, which their leader has forgotten. None if unsure.
+    fn is_log_shown(
+        &mut self,
+        question: &Question,
+        end: u64,
+        context: &mut Context,
+    ) -> Option<bool> {
+        for index in question.logged.max(self.promise.prefix.index) + 1..=end {
+            if index > self.logged() {
+                self.advance(context);
+            }
+            if !question.shows(self.log().cached(index)?)? {
+                return Some(false);
+            }
+        }
+        Some(true)
+    }
+
+    fn witness(&mut self, leader: Leader, question: &Question, context: &mut Context) {
+        for offers in question.collectors.chunk_by(|a, b| a.0 == b.0) {
+            let id = OfferId { leader, prefix: question.prefix(offers[0].0) };
+            self.note_head_start(id.prefix.index, context);
+            for &(_, collector) in offers {
+                match collector == context.config.id {
+                    true => self.receive_witness(id, self.id(), context),
+                    false => {
+                        self.send_express(collector, ShardItem::Witness(id, self.id()), context)
+                    }
+                }
+            }
+        }
     }
 
     pub(super) fn note_confirmation(
@@ -184,9 +257,13 @@ impl Replica {
     ) {
         let is_current = (sent.to, sent.term) == (self.id(), self.node.term());
         let Some(leadership) = self.leadership.as_ref().filter(|_| is_current) else { return };
-        let (Answer { round, prefix, logged }, end) = (answer, self.node.last_index());
+        let Answer { round, prefix, logged, is_contradicted } = answer;
+        let end = self.node.last_index();
         // The voter knows of an entry that this leader has made, and forgotten.
-        if logged > end || prefix.index > end && !leadership.reservations.contains(prefix) {
+        if is_contradicted
+            || logged > self.offered_end()
+            || prefix.index > end && !leadership.reservations.contains(prefix)
+        {
             return self.halt(DiskError::Resumed, context);
         }
         if let Some(it) = self.follower_mut(sent.from).map(|it| &mut it.confirmations) {
@@ -199,8 +276,8 @@ impl Replica {
         self.log_confirmed(context);
     }
 
-    fn send_express(&self, to: ReplicaId, item: ShardItem, context: &mut Context) {
-        if let Some(outbox) = context.outbox(to.node(), Lane::Log) {
+    fn send_express(&self, to: NodeId, item: ShardItem, context: &mut Context) {
+        if let Some(outbox) = context.outbox(to, Lane::Log) {
             outbox.push_express(&Item::Replica(self.shard, item));
             outbox.want();
         }

@@ -4,10 +4,14 @@
 //! trip in which to sync. Replicas that lie beyond the majority answer too late to matter, however
 //! they hurry. Entries for both can then ride on the notice of an earlier commit, and on a sync
 //! that some other shard needs, and their acknowledgements on a frame that is going anyway.
+//!
+//! An entry that was [offered](super::collector) to the distant region has a *head start* there. The
+//! leader's own region then gets it last, and has no time to spare.
 
 use std::time::{Duration, Instant};
 
 use super::Replica;
+use super::replication::LAG_BEATS;
 use crate::context::Context;
 use crate::ids::NodeId;
 
@@ -16,7 +20,7 @@ const MOST: Duration = Duration::from_millis(20);
 /// More than the error in timing a round trip and a commit.
 const MARGIN: Duration = Duration::from_millis(3);
 
-/// Times one entry after another, from its arrival here to its commit.
+/// Times one entry after another, from its arrival here, or word of its head start, to its commit.
 #[derive(Default)]
 pub(super) struct DelayedAck {
     timing: Option<(u64, Instant)>,
@@ -24,11 +28,16 @@ pub(super) struct DelayedAck {
     last: u64,
     /// The latest first.
     commit_times: [Duration; 8],
+    /// Whether its leader gives another region a head start, so that entries come with their commits.
+    pub(super) is_bypassed: bool,
 }
 
 impl DelayedAck {
     pub(super) fn note(&mut self, last: u64, committed: u64, now: Instant) {
-        if let Some((_, since)) = self.timing.take_if(|(index, _)| *index <= committed) {
+        let timed = self.timing.take_if(|(index, _)| *index <= committed);
+        let came_committed =
+            (self.is_bypassed && self.last < last && last <= committed).then_some(now);
+        if let Some(since) = timed.map(|(_, since)| since).or(came_committed) {
             self.commit_times.rotate_right(1);
             self.commit_times[0] = now - since;
         }
@@ -65,13 +74,45 @@ impl Replica {
     pub(super) fn ack_deadline(&self, context: &Context) -> Instant {
         let may_delay_ack =
             self.leader.is_some_and(|leader| self.may_delay_ack_with(leader, context));
-        context.now + if may_delay_ack { self.delayed_ack.spare() } else { Duration::ZERO }
+        let is_idle = self.delayed_ack.is_bypassed && !self.has_head_start();
+        let spare = if is_idle { MOST } else { self.delayed_ack.spare() };
+        context.now + if may_delay_ack { spare } else { Duration::ZERO }
     }
 
-    /// When a leader should send a follower the entries that are new now. It spends half as much.
+    /// When a leader should send a follower the entries that are new now, or a forwarder pass them
+    /// on. It spends half as much.
     pub(super) fn append_due(&self, follower: NodeId, context: &Context) -> Instant {
-        let may_delay_ack = self.may_delay_ack_with(follower, context);
-        context.now + if may_delay_ack { self.delayed_ack.spare() / 2 } else { Duration::ZERO }
+        let may_delay = match self.leadership {
+            Some(_) => {
+                self.may_delay_ack_with(follower, context) || self.was_offered_next(follower)
+            }
+            None => self.may_delay_ack_with(follower, context) && !self.has_head_start(),
+        };
+        context.now + if may_delay { self.delayed_ack.spare() / 2 } else { Duration::ZERO }
+    }
+
+    pub(super) fn time_commits(&mut self, context: &Context) {
+        let last = self.logged().max(self.feed().map_or(0, |it| it.head_start));
+        self.delayed_ack.note(last, self.state.commit, context.now);
+    }
+
+    /// The entry at this index has been offered to one region, and no other.
+    pub(super) fn note_head_start(&mut self, index: u64, context: &Context) {
+        if let Some((feed, _)) = self.feed_mut() {
+            feed.head_start = feed.head_start.max(index);
+            self.time_commits(context);
+        }
+    }
+
+    /// Whether this leader has lately given a head start to another distant region than this node's.
+    pub(super) fn bypasses(&self, node: NodeId, context: &Context) -> bool {
+        self.leadership.as_ref().zip(self.feed()).is_some_and(|(it, feed)| {
+            feed.head_start > it.ends[LAG_BEATS - 1] && !it.quorum_regions.counts_on(node, context)
+        })
+    }
+
+    fn has_head_start(&self) -> bool {
+        self.feed().is_some_and(|it| it.head_start > self.node.committed())
     }
 
     /// What most recent commits took at least, if the shard is led from this region.
@@ -83,12 +124,14 @@ impl Replica {
     /// Of this node and `other`, one leads.
     fn may_delay_ack_with(&self, other: NodeId, context: &Context) -> bool {
         let distance = || context.peers.get(&other)?.distance();
-        is_near(other, context)
-            || distance().is_some_and(|it| self.delayed_ack.is_beyond_the_majority(it))
+        match is_near(other, context) {
+            true => !self.has_head_start(),
+            false => distance().is_some_and(|it| self.delayed_ack.is_beyond_the_majority(it)),
+        }
     }
 }
 
-fn is_near(node: NodeId, context: &Context) -> bool {
+pub(super) fn is_near(node: NodeId, context: &Context) -> bool {
     let region = |node| context.node_list.nodes.get(&node).map(|(node, _)| &node.region);
     region(node) == region(context.config.id)
 }

@@ -5,19 +5,20 @@
 //! (Leitão, Pereira and Rodrigues, 2007), that announcement is how a follower knows what to ask
 //! for. `feed` is the follower's side.
 //!
+//! An entry that waits for a quorum has already been [offered](super::offers) to some regions.
+//!
 //! A follower is referred to a payload at most once, so whatever Raft sends again goes whole.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use raft::eraftpb::Message;
+use raft::eraftpb::{EntryType, Message};
 
 use crate::context::Context;
 use crate::forwarders::forwarding_pays;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::lane::Lane;
-use crate::payload::{Payload, PayloadId, Reference, Sources};
+use crate::payload::{Payload, Reference, Sources};
 use crate::peer::Peer;
 use crate::wire::{Item, ShardItem};
 
@@ -34,50 +35,85 @@ pub(super) struct Dissemination(VecDeque<Sent>);
 struct Sent {
     index: u64,
     at: Instant,
-    sources: Sources,
-    /// Those who have yet to be referred to it.
-    recipients: Vec<NodeId>,
+    /// Its recipients are those who have yet to be referred to it.
+    path: Path,
+    is_offer: bool,
+}
+
+/// The way that a payload takes to one region.
+pub(super) struct Path {
+    pub(super) sources: Sources,
+    pub(super) recipients: Vec<NodeId>,
+}
+
+impl Path {
+    pub(super) fn new(sources: Sources, recipients: &Recipients) -> Self {
+        Self { sources, recipients: recipients.iter().map(|it| it.0).collect() }
+    }
+
+    /// A copy of a payload, for the forwarder to pass on.
+    pub(super) fn address(&self, payload: &Payload) -> Payload {
+        let mut payload = payload.alone();
+        payload
+            .forward_to
+            .extend(self.recipients.iter().filter(|it| **it != self.sources.forwarder));
+        payload
+    }
+}
+
+/// Some nodes of a region in order of id, each with its [lateness](Peer::lateness).
+pub(super) type Recipients = Vec<(NodeId, Option<Duration>)>;
+
+pub(super) fn recipients(
+    region: usize,
+    is_fed: impl Fn(NodeId) -> bool,
+    context: &Context,
+) -> Recipients {
+    Vec::from_iter(context.regions[region].nodes.iter().filter_map(|&node| {
+        let peer = context.peers.get(&node).filter(|it| is_fed(node) && has_room(it))?;
+        Some((node, peer.lateness(context.now, &context.config.timing)))
+    }))
 }
 
 impl Dissemination {
-    /// Sends a new entry's payload to each region in which enough followers `keep_up`.
+    /// Sends a new entry's payload to each region that has had none of the `offers`, and in which
+    /// enough followers are fed.
     pub(super) fn send(
         &mut self,
         shard: ShardId,
-        id: PayloadId,
-        data: &Bytes,
-        keeps_up: impl Fn(NodeId, &Context) -> bool,
+        payload: &Payload,
+        offers: Vec<Path>,
+        is_fed: impl Fn(NodeId, &Context) -> bool,
         context: &mut Context,
     ) {
-        let is_full = context.egress.is_full(context.now);
-        let pays = |nodes| forwarding_pays(nodes, data.len(), is_full);
-        let now = context.now;
+        let (index, bytes, now) = (payload.id.index, payload.data.len(), context.now);
+        let is_full = context.egress.is_full(now);
+        let pays = |nodes| forwarding_pays(nodes, bytes, is_full);
         self.expire(now);
         for at in 0..context.regions.len() {
-            let region = &context.regions[at];
-            if !pays(region.nodes.len()) {
+            let nodes = &context.regions[at].nodes;
+            let was_offered =
+                offers.iter().flat_map(|it| &it.recipients).any(|it| nodes.contains(it));
+            if was_offered || !payload.is_proposal() || !pays(nodes.len()) {
                 continue;
             }
-            let recipients = Vec::from_iter(region.nodes.iter().filter_map(|&node| {
-                let peer = context
-                    .peers
-                    .get(&node)
-                    .filter(|it| has_room(it) && keeps_up(node, context))?;
-                Some((node, peer.lateness(now, &context.config.timing)))
-            }));
-            if !pays(recipients.len()) {
-                continue;
+            let recipients = recipients(at, |node| is_fed(node, context), context);
+            if pays(recipients.len())
+                && let Some(sources) = context.regions[at].choose(&recipients, bytes, now)
+            {
+                let path = Path::new(sources, &recipients);
+                send_payload(shard, path.address(payload), [sources.forwarder], now, context);
+                self.0.push_back(Sent { index, at: now, path, is_offer: false });
             }
-            let Some(sources) = context.regions[at].choose(&recipients, data.len(), now) else {
-                continue;
-            };
-            let recipients = Vec::from_iter(recipients.into_iter().map(|(node, _)| node));
-            let mut forward_to = recipients.clone();
-            forward_to.retain(|node| *node != sources.forwarder);
-            let payload = Payload { id, forward_to, data: data.clone() };
-            send_payload(shard, payload, [sources.forwarder], now, context);
-            self.0.push_back(Sent { index: id.index, at: now, sources, recipients });
         }
+        self.0.extend(offers.into_iter().map(|path| Sent { index, at: now, path, is_offer: true }));
+    }
+
+    /// Whether an entry that a node has yet to be sent was offered for it.
+    pub(super) fn was_offered(&self, index: u64, node: NodeId) -> bool {
+        let later = self.0.range(self.0.partition_point(|sent| sent.index < index)..);
+        let mut sent = later.take_while(|sent| sent.index == index);
+        sent.any(|it| it.is_offer && it.path.recipients.contains(&node))
     }
 
     /// Takes out of an append of this term the payloads that are already on their way to its receiver.
@@ -86,13 +122,14 @@ impl Dissemination {
         let (to, first) = (ReplicaId(append.to).node(), append.index + 1);
         let mut references = Vec::new();
         let start = self.0.partition_point(|sent| sent.index < first);
-        for sent in self.0.range_mut(start..) {
-            let offset = (sent.index - first) as usize;
+        for Sent { index, path, .. } in self.0.range_mut(start..) {
+            let offset = (*index - first) as usize;
             let Some(entry) = append.entries.get_mut(offset) else { break };
-            if let Some(at) = sent.recipients.iter().position(|node| *node == to) {
-                sent.recipients.swap_remove(at);
+            let Some(at) = path.recipients.iter().position(|node| *node == to) else { continue };
+            path.recipients.swap_remove(at);
+            if entry.entry_type == EntryType::EntryNormal {
                 let len = std::mem::take(&mut entry.data).len() as u32;
-                references.push(Reference { offset, len, sources: sent.sources });
+                references.push(Reference { offset, len, sources: path.sources });
             }
         }
         match references.is_empty() {

@@ -326,8 +326,14 @@ impl Replica {
         // The last prompt replicas' reports may still be on their way.
         let needs_slow_disks = !self.membership.has_quorum(is_prompt)
             && self.election.leaderless_for(context) >= context.config.timing.election_timeout / 2;
+        // One that has gone deaf still reports. Its log may be the shortest, and it will never vote.
+        let is_deaf = |node| {
+            !context.is_live(node)
+                && self.election.report(node, context).is_some_and(|it| !it.eager)
+        };
         self.membership.has_quorum(|id| {
             self.end_of(id, context).is_some_and(|other| other <= end)
+                && !is_deaf(id.node())
                 && (needs_slow_disks || !context.has_slow_disk(id.node()))
         })
     }

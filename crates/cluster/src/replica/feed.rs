@@ -7,10 +7,11 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Message, MessageType};
 
 use super::adapter::RaftNode;
 use super::catch_up::{CatchUp, Need};
+use super::collector::Collector;
 use super::dissemination::send_payload;
 use super::overdue::Overdue;
 use super::reassembly::Reassembly;
@@ -39,13 +40,17 @@ pub(super) struct Feed {
     pub(super) overdue: Overdue,
     pub(super) catch_up: CatchUp,
     pub(super) download: Download,
+    pub(super) collector: Collector,
+    /// The last index that is known to have been offered to one region alone.
+    pub(super) head_start: u64,
 }
 
 impl Feed {
     pub(super) fn new(shard: ShardId, leader: Leader, previous: Option<&Self>) -> Self {
-        let (reassembly, download) = Default::default();
+        let (reassembly, download, collector, head_start) = Default::default();
         let catch_up = previous.map(|it| it.catch_up.for_next_leader()).unwrap_or_default();
-        Self { shard, leader, reassembly, overdue: Overdue::new(leader), catch_up, download }
+        let overdue = Overdue::new(leader);
+        Self { shard, leader, reassembly, overdue, catch_up, download, collector, head_start }
     }
 
     /// Whether an append must wait for entries that the leader has already announced.
@@ -80,12 +85,18 @@ impl Feed {
         }
     }
 
-    /// A payload is a whole entry, as those that travel apart are all proposals of the leader's term.
-    pub(super) fn push_payload(&mut self, from: NodeId, payload: Payload, context: &mut Context) {
-        let Payload { id: id @ PayloadId { leader, index }, data, .. } = payload;
-        let askers = self.overdue.note_arrival(from, index, context.now);
-        send_payload(self.shard, Payload::new(id, data.clone()), askers, context.now, context);
-        self.reassembly.insert(Entry { term: leader.term, index, data, ..Entry::default() });
+    /// Keeps a payload, and passes it on by `due`.
+    pub(super) fn pass_on(
+        &mut self,
+        from: NodeId,
+        payload: Payload,
+        due: Instant,
+        context: &mut Context,
+    ) {
+        let askers = self.overdue.note_arrival(from, payload.id.index, context.now);
+        send_payload(self.shard, payload.alone(), askers, context.now, context);
+        self.reassembly.insert(payload.to_entry());
+        send_payload(self.shard, payload.alone(), payload.forward_to, due, context);
     }
 
     /// Answers a request for a payload now, or else when the payload comes.
@@ -99,7 +110,7 @@ impl Feed {
         let id = PayloadId { leader: self.leader, index };
         let logged = raft.log().cached(index).filter(|it| it.term == self.leader.term);
         if let Some(entry) = logged.or(self.reassembly.get(index)) {
-            let payload = Payload::new(id, entry.data.clone());
+            let payload = Payload::new(id, entry);
             send_payload(self.shard, payload, [to], context.now, context);
         } else {
             self.overdue.note_asker(to, index, context.now);

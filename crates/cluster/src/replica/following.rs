@@ -73,11 +73,10 @@ impl Replica {
         payload: Payload,
         context: &mut Context,
     ) {
-        let Payload { id, forward_to, data } = payload;
-        let due = self.append_due(id.leader.id.node(), context);
-        send_payload(self.shard, Payload::new(id, data.clone()), forward_to, due, context);
-        if let Some((feed, _)) = self.feed_from(id.leader) {
-            feed.push_payload(from, Payload::new(id, data), context);
+        let due = self.append_due(payload.id.leader.id.node(), context);
+        match self.feed_from(payload.id.leader) {
+            Some((feed, _)) => feed.pass_on(from, payload, due, context),
+            None => send_payload(self.shard, payload.alone(), payload.forward_to, due, context),
         }
     }
 

@@ -12,6 +12,8 @@ use raft::eraftpb::Entry;
 use super::Replica;
 use super::confirmation::{Round, Rounds};
 use super::dissemination::Dissemination;
+use super::offers::Unanswered;
+use super::quorum_regions::QuorumRegions;
 use super::replication::{Follower, LAG_BEATS};
 use super::reservations::Reservations;
 use crate::context::Context;
@@ -43,11 +45,13 @@ pub(super) struct Leadership {
     pub(super) elected: Duration,
     pub(super) rounds: Rounds,
     pub(super) reservations: Reservations,
+    pub(super) quorum_regions: QuorumRegions,
     /// The nodes that have connected anew, and get no entries until these rounds are confirmed.
     pub(super) new_links: BTreeMap<NodeId, Round>,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
     pub(super) dissemination: Dissemination,
+    pub(super) unanswered: Unanswered,
     /// Where the log ended at the last heartbeats, the latest first.
     pub(super) ends: [u64; LAG_BEATS],
 }
@@ -61,6 +65,8 @@ pub(super) enum Phase {
     },
     /// Closed while it commits its backlog, and then changes the voters.
     Reconfiguring,
+    /// Logging its reservations, to hand over to this heir, and giving up on that at this time.
+    Draining(ReplicaId, Duration),
     /// Handing over, and giving up on that at this time.
     Transferring(Duration),
 }
@@ -68,6 +74,12 @@ pub(super) enum Phase {
 impl Leadership {
     pub(super) fn term(&self) -> u64 {
         self.term
+    }
+
+    /// Whether a node will soon be sent an entry that is proposed now.
+    pub(super) fn feeds(&self, node: NodeId, context: &Context) -> bool {
+        self.followers.get(&node).is_some_and(|it| it.awaits_new_entries(context))
+            && !self.new_links.contains_key(&node)
     }
 
     pub(super) fn note_applied(&mut self, bytes: usize) {
@@ -111,10 +123,6 @@ impl Replica {
         self.leadership.as_ref().map(|leadership| leadership.phase)
     }
 
-    pub(super) fn is_handing_over(&self) -> bool {
-        matches!(self.phase(), Some(Phase::Transferring(_)))
-    }
-
     /// Tells the application if this opens or closes the leader.
     pub(super) fn set_phase(&mut self, phase: Phase, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
@@ -147,13 +155,16 @@ impl Replica {
             elected,
             rounds,
             reservations,
+            quorum_regions: QuorumRegions::default(),
             new_links,
             followers,
             dissemination,
+            unanswered: Unanswered::default(),
             ends,
         });
         self.enlist_voters(context);
         self.skip_probes(context);
+        self.review_quorum_regions(context);
     }
 
     /// Raft sends a follower nothing more until it has synced the term's first entry, which with a
@@ -195,6 +206,7 @@ impl Replica {
             return self.step_down(context);
         }
         self.node.ping();
+        self.review_quorum_regions(context);
         self.repeat_round(context);
         self.dirty = true;
         self.review_followers(context);

@@ -13,6 +13,7 @@
 //! - `dissemination`: how large entries reach a region through one of its nodes;
 //! - `following`, `feed`: taking in a leader's log from any node, and fetching what does not come;
 //! - `reservations`, `confirmation`: how a quorum confirms a leader and its entries, before they are logged;
+//! - `quorum_regions`, `offers`, `collector`: how distant regions learn of that without a second round trip;
 //! - `equivocation`: what else keeps a leader that is put back with its memory from forking its term;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is;
@@ -21,6 +22,7 @@
 mod adapter;
 mod catch_up;
 mod cold_start;
+mod collector;
 mod confirmation;
 mod delayed_ack;
 mod detour;
@@ -32,7 +34,9 @@ mod feed;
 mod following;
 mod health;
 mod leader;
+mod offers;
 mod overdue;
+mod quorum_regions;
 mod read_ahead;
 mod ready;
 mod reassembly;
@@ -208,6 +212,9 @@ impl Replica {
             }
             ShardItem::Confirm(envelope, it) => self.answer_round(envelope, &it, context),
             ShardItem::Confirmed(envelope, it) => self.note_confirmation(envelope, it, context),
+            ShardItem::Offer(offer) => self.receive_offer(*offer, context),
+            ShardItem::Witness(id, by) => self.receive_witness(id, by, context),
+            ShardItem::Cleared(id) => self.receive_clearance(id, context),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
         }
         self.step_feed(context);
@@ -215,6 +222,7 @@ impl Replica {
 
     /// Does whatever goes by the clock.
     pub(crate) fn beat(&mut self, context: &mut Context) {
+        self.feed.iter_mut().for_each(|feed| feed.collector.expire(context.now));
         if let Some((feed, raft)) = self.feed_mut() {
             feed.beat(raft, context);
         }
@@ -238,7 +246,7 @@ impl Replica {
         }
     }
 
-    fn step(&mut self, message: Message, context: &mut Context) {
+    fn step(&mut self, mut message: Message, context: &mut Context) {
         // This is what keeps a restarted node from voting or answering for its former self.
         if message.to != self.id().0 {
             return;
@@ -252,12 +260,15 @@ impl Replica {
         let forgot = kind == MessageType::MsgHeartbeat
             && message.term >= self.node.term()
             && message.commit > self.node.last_index();
-        let is_outrun = kind == MessageType::MsgAppendResponse
+        let is_ahead = kind == MessageType::MsgAppendResponse
             && (message.term, message.reject) == (self.node.term(), false)
             && self.leadership.is_some()
             && message.index > self.node.last_index();
-        if is_outrun {
-            return self.halt(DiskError::Resumed, context);
+        if is_ahead {
+            if message.index > self.offered_end() || message.commit > self.node.last_index() {
+                return self.halt(DiskError::Resumed, context);
+            }
+            self.keep_early_ack(&mut message);
         }
         if forgot && self.kept == Some(self.id()) {
             let error = format!("shard {} lacks entries that it acknowledged", self.shard);
@@ -284,6 +295,7 @@ impl Replica {
                     self.feed
                         .iter_mut()
                         .for_each(|it| it.reassembly.note_commit(heartbeat.leader_commit));
+                    self.delayed_ack.is_bypassed = heartbeat.bypassed;
                     if heartbeat.caught_up {
                         self.become_whole();
                     }
@@ -305,6 +317,7 @@ impl Replica {
         if let Some(id) = self.node.leader().filter(|_| self.feed().is_none()) {
             let leader = Leader { id, term: self.node.term() };
             self.feed = Some(Feed::new(self.shard, leader, self.feed.as_ref()));
+            self.delayed_ack.is_bypassed = false;
         }
         let node = self.node.leader().map(ReplicaId::node);
         if node != self.leader {

@@ -133,7 +133,7 @@ impl Replica {
         }
         self.state.term = self.node.term();
         self.state.commit = self.node.committed();
-        self.delayed_ack.note(self.logged(), self.state.commit, context.now);
+        self.time_commits(context);
 
         let number = ready.number();
         self.node.finish_ready(ready);
@@ -276,12 +276,14 @@ impl Replica {
         let (kind, accepted) = (message.msg_type, !message.reject);
         let (now, due) = (context.now, self.ack_deadline(context));
         let complete = context.is_complete() && self.writes.durable.whole;
-        let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
+        let to = ReplicaId(message.to).node();
+        let bypassed = kind == MessageType::MsgHeartbeat && self.bypasses(to, context);
+        let Some(outbox) = context.outbox(to, Lane::Log) else { return };
         if kind == MessageType::MsgHeartbeat {
             let leader_commit =
                 if self.node.has_committed_in_term() { self.node.committed() } else { 0 };
             let caught_up = self.follower(ReplicaId(message.to)).is_some_and(|it| it.caught_up);
-            HeartbeatFields { leader_commit, caught_up }.write(&mut message);
+            HeartbeatFields { leader_commit, caught_up, bypassed }.write(&mut message);
         } else if kind == MessageType::MsgHeartbeatResponse {
             let feed = self.feed().filter(|it| it.leader.term == message.term);
             let lagging = feed.is_some_and(|it| it.lags_by(LAG_BEATS, &self.node));

@@ -164,7 +164,9 @@ impl Replica {
 
     /// Hands leadership to a better node, if there is one.
     pub(super) fn pass_on(&mut self, context: &mut Context) {
-        if matches!(self.phase(), Some(Phase::Transferring(until)) if until <= context.awake) {
+        if let Some(Phase::Draining(_, until) | Phase::Transferring(until)) = self.phase()
+            && until <= context.awake
+        {
             self.node.abort_leader_transfer();
             self.set_phase(Phase::Opening(self.reserved_end()), context);
             self.election.back_off(context);
@@ -174,6 +176,17 @@ impl Replica {
             && !self.node.has_pending_membership();
         if let Some(heir) = self.heir(context).filter(|_| self.is_steady() || is_held_up) {
             tracing::info!(shard = self.shard.0, to = heir.node().0, "handing over");
+            let until = context.awake + context.config.timing.election_timeout;
+            self.set_phase(Phase::Draining(heir, until), context);
+            self.transfer_if_drained(context);
+        }
+    }
+
+    /// An heir would lose its election to the regions that have logged what was offered to them.
+    pub(super) fn transfer_if_drained(&mut self, context: &mut Context) {
+        if let Some(Phase::Draining(heir, _)) = self.phase()
+            && self.reserved_end() == self.node.last_index()
+        {
             let until = context.awake + context.config.timing.election_timeout;
             self.set_phase(Phase::Transferring(until), context);
             self.node.transfer_leader(heir);

@@ -38,6 +38,8 @@ pub(super) struct Follower {
     is_lagging: bool,
     is_far_behind: bool,
     pub(super) confirmations: Confirmations,
+    /// The last index that it has acknowledged before its leader had logged it.
+    pub(super) early_ack: u64,
     /// Where the log ended when the follower last caught up, and when that was.
     goal: (u64, Duration),
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
@@ -61,6 +63,7 @@ impl Follower {
             is_lagging: false,
             is_far_behind: false,
             confirmations: Confirmations::default(),
+            early_ack: 0,
             goal,
             keeping_up: false,
             caught_up: false,
@@ -221,6 +224,14 @@ impl Replica {
             let append = self.node.skip_to_end(follower.id);
             context.send(node, self.shard, ShardItem::AbridgedAppend(append, Vec::new()));
         }
+    }
+
+    /// Whether a follower is getting the next entry that it lacks from a collector.
+    pub(super) fn was_offered_next(&self, node: NodeId) -> bool {
+        self.leadership.as_ref().is_some_and(|it| {
+            let progress = it.followers.get(&node).and_then(|it| self.node.progress(it.id));
+            progress.is_some_and(|next| it.dissemination.was_offered(next.next_idx, node))
+        })
     }
 
     pub(super) fn want_frames(&self, context: &mut Context) {

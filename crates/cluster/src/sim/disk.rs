@@ -49,6 +49,8 @@ pub struct Disk {
     unanswered: Option<RestartMarker>,
     /// What has been done to this disk.
     pub tally: Tally,
+    /// Unless this is None, each entry that is written is added to it.
+    pub written: Option<Vec<(ShardId, Entry)>>,
     platter: Arc<Platter>,
     /// With `skips_sync`, what a power cut would leave, and when that was synced.
     synced: Option<(Instant, Backup)>,
@@ -113,6 +115,7 @@ impl Default for Disk {
             memory,
             unanswered,
             tally,
+            written: None,
             platter,
             synced,
         }
@@ -216,6 +219,8 @@ impl Disk {
                 *stamps = stamps.then(NEXT_STAMP.fetch_add(1, Ordering::Relaxed));
                 self.unanswered = Some(RestartMarker { stamp: stamps.last, votes: write.votes });
                 for (id, part) in write.parts {
+                    let entries = part.entries.iter().map(|entry| (id, entry.clone()));
+                    self.written.iter_mut().for_each(|it| it.extend(entries.clone()));
                     let shard = shards.entry(id).or_default();
                     shard.write(part, &mut self.tally);
                     let saved = |meta: &SnapshotMeta| snapshots.contains_key(&(id, meta.index));

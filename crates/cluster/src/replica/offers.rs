@@ -1,0 +1,139 @@
+//! A leader's side of [collecting](super::collector).
+//!
+//! It offers each entry that waits, whatever its size, to one node of each distant
+//! [region](super::quorum_regions) that it counts on. That node is asked to confirm the entry too, so
+//! its silence shows that it has stalled. The region's standby is then sent the entry, once that is logged.
+
+use std::time::{Duration, Instant};
+
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use super::dissemination::{Path, recipients, send_payload};
+use super::leader::Leadership;
+use crate::context::Context;
+use crate::forwarders::{Region, forwarding_pays};
+use crate::ids::{NodeId, ShardId};
+use crate::lane::Lane;
+use crate::offer::{Offer, OfferId};
+use crate::payload::{Leader, Payload, PayloadId, Sources};
+use crate::promise::Prefix;
+use crate::wire::{Item, ShardItem};
+
+/// A collector has stalled if it answers this much later than is [allowed](patience), and than a quorum.
+const STALL_MARGIN: Duration = Duration::from_millis(3);
+
+/// An offer of one entry to one region.
+pub(super) struct Offered {
+    pub(super) path: Path,
+    /// When its collector should have answered.
+    answer_due: Instant,
+}
+
+/// The entries that were logged before their collectors had answered.
+#[derive(Default)]
+pub(super) struct Unanswered(Vec<(Instant, Sources, Payload)>);
+
+impl Offered {
+    /// The nodes that voters are to witness to.
+    pub(super) fn collectors(&self) -> &[NodeId] {
+        &self.path.recipients
+    }
+}
+
+impl Leadership {
+    fn has_confirmed(&self, node: NodeId, index: u64) -> bool {
+        self.followers.get(&node).is_some_and(|it| it.confirmations.index >= index)
+    }
+
+    /// Tells an entry's collectors that it has been logged, ahead of any append that refers to it.
+    pub(super) fn clear(
+        &mut self,
+        shard: ShardId,
+        (prefix, payload): (Prefix, &Payload),
+        offers: &[Offered],
+        context: &mut Context,
+    ) {
+        let item =
+            Item::Replica(shard, ShardItem::Cleared(OfferId { leader: payload.id.leader, prefix }));
+        let by = context.now + context.config.timing.heartbeat;
+        for offer @ Offered { path, answer_due } in offers {
+            for node in offer.collectors() {
+                context.outbox(*node, Lane::Log).into_iter().for_each(|it| it.push_by(&item, by));
+            }
+            // A second copy would only add to this node's own queue.
+            if !self.has_confirmed(path.sources.forwarder, prefix.index)
+                && !context.egress.is_paced(context.now)
+            {
+                let mut payload = path.address(payload);
+                payload.forward_to.retain(|it| *it != path.sources.standby);
+                let due = context.now.max(*answer_due) + STALL_MARGIN;
+                self.unanswered.0.push((due, path.sources, payload));
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Offers the entry that ends this prefix.
+    pub(super) fn offer(
+        &self,
+        entry: &Entry,
+        prefix: Prefix,
+        context: &mut Context,
+    ) -> Vec<Offered> {
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        let leader = Leader { id: self.id(), term: leadership.term() };
+        let payload = Payload::new(PayloadId { leader, index: prefix.index }, entry);
+        let (checksum, voters) = (prefix.checksum, self.membership.voters_checksum());
+        let (bytes, now, regions) = (entry.data.len(), context.now, context.regions.len());
+        let offer_to = |region| {
+            let is_fed =
+                |node| leadership.quorum_regions.contains(node) && leadership.feeds(node, context);
+            let recipients = recipients(region, is_fed, context);
+            let is_large = forwarding_pays(recipients.len(), bytes, context.egress.is_full(now));
+            let sources = match is_large {
+                true => context.regions[region].choose(&recipients, bytes, now)?,
+                false => Region::choose_steadily(&recipients, leader.id.node())?,
+            };
+            let path = Path::new(sources, &recipients);
+            if !is_large {
+                for node in &path.recipients {
+                    let offer = Offer { payload: payload.alone(), checksum, voters };
+                    context.send(*node, self.shard, ShardItem::Offer(Box::new(offer)));
+                }
+            } else {
+                let offer = Offer { payload: path.address(&payload), checksum, voters };
+                context.send(sources.forwarder, self.shard, ShardItem::Offer(Box::new(offer)));
+            }
+            Some(Offered { path, answer_due: now + patience(sources.forwarder, context) })
+        };
+        (0..regions).filter_map(offer_to).collect()
+    }
+
+    /// When next to call [`bypass_stalled_collectors`](Self::bypass_stalled_collectors).
+    pub(crate) fn collector_due(&self) -> Option<Instant> {
+        self.leadership.as_ref()?.unanswered.0.iter().map(|it| it.0).min()
+    }
+
+    pub(crate) fn bypass_stalled_collectors(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let mut unanswered = std::mem::take(&mut leadership.unanswered.0);
+        unanswered
+            .retain(|(_, it, payload)| !leadership.has_confirmed(it.forwarder, payload.id.index));
+        let now = context.now;
+        for (_, sources, mut payload) in unanswered.extract_if(.., |it| it.0 <= now) {
+            payload.forward_to.retain(|node| leadership.feeds(*node, context));
+            let standby = Some(sources.standby).filter(|node| leadership.feeds(*node, context));
+            send_payload(self.shard, payload, standby, now, context);
+        }
+        leadership.unanswered.0 = unanswered;
+    }
+}
+
+/// The round trip to a node, with several times the queueing that it has lately had.
+fn patience(node: NodeId, context: &Context) -> Duration {
+    let Some(peer) = context.peers.get(&node) else { return Duration::ZERO };
+    let lateness = peer.lateness(context.now, &context.config.timing).unwrap_or_default();
+    lateness + 3 * lateness.saturating_sub(peer.distance().unwrap_or_default())
+}
