@@ -20,7 +20,6 @@ use crate::membership::Membership;
 use crate::offer::{Offer, OfferId};
 use crate::payload::Payload;
 use crate::promise::Prefix;
-use crate::wire::ShardItem;
 
 /// Beyond either limit the last offers are dropped, and the region asks the leader for them.
 const MAX_BYTES: usize = 32 << 20;
@@ -96,13 +95,8 @@ impl Collector {
 }
 
 impl Replica {
-    pub(super) fn receive_offer(&mut self, mut offer: Offer, context: &mut Context) {
+    pub(super) fn receive_offer(&mut self, offer: Offer, context: &mut Context) {
         let id = offer.id();
-        let to = std::mem::take(&mut offer.payload.forward_to);
-        for node in to {
-            let copy = Offer { payload: offer.payload.alone(), ..offer };
-            context.send(node, self.shard, ShardItem::Offer(Box::new(copy)));
-        }
         let known = self.log().memberships_from(self.applied);
         let voters = known.into_iter().find(|it| it.voters_checksum() == offer.voters).cloned();
         self.collect(id, context, |it, now| it.hold(offer, voters, now));

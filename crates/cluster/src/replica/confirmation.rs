@@ -237,7 +237,9 @@ impl Replica {
     fn witness(&mut self, leader: Leader, question: &Question, context: &mut Context) {
         for offers in question.collectors.chunk_by(|a, b| a.0 == b.0) {
             let id = OfferId { leader, prefix: question.prefix(offers[0].0) };
-            self.note_head_start(id.prefix.index, context);
+            if offers.len() == 1 {
+                self.note_head_start(id.prefix.index, context);
+            }
             for &(_, collector) in offers {
                 match collector == context.config.id {
                     true => self.receive_witness(id, self.id(), context),

@@ -35,9 +35,8 @@ pub(super) struct Offered {
 pub(super) struct Unanswered(Vec<(Instant, Sources, Payload)>);
 
 impl Offered {
-    /// The nodes that voters are to witness to.
-    pub(super) fn collectors(&self) -> &[NodeId] {
-        &self.path.recipients
+    pub(super) fn collector(&self) -> NodeId {
+        self.path.sources.forwarder
     }
 }
 
@@ -58,11 +57,11 @@ impl Leadership {
             Item::Replica(shard, ShardItem::Cleared(OfferId { leader: payload.id.leader, prefix }));
         let by = context.now + context.config.timing.heartbeat;
         for offer @ Offered { path, answer_due } in offers {
-            for node in offer.collectors() {
-                context.outbox(*node, Lane::Log).into_iter().for_each(|it| it.push_by(&item, by));
+            if let Some(outbox) = context.outbox(offer.collector(), Lane::Log) {
+                outbox.push_by(&item, by);
             }
             // A second copy would only add to this node's own queue.
-            if !self.has_confirmed(path.sources.forwarder, prefix.index)
+            if !self.has_confirmed(offer.collector(), prefix.index)
                 && !context.egress.is_paced(context.now)
             {
                 let mut payload = path.address(payload);
@@ -97,15 +96,8 @@ impl Replica {
                 false => Region::choose_steadily(&recipients, leader.id.node())?,
             };
             let path = Path::new(sources, &recipients);
-            if !is_large {
-                for node in &path.recipients {
-                    let offer = Offer { payload: payload.alone(), checksum, voters };
-                    context.send(*node, self.shard, ShardItem::Offer(Box::new(offer)));
-                }
-            } else {
-                let offer = Offer { payload: path.address(&payload), checksum, voters };
-                context.send(sources.forwarder, self.shard, ShardItem::Offer(Box::new(offer)));
-            }
+            let offer = Offer { payload: path.address(&payload), checksum, voters };
+            context.send(sources.forwarder, self.shard, ShardItem::Offer(Box::new(offer)));
             Some(Offered { path, answer_due: now + patience(sources.forwarder, context) })
         };
         (0..regions).filter_map(offer_to).collect()

@@ -63,8 +63,7 @@ impl Reservations {
         let checksums = shown.clone().map(|it| it.prefix.checksum).collect();
         let mut collectors = Vec::new();
         for (at, new) in shown.enumerate().filter(|(_, it)| it.prefix.index > witnessed) {
-            collectors
-                .extend(new.offers.iter().flat_map(Offered::collectors).map(|node| (at, *node)));
+            collectors.extend(new.offers.iter().map(|it| (at, it.collector())));
         }
         let before = self.checksum(skipped as usize);
         Question { round, logged, skipped, checksums, before, collectors }
@@ -111,7 +110,7 @@ impl Replica {
         }
         let (needs_quorum, came) = (must_confirm || !offers.is_empty(), context.now);
         let leadership = self.leadership.as_mut().expect("it leads");
-        leadership.rounds.collectors.extend(offers.iter().map(|it| it.path.sources.forwarder));
+        leadership.rounds.collectors.extend(offers.iter().map(Offered::collector));
         leadership.reservations.waiting.push_back(Reservation {
             entry,
             prefix,
