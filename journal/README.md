@@ -190,6 +190,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
 - [On an even list, a quorum confirms every entry before it is logged](decisions/a-quorum-confirms-every-entry.md)
+- [A collector saves the second round trip](decisions/a-collector-saves-the-second-round-trip.md)
 - [A node that the others need leaves its votes with one of them as it stops](decisions/a-clean-stop-leaves-its-votes.md)
 - [A queued text is corrected where it stands](decisions/corrections-stay-in-the-queue.md)
 - [Neither transport is ever left out of the race](decisions/neither-transport-is-left-out.md)

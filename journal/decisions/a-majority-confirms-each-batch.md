@@ -12,6 +12,7 @@
 That round now [covers the batch's content too, and on an even list every entry](a-quorum-confirms-every-entry.md).
 
 **Cost.** Every message takes one more round trip to a majority, which is 70 ms or more for Harborline. Each batch adds a small frame each way between its leader and half of the nodes.
+[Collectors](a-collector-saves-the-second-round-trip.md) have since taken that round trip back.
 
 **On a full link** the questions queue behind earlier batches, so the answers come in bursts. Batches that left in those bursts let the link idle in between.
 These are the mean and the least goodput of `hawser-sim overload links 3 --seconds 5`, with seeds 1 and 2 unless one figure is given. The goal for the least is 85%.

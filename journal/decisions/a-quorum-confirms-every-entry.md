@@ -33,3 +33,4 @@ A join logs three entries in series: the Claim, the marks of its attested Lookup
 
 **Cost.** An even list pays those round trips, and one more for each step of a change of voters. A question about entries grows by about 13 bytes, and its answer by 10. The peers' protocol is version 18.
 An entry that needs no quorum no longer passes batches that wait for one, so an attested Lookup's marks may wait on a busy odd list too.
+[Collectors](a-collector-saves-the-second-round-trip.md) have since taken these round trips back.

@@ -5,7 +5,10 @@ use crate::tree::{assert_none, files, read};
 #[test]
 fn what_a_mutant_takes_out_is_in_its_file_once() {
     let mut faults = Vec::new();
-    for patch in files("testing/sim/mutants", "patch") {
+    for patch in ["testing/sim/mutants", "crates/cluster/mutants"]
+        .into_iter()
+        .flat_map(|it| files(it, "patch"))
+    {
         for part in read(&patch).split("\n--- a/").skip(1) {
             let path = part.lines().next().unwrap();
             for hunk in part.split("\n@@").skip(1) {

@@ -1,0 +1,34 @@
+# A collector saves the second round trip
+
+**The problem.** A batch waits until [a quorum has confirmed its leader](a-majority-confirms-each-batch.md), and was only then sent. That took harbor-day's excess p99 from 18 to 103 ms, and [on an even list](a-quorum-confirms-every-entry.md) every entry paid it.
+We had written that the round trip could not be saved without trusting a clock. That was wrong: it assumed that only the leader may judge the quorum.
+
+**The design.** The entry crosses the wide area beside the question. The voters of both regions witness to one node there, which passes the entry on once it has a quorum. [The guide](../../docs/consensus.md#in-one-round-trip) has the rules and the argument.
+
+**Who is told.** Both designs were built. These are from `cargo run --release -p hawser-cluster --example round_trips`: three leaders, an entry from each every 10 ms, and round trips of 70, 80 and 150 ms.
+The excess is from proposing to applying, over every node. The costs are the whole cluster's, for each pulse. Each figure is the worst of seeds 1 to 3.
+
+TABLE
+
+*Jitter* adds up to 8 ms to every frame. *Thin* gives each node an interface that its traffic about half fills. Telling every writer saves one local hop, and its frames grow with the square of a region.
+So the collector was kept. The other is the commit "Let distant voters log an entry as soon as they know of its quorum".
+
+The collector costs about 30% more frames and 70% more syncs than two round trips did. Both the leader's region and the nearest one now sync the moment that an entry comes, where one of them used to wait for company.
+
+| Question | What was tried | Choice |
+|---|---|---|
+| Which regions get an offer? | Those of the nearest quorum, by each voter's recent peak round trip. By arithmetic, one late voter then brings in the third region, and a commit takes the triangle's 150 ms. Not built. | One region if it will do, by least round trips and slow syncs, with a margin against changing. |
+| How does an offer name the voters? | Every id. That was 280 bytes on forty nodes, and took a test's crossings from under 3.5 to 3.53. | A checksum, which the collector looks up in its own log. |
+| What if the collector has stalled? | Leave it to the followers, which ask the standby and then the leader. With one of forty nodes paused, p99 was 21 ms over the logging, against a limit of 10. | The collector is always asked to confirm. If it is late, the leader sends the logged entry to the standby. |
+| How late is that? | 3 ms beyond its peak round trip. While a region caught up, the needless copies took its crossings to 1.71, against a limit of 1.6. | Three times its recent queueing more, and never while the leader's own link is crowded. |
+| How many voters are asked? | A bare quorum, or a spare for every 16 or 8. On forty nodes under jitter, p99 was 35.1, 34.3 and 33.8 ms, and quiet frames 622, 646 and 662. | One for every 16. A voter that pauses then holds up nothing. |
+| Does the leader's append clear an offer? | A sketch did so. But the append may be a resumed leader's original's. | Its word does, which names the checksum. |
+| When do far regions sync? | Judge by their own commit times, as before. Entries now come with their commits, so there was nothing to time. | The leader's heartbeat says that it does without them. |
+
+**Two things that it broke.** A leader used to halt if a voter's log was longer than its own, which stopped some resumed leaders on odd lists. That is now usual, so the voter checks those entries against the question's checksums instead.
+And a node of a deaf leader's region hoped to win on the short logs of the deaf, who never vote. It kept its turn from the nodes that could win: with slow disks, 4 of 8 failovers took over 10 s, against 7. Deaf nodes' reports now count for nothing.
+
+**What is left.** If a quorum needs two distant regions, a commit takes half the sum of the three round trips. No writer can know of the quorum sooner, so that stays above the floor of one round trip to the farther.
+A region that is newly counted on lacks the entries in flight, so those take two round trips.
+
+**Tests.** `scenarios/round_trips.rs` holds every home to 10 ms of excess, in eight layouts. `scenarios/collectors.rs` checks each write under cut-off, paused and resumed leaders and collectors. `scripts/cluster-mutants` plants eleven mistakes, and each fails one of those.
