@@ -1,13 +1,15 @@
-# A decline misses a device that is being seated
+# A decline missed a device that was being seated
 
 Bug: BK5
 
 Found by: [the independent test of blocks](../runs/trying-to-break-blocks.md), twice.
 
-Open: If a device that you have just enrolled is seated while you decline a request, it keeps that request until you decline it there; nothing is lost.
+**Symptom.** A device that was seated while its owner declined a request kept that request.
 
-**Cause.** The decline's Removal names the devices that were seated at the last epoch that the decliner knew.
+**Cause.** The decline's Removal named her devices, and so only the seats that they had in the last epoch that the decliner knew.
 
-**Not tried.** Naming her account could also end a contact's later addition, which is a loss.
+**Fix.** It names her account, which a Removal may now do if it takes its asker out too. The relay adds her other devices as Siblings, as it does when somebody else removes her.
 
-**Test.** [`bk5_a_decline_misses_a_device_that_is_due.py`](../../audit/bugs/carrying/bk5_a_decline_misses_a_device_that_is_due.py), which is a race.
+**A wrong guess.** We had feared that this could end a contact's later addition. It cannot: a Removal is void unless its asker's seat dates from its epoch, so the place is the one that she declined.
+
+**Tests.** `a_decline_covers_a_device_that_was_seated_after_the_last_epoch_that_it_knew` fails without the fix. `a_queued_decline_does_not_end_a_later_addition` still holds.

@@ -12,7 +12,7 @@ Somebody who wrote none of [them](../decisions/blocks-refuse-at-the-relay.md) re
 | Upgrades from `414cbc76` and `f1688e7b`, and two scenes in a browser | Held |
 | `decline --from`, after another person has added her again | **[BK3](../bugs/bk2-a-request-named-the-wrong-person.md), a loss.** Fixed |
 | An addition that another member carries | BK2. Fixed |
-| A device that is seated during a decline | [BK5](../bugs/bk5-a-decline-misses-a-device-that-is-due.md). Open |
+| A device that is seated during a decline | [BK5](../bugs/bk5-a-decline-misses-a-device-that-is-due.md). Fixed later |
 
 ## Leads
 

@@ -131,6 +131,11 @@ impl Certificate {
 }
 
 impl Removal {
+    /// Whether it takes its own asker out. Only then may it name the asker's account.
+    pub fn is_leave(&self) -> bool {
+        self.targets.contains(&self.asker)
+    }
+
     /// The certificate of its asker, if that is a member and has signed it, in this epoch or before.
     pub(crate) fn signer_in(&self, group: &PublicGroup) -> Option<Certificate> {
         let asker = Certificate::of(group.member_by_id(self.asker.into())?);

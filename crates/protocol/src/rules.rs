@@ -450,7 +450,7 @@ fn check_warrants(
     Ok(grounds)
 }
 
-/// Those of a Removal's Siblings whose places it names, other than its asker's.
+/// Those of a Removal's Siblings whose places it names. Its asker's own counts only if the asker leaves.
 fn siblings<'a>(
     removal: &'a Removal,
     asker: &'a Certificate,
@@ -467,7 +467,11 @@ fn siblings<'a>(
         // Release 0.1.0 named an account by one of its devices.
         let owns_target =
             targets.contains(&it.target) && DeviceId::of(account, &it.target_key) == it.target;
-        ((is_named || owns_target) && account != asker.account()).then_some(it.device)
+        let is_meant = match account == asker.account() {
+            true => is_named && removal.is_leave(),
+            false => is_named || owns_target,
+        };
+        is_meant.then_some(it.device)
     })
 }
 

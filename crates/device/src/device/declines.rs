@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use hawser_protocol::wire::{Answer, Ask, Seat, Standing};
-use hawser_protocol::{AccountId, DeviceId, GroupId};
+use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Device;
@@ -150,18 +150,20 @@ impl Device {
         // Otherwise the next connection's offer brings it about.
         if self.cx.connected {
             self.declines.due.insert(id, epoch);
-            if self.leaving_siblings(id).next().is_some() {
+            if self.needs_fresh_answers(id) {
                 self.blocks.refresh();
             }
         }
     }
 
-    /// The user's other devices, if they are to leave with this one. Some may have no seat.
-    fn leaving_siblings(&self, id: GroupId) -> impl Iterator<Item = DeviceId> {
-        let place = self.declines.open.get(&id);
-        let is_unwanted = place.is_some_and(|it| !self.blocks.list().keeps(id, it.since));
-        let devices = self.account.list().valid_devices().map(|it| it.id);
-        devices.filter(move |it| is_unwanted && *it != self.id())
+    /// Whether the user's other devices are to leave with this one, those that have yet to be seated too.
+    fn ends_place(&self, id: GroupId) -> bool {
+        self.declines.open.get(&id).is_some_and(|it| !self.blocks.list().keeps(id, it.since))
+    }
+
+    /// Whether one of those may have accepted the request, unknown to this one.
+    fn needs_fresh_answers(&self, id: GroupId) -> bool {
+        self.ends_place(id) && self.account.list().valid_devices().any(|it| it.id != self.id())
     }
 
     /// Declines the requests that have been offered since [`Self::decline_from`], before they are fetched.
@@ -177,15 +179,16 @@ impl Device {
     /// Sends the Removals that are due, and ends the sweeps once a whole answer has shown nothing new.
     pub(super) fn advance_declines(&mut self) {
         for (group, seated) in std::mem::take(&mut self.declines.due) {
-            let mut targets = Vec::from_iter(self.leaving_siblings(group));
-            if !targets.is_empty() && !self.blocks.is_fresh() {
+            if self.needs_fresh_answers(group) && !self.blocks.is_fresh() {
                 self.declines.due.insert(group, seated);
             } else if self.is_declining(group) {
-                targets.push(self.id());
                 // The later epoch covers more seats, but a log that has been rolled back may lack it.
                 let latest = self.declines.open.get(&group).map(|it| it.epoch);
                 let epochs = latest.filter(|it| *it > seated).into_iter().chain([seated]);
-                let sign = |epoch| self.cx.identity.removal(group, epoch, targets.clone());
+                let sign = |epoch| match self.ends_place(group) {
+                    true => self.cx.identity.removal_of_account(group, epoch),
+                    false => self.cx.identity.removal(group, epoch, vec![self.id()]),
+                };
                 let removals = epochs.map(sign).collect();
                 self.cx.output.request(Ask { group, removals, ..Ask::default() }.into());
             }

@@ -234,7 +234,10 @@ fn in_order(mut warrants: Warrants, group: &Group, state: &State) -> Vec<Warrant
     let is_admin = |person: Option<AccountId>| person.is_some_and(|it| group.policy.is_admin(it));
     let Warrants { removals, revocations } = &mut warrants;
     removals.sort_by_key(|it| {
-        it.accounts.is_empty() && it.targets == [it.asker] && is_admin(state.person(it.asker))
+        let asker = state.person(it.asker);
+        it.accounts.iter().all(|it| Some(*it) == asker)
+            && it.targets == [it.asker]
+            && is_admin(asker)
     });
     let heirs = BTreeSet::from_iter(revocations.iter().flat_map(Revocation::successors));
     if heirs.is_empty() {
@@ -286,14 +289,20 @@ pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
 }
 
 /// Fills in the devices that a removal's accounts have had added since it was signed. Someone who was
-/// struck from the roll and added again has none.
+/// struck from the roll and added again has none. Of the asker's own account, which it names if it takes
+/// all its owner's devices out, it need not have listed any.
 pub(crate) fn find_siblings(removal: &mut Removal, group: &Group) {
     let accounts = BTreeSet::from_iter(&removal.accounts);
     let places = accounts.into_iter().filter_map(|it| group.places.as_of(*it, removal.epoch));
-    let is_later =
-        |it: &&DeviceId| group.find_seat(**it).is_some_and(|it| it.epoch > removal.epoch);
-    let later = places.flat_map(|place| &place.devices).filter(is_later).take(SIBLINGS);
-    removal.siblings = later.map(|&device| Sibling { device, ..Sibling::default() }).collect();
+    let is_later = |it| group.find_seat(it).is_some_and(|it| it.epoch > removal.epoch);
+    let unlisted = places.flat_map(|place| {
+        let is_own = place.devices.contains(&removal.asker);
+        let is_unlisted = |it| is_later(it) || !removal.targets.contains(&it);
+        let devices = place.devices.iter().copied();
+        Vec::from_iter(devices.filter(|it| if is_own { is_unlisted(*it) } else { is_later(*it) }))
+    });
+    let siblings = unlisted.take(SIBLINGS).map(|device| Sibling { device, ..Sibling::default() });
+    removal.siblings = siblings.collect();
 }
 
 /// The members that a removal removes along with their owners.
@@ -333,7 +342,8 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
     };
     let asker = person(removal.asker)?;
     let policy = super::succession::policy_for_removals(group);
-    if removal.accounts.iter().any(|it| *it == asker || !policy.may_remove(asker, *it)) {
+    let may_name = |it| if it == asker { removal.is_leave() } else { policy.may_remove(asker, it) };
+    if !removal.accounts.iter().copied().all(may_name) {
         return Err(super::succession::forbid_removal(group));
     }
     // A member that joined late cannot tell which targets came after the request, and checks all.

@@ -153,7 +153,8 @@ impl CommitScheduler {
         let asker = owner(removal.asker);
         let is_barred = self.is_barred(asker, state, now);
         let names_another = || self.tip.targets(removal).any(|it| owner(it) != asker);
-        if is_barred && (!removal.accounts.is_empty() || names_another()) {
+        let person = state.person(removal.asker);
+        if is_barred && (removal.accounts.iter().any(|it| Some(*it) != person) || names_another()) {
             // A device takes `Forbidden` for a policy that it has yet to read, and would go on asking.
             return Err(Reason::Invalid.because("an operator has suspended you in this group"));
         }

@@ -74,6 +74,27 @@ fn a_queued_decline_covers_a_device_that_was_seated_later_than_this_one() {
 }
 
 #[test]
+fn a_decline_covers_a_device_that_was_seated_after_the_last_epoch_that_it_knew() {
+    for is_adder_online in [true, false] {
+        let (mut world, _) = scene(1);
+        let group = add_to_new(&mut world, PEST, 1)[0];
+        world.go_offline(VICTIM);
+        decline(&mut world, group);
+        let laptop = world.enrol_sibling(VICTIM);
+        world.grant(PEST, group, Intent::Add(vec![world.id(laptop)]));
+        if !is_adder_online {
+            world.go_offline(PEST);
+        }
+        world.go_online(VICTIM);
+        world.run(10_000);
+        world.go_online(PEST);
+        world.run(10_000);
+        assert_eq!(world.view(PEST, group).member_count(), 1);
+        assert_eq!(world.view(laptop, group).status(), Status::Removed);
+    }
+}
+
+#[test]
 fn a_decline_undoes_no_acceptance_that_the_device_has_yet_to_hear_of() {
     for is_offline in [true, false] {
         let (mut world, group, laptop) = request_on_two_devices();
