@@ -32,7 +32,7 @@ A model searched all histories of three devices and two adders, with sleeps, blo
 - **Its author is excused once in an epoch.** Excusing him always would let a member with an accomplice's block waste turns for ever. An honest one ends the epoch with his next commit.
 - **The check is two hash lookups for each newcomer.** A list holds up to 512 blocks, so scanning would have cost a commit of 8,000 newcomers four million comparisons. Each list has an index, which is not stored. Nothing visits the group's members.
   For a commit of 2,000 newcomers the check took 0.3 ms if each had one block, and 1.7 ms if each had 512 (the best of nine, on a busy machine; the first took 1.0 and 6.5 ms). The lookups are the same, so the rest is probably cache misses.
-- **The Removal names her account,** as a device that has not opened a request does not know which of hers have seats, and [more may be seated meanwhile](../bugs/bk5-a-decline-misses-a-device-that-is-due.md). It is signed for the latest epoch that the device knew, so it cannot end a later addition.
+- **The Removal names her unseated devices, and her account,** as a device that has not opened a request does not know which of hers have seats, and [more may be seated meanwhile](../bugs/bk5-a-decline-misses-a-device-that-is-due.md). It is signed for the latest epoch that the device knew, so it cannot end a later addition.
 - **The list is read again before a decline is signed,** at one round trip, and only if she has another device. An acceptance that has not reached the relays by then is lost, and that device shows its removal.
 - **A confirmed decline still writes `DECLINED`,** which decides nothing. Without it the request would stay in the list as unanswered, and those would fill their share of it.
 - **Declining from a person repeats** until a whole answer of offers has none of his that may be older than the order. A block used to clear a flood, and a relay offers 16 of one stranger's at a time. The order is not saved.

@@ -21,6 +21,7 @@ import { Doubt } from "./screens/Doubt";
 import { Elsewhere } from "./screens/Elsewhere";
 import { Groups } from "./screens/Groups";
 import { Members } from "./screens/Members";
+import { NewDirect } from "./screens/NewDirect";
 import { AddPeople, NewGroup } from "./screens/NewGroup";
 import { Safety } from "./screens/Safety";
 import { GroupSearch } from "./screens/Search";
@@ -215,6 +216,8 @@ function Shell({ me }: { me: Overview }) {
           <InGroup key={id} {...{ me, id, part, at }} />
         ) : screen === "new" ? (
           <NewGroup me={me} />
+        ) : screen === "write" ? (
+          <NewDirect me={me} />
         ) : screen === "blocked" ? (
           <Blocked me={me} />
         ) : screen === "devices" ? (
@@ -248,8 +251,8 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   }
   if (!group) return null;
   if (part === "details") return <Details me={me} group={group} />;
-  if (part === "members") return <Members me={me} group={group} />;
-  if (part === "add") return <AddPeople me={me} group={group} />;
+  if (part === "members" && !group.direct) return <Members me={me} group={group} />;
+  if (part === "add" && !group.direct) return <AddPeople me={me} group={group} />;
   if (part === "check") return <Doubt group={group} />;
   if (part === "safety") return <Safety group={group} />;
   if (part === "search")

@@ -80,6 +80,10 @@ export interface OwnDevice {
 
 export interface Summary {
   id: string;
+  /** How it stands, if it is a direct conversation. Its name is then the other person's handle. */
+  direct: "open" | "awaiting_peer" | "awaiting_seat" | "ended" | null;
+  /** That person's account. */
+  peer: string | null;
   name: string;
   /** What whoever added this device calls the group, if no admin has signed that. */
   unverifiedName: string | null;
@@ -140,6 +144,8 @@ export interface People {
 }
 
 interface Placed {
+  /** Whether it is in a direct conversation, whose notices are worded differently. */
+  direct: boolean;
   position: number;
   timeMs: number;
 }
@@ -269,6 +275,9 @@ export interface Listing {
   absence: string | null;
   people: { person: string; account: string; displayName: string | null; devices: string[] }[];
   more: boolean;
+  /** These two are for opening a direct conversation, if a whole handle was asked for. */
+  generation: number;
+  hasBlocked: boolean;
 }
 
 export interface Invitation {
@@ -347,6 +356,7 @@ export interface Queries {
 /** Each is on disk by the time that it answers. */
 export interface Commands {
   enrol(_: { code: string; passcode: string; region: number }): void;
+  direct(_: { person: string; account?: string; generation?: number }): string;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
   /**
    * `replaces` is the position of a failed message, which goes as this one is queued. If there is

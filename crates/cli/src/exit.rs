@@ -21,7 +21,8 @@ Exit codes:
   9  `admin status`: the cluster takes no writes, or some of its shards take none
  10  done in part: some of it was done, and the rest was refused";
 
-const REMOVED: &str = "Ask a member to add you again. `hawser read` still shows what you had.";
+const REMOVED: &str = "Ask a member to add you again, or start a new direct conversation with \
+    `hawser send @PERSON`. `hawser read` still shows what you had.";
 
 /// Failures that are the command line's own.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +33,8 @@ pub(crate) enum Stop {
     Queued,
     #[error("the relays' disks are full, so this has to wait")]
     Full,
+    #[error("this has to wait for another device")]
+    Held,
     #[error("no relay answered in time")]
     Offline,
     /// A request that nothing keeps has gone out. This is what to do about it.
@@ -138,6 +141,11 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             4,
             "It is safe on this device, and goes out with the next command that connects once there \
              is room. Do not repeat it, but tell whoever runs the relays.",
+        ),
+        (Some(Stop::Held), _) => (
+            4,
+            "It is safe on this device, and goes out with the first command that connects after \
+             that, such as `hawser status`. Do not repeat it.",
         ),
         (Some(Stop::Offline), _) => (
             5,

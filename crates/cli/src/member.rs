@@ -7,6 +7,7 @@ mod chat;
 mod clerk;
 mod confirm;
 mod devices;
+mod direct;
 mod enrol;
 mod files;
 mod follow;
@@ -52,6 +53,7 @@ pub(crate) enum Enrolled {
     People(devices::People),
     Name(devices::Name),
     Create(groups::Create),
+    Direct(direct::Args),
     /// List your groups
     Groups,
     /// Show a group's members and rules
@@ -63,11 +65,11 @@ pub(crate) enum Enrolled {
     Requests,
     Accept(requests::Accept),
     Decline(requests::Decline),
-    /// Decline a person's requests, and every group that they add you to, on all your devices
+    /// Stop a person from writing to you directly, and from adding you to any group
     ///
-    /// You stay in the groups that you are in, and see what they write there.
+    /// Your direct conversation ends. You stay in the groups that you are in, and see what they write there.
     Block(blocks::Person),
-    /// Let a person add you again, even to a group of theirs that you declined
+    /// Let a person write to you and add you again
     Unblock(blocks::Person),
     /// List the people whom you have blocked
     Blocked,
@@ -106,7 +108,7 @@ pub(crate) enum Enrolled {
     /// that anyone sends once it has succeeded. If it is refused, what you sent meanwhile fails. It
     /// waits for nothing, so they may miss what you had queued, and it calls off a queued `add`.
     Remove(targets::Targets),
-    /// Take this device out of a group
+    /// Take this device out of a group, or end a direct conversation
     Leave(naming::Which),
     /// Replace this device's key in a group, which locks out whoever may have copied it
     Rotate(naming::Which),
@@ -182,6 +184,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::People(args) => devices::people(args, session).await,
         Enrolled::Name(args) => devices::name(args, session).await,
         Enrolled::Create(args) => groups::create(args, session).await,
+        Enrolled::Direct(args) => direct::run(args, session).await,
         Enrolled::Groups => groups::list(session).await,
         Enrolled::Show(which) => groups::show(which.find_to_read(session).await?, session).await,
         Enrolled::Requests => requests::list(session).await,

@@ -39,6 +39,7 @@ mod clerk;
 mod client;
 mod clock;
 mod dial_failures;
+mod direct;
 mod driver;
 mod enrolment;
 mod error;

@@ -8,6 +8,7 @@ mod chunks;
 mod commands;
 mod cursors;
 mod declines;
+mod direct;
 mod downloads;
 mod files;
 mod frame_queue;
@@ -205,6 +206,7 @@ impl Device {
                 has_old_backlog: false,
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
+                directs: Default::default(),
                 checked: None,
             },
             federation,
@@ -498,6 +500,7 @@ impl Device {
 
     fn advance_group(&mut self, id: GroupId) {
         self.apply_answers(id);
+        self.prepare_direct(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);

@@ -233,6 +233,8 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
+        direct_generation: found.direct_generation,
+        has_blocked: found.has_blocked,
         administered: found.administered.clone(),
         next_place: found.next_place.clone(),
         list: accounts.first().filter(|_| !prefix).and(found.lists.first()).cloned().map(Box::new),

@@ -8,6 +8,7 @@ mod changes;
 mod checks;
 mod consent;
 mod delayed_message;
+mod direct;
 mod draft;
 mod log;
 mod membership;
@@ -217,6 +218,9 @@ impl Group {
         if self.is_leaving(cx.device.id) {
             return Err(CommandError::Leaving);
         }
+        if self.is_deserted() {
+            return Err(CommandError::NotAMember);
+        }
         if self.intents.is_failure_untold { Err(CommandError::RemovalFailed) } else { Ok(()) }
     }
 
@@ -278,6 +282,7 @@ impl Group {
             self.ousted.get_or_insert_with(|| checks::ousted::Ousted::begin(cx));
         }
         self.fail_held(cx);
+        self.end_if_alone(cx);
         let is_other = |device: &DeviceId| *device != cx.device.id && self.has_member(*device);
         self.revoking = cx.device.revoking.iter().any(is_other);
         if self.is_paused() {
@@ -333,6 +338,10 @@ impl Group {
             self.check_members(cx);
             self.review_intents(cx);
         }
+        self.end_if_alone(cx);
+        if self.is_over() {
+            return;
+        }
         if self.post_messages(cx) {
             // Pending messages have failed, and a leave may have been waiting for them.
             return self.make_requests(cx);
@@ -368,7 +377,10 @@ impl Group {
         let grounds = Grounds {
             roster: &member.roster,
             departing: &self.departing,
-            first_pending_message: self.outbox.first_in_order(),
+            first_pending_message: self
+                .outbox
+                .first_in_order()
+                .filter(|_| !member.roster.lacks_peer()),
             keyed_epoch: member.roster.epoch() + u64::from(!self.pending_commits.is_empty()),
             is_held: self.awaits_revocation() || self.awaits_attestation(),
             is_put_off: self.is_put_off(),
@@ -408,6 +420,9 @@ impl Group {
 
     /// Whether the user is waiting for something here, and not the other way round.
     pub(crate) fn has_operations(&self) -> bool {
+        if self.awaits_other_device() {
+            return !self.awaits_direct_seat() && !self.intents.pending.is_empty();
+        }
         let queued = self.outbox.first().is_some() || !self.intents.pending.is_empty();
         let can_go = !self.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
@@ -428,6 +443,7 @@ impl Group {
                 Membership::Member(_) | Membership::Watching { .. } if self.feed.is_refused() => {
                     true
                 }
+                Membership::Member(_) if self.awaits_direct_seat() => true,
                 Membership::Member(_)
                     if self.provenance.as_ref().is_some_and(|it| it.awaits_adder())
                         && self.unverified_rejoin.is_none() =>

@@ -89,6 +89,8 @@ pub(crate) enum Key {
     Left(GroupId),
     /// The declined requests that the relays have yet to confirm.
     Declines,
+    /// The other person in a direct conversation.
+    DirectPeer(GroupId),
 }
 
 /// Names one of a group's pages. It is stored as one number, whose low half is the variant's own.

@@ -163,6 +163,12 @@ impl Client {
         call(self.0.create_group(&name, Policy::default())).await
     }
 
+    /// The user's one direct conversation with this person, which is started if there is none. It is a
+    /// group of those two only, and can be used at once.
+    pub async fn open_direct(&self, person: String) -> Result<GroupId> {
+        call(self.0.open_direct(&person)).await
+    }
+
     /// Adds people by their handles, with all their devices. They can read what is sent after this.
     pub async fn add(&self, group: GroupId, people: Vec<String>) -> Result<Ticket> {
         call(self.0.request_change(group, Intent::AddPeople(people))).await

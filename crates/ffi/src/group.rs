@@ -10,6 +10,10 @@ pub struct Group {
     pub id: GroupId,
     /// Its name, which need not be unique. Empty while the device cannot vouch for one.
     pub name: String,
+    /// Whether it is a direct conversation, whose name is the other person's handle. Any group can be
+    /// given that name too, so show which kind it is.
+    #[uniffi(default = false)]
+    pub is_direct: bool,
     /// What it is for. It may be empty.
     pub topic: String,
     /// Where the device stands.
@@ -77,6 +81,7 @@ impl From<GroupView<'_>> for Group {
         Self {
             id: group.id(),
             name: group.name().into(),
+            is_direct: group.id().is_direct(),
             topic: group.topic().into(),
             status: group.status(),
             devices: group.member_count() as u64,

@@ -170,11 +170,6 @@ impl Identity {
         self.sign_removal(group, Removal { epoch, targets, accounts, ..Removal::default() })
     }
 
-    /// A request to take out all its owner's devices, those that are seated after this epoch included.
-    pub fn removal_of_account(&self, group: GroupId, epoch: u64) -> Removal {
-        self.removal_of_people(group, epoch, vec![self.device()], vec![self.account()])
-    }
-
     /// Signs an answer for its account's block list.
     pub fn sign_answer(&self, answer: Answer) -> Answer {
         Answer { signature: Statement::answer(self.account(), &answer).sign(&self.key), ..answer }

@@ -21,6 +21,7 @@ pub mod chunks;
 mod clerk;
 mod commit;
 mod delegation;
+mod direct;
 mod directory_key;
 pub mod fields;
 pub mod handle;

@@ -168,7 +168,11 @@ pub fn judge_group(group: &PublicGroup) -> Result<(GroupId, Policy), Denial> {
         return Err(Reason::TooLarge.because(format!("a group holds {GROUP_MEMBERS} devices")));
     }
     let id = GroupId::try_from(group.group_id()).map_err(|e| Reason::Invalid.because(e))?;
-    Ok((id, Policy::of(group.extensions())?))
+    let policy = Policy::of(group.extensions())?;
+    if id.is_direct() {
+        crate::direct::judge(id, group, &policy)?;
+    }
+    Ok((id, policy))
 }
 
 fn judge_change(
@@ -178,7 +182,7 @@ fn judge_change(
     time_ms: u64,
 ) -> Result<Change, Denial> {
     let policy = Policy::of(group.extensions())?;
-    let (_, next_policy) = judge_group(commit.next())?;
+    let (id, next_policy) = judge_group(commit.next())?;
     let (committer, rejoin) = (DeviceId::from(commit.committer().id()), commit.is_external());
     if !commit.psks().is_empty() {
         return Err(Reason::Invalid.because("pre-shared keys are not used"));
@@ -214,6 +218,9 @@ fn judge_change(
     let is_late = names_late_successor(trust, group, (&policy, &next_policy), commit);
     let chooses_policy =
         is_late || check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
+    if chooses_policy && id.is_direct() {
+        return Err(Denial::fixed_in_direct());
+    }
     let sets_policy = commit.extension_change().is_some() && !only_renames;
     let succession = if !sets_policy || chooses_policy || next_policy.has_admin_in(commit.next()) {
         is_late.then_some(Succession::Late)

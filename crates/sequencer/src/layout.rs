@@ -38,7 +38,9 @@ impl Layout {
     /// The shard that orders a group: one of its home region's.
     pub fn group_shard(self, group: GroupId) -> ShardId {
         let first = u16::from(group.home() % self.regions) * self.shards_per_region;
-        first + (group.low % u64::from(self.shards_per_region)) as u16
+        // One log decides between all generations of a direct conversation.
+        let key = if group.is_direct() { group.high } else { group.low };
+        first + (key % u64::from(self.shards_per_region)) as u16
     }
 
     /// The shard that holds an account's device list.

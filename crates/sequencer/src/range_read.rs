@@ -43,7 +43,7 @@ impl RangeRead {
         if verdict != StampVerdict::Consistent {
             return Err(Reason::RolledBack.because("the log has lost records that were read"));
         }
-        if sequencer.head(group).unwrap_or(0) < cursor {
+        if sequencer.is_behind(device, group, cursor) {
             return Err(Reason::Unavailable.because("this node has not come so far in that group"));
         }
         let membership = sequencer.seat_as_of(device, group, cursor.saturating_sub(1));

@@ -25,6 +25,8 @@ pub(crate) enum Error {
     NoRoomForFiles,
     #[error("this is too long, so take out {0} or more of its characters")]
     LabelTooLong(usize),
+    #[error("with no connection, you can write only to someone who is in one of your groups")]
+    UnknownPerson,
     #[error("that message has no file")]
     NoFile,
     #[error(transparent)]

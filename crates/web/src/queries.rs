@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{Device, GroupView, Status, Task, UnverifiedRejoin, agreement_code};
+use hawser_client::{
+    Device, DirectState, GroupView, Status, Task, UnverifiedRejoin, agreement_code,
+};
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::{Payload, Reason};
 use hawser_protocol::{DeviceId, GroupId};
@@ -94,6 +96,8 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Value, Missing> {
         "failure": failures.max(),
         "name": group.name(),
         "unverifiedName": group.unverified_name(),
+        "direct": group.direct_state().map(DirectState::name),
+        "peer": group.direct_peer().map(|it| it.account.to_string()),
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "from": it.adder.person, "account": it.adder.account.to_string(), "paused": it.paused, "days": days })),
         "delayed": group.delayed(),
@@ -208,7 +212,7 @@ fn people(group: GroupView) -> BTreeMap<String, Person> {
     for (handle, account, devices) in members.chain(awaited) {
         let person = people.entry(handle).or_default();
         person.devices += devices;
-        person.is_admin |= group.policy().is_some_and(|it| it.is_admin(account));
+        person.is_admin |= group.is_admin(account);
     }
     people
 }
@@ -258,10 +262,14 @@ pub(crate) fn presence(phone: &Phone, group: GroupId, people: Vec<String>) -> Va
     json!({ "present": present, "absent": absent })
 }
 
-/// The ids of the groups whose names hold these words.
+/// The ids of the groups whose names hold these words. A direct conversation also goes by the other
+/// person's display name.
 pub(crate) fn groups_named(phone: &Phone, words: &str) -> Value {
     let words = search_key(words);
-    let named = phone.device.groups().filter(|it| search_key(it.name()).contains(&words));
+    let named = phone.device.groups().filter(|group| {
+        let given = group.direct_peer().and_then(|it| phone.notes.display_names.get(&it.person));
+        given.into_iter().chain([group.name()]).any(|it| search_key(it).contains(&words))
+    });
     named.map(|it| it.id().to_string()).collect()
 }
 

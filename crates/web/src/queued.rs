@@ -13,6 +13,7 @@ use hawser_protocol::wire::Payload;
 
 /// One group's queued changes.
 pub(crate) struct Queued<'a> {
+    pub(crate) group: GroupId,
     me: &'a str,
     /// In order, by the record of the message that they change.
     changes: BTreeMap<u64, Vec<Payload>>,
@@ -20,7 +21,7 @@ pub(crate) struct Queued<'a> {
 
 impl<'a> Queued<'a> {
     pub(crate) fn of(device: &'a Device, group: GroupId) -> Self {
-        let mut queued = Self { me: device.person(), changes: BTreeMap::new() };
+        let mut queued = Self { group, me: device.person(), changes: BTreeMap::new() };
         let Some(group) = device.group(group) else { return queued };
         let unsent = group.pending().filter(|(id, _)| group.means_to_send(*id));
         for change in unsent.filter_map(|(_, bytes)| Payload::parse(bytes)) {

@@ -3,7 +3,7 @@
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Operation, Position};
 use hawser_client::{
-    CommandError, GroupView, Intent, Label, NAME_BYTES, NotMembers, PolicyEdit, Storage,
+    CommandError, GroupView, Intent, Label, NAME_BYTES, NotMembers, Person, PolicyEdit, Storage,
 };
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
@@ -84,6 +84,12 @@ pub(crate) enum Request {
         name: String,
         people: Vec<String>,
         announcements: bool,
+    },
+    Direct {
+        person: String,
+        /// These two are from a lookup, if there was a connection.
+        account: Option<String>,
+        generation: Option<u32>,
     },
     Send(Sending),
     Correct {
@@ -329,6 +335,13 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
                 request_change(phone, &group, Intent::AddPeople(people))?;
             }
             group.into()
+        }
+        Request::Direct { person, account, generation } => {
+            let peer = match account {
+                Some(account) => Person { account: account.parse()?, person },
+                None => phone.device.known_person(&person).ok_or(Error::UnknownPerson)?,
+            };
+            phone.device.open_direct(peer, generation, now_ms)?.to_string().into()
         }
         Request::Send(Sending { group, text, reply_to, lifetime_s, replaces }) => {
             let (group, reply_to) = (group.parse()?, reply_to.unwrap_or_default());

@@ -20,11 +20,13 @@ const NAMES: usize = 4;
 
 /// `quoted` is the message that it answers.
 pub(crate) fn row(item: &Item, quoted: Option<&Item>, queued: &Queued, me: &str) -> Value {
+    let is_direct = queued.group.is_direct();
     let (item, quoted) = (queued.apply(item), quoted.map(|it| queued.apply(it)));
     let mut row = match &item.body {
         Body::MessageView(said) => message(said, quoted.as_deref(), me),
         Body::Notice(kind) => notice(kind),
     };
+    row["direct"] = is_direct.into();
     row["changing"] = matches!(item, Cow::Owned(_)).into();
     (row["position"], row["timeMs"]) = (item.position.into(), item.time_ms.into());
     row
@@ -43,7 +45,7 @@ pub(crate) fn listing(listing: &Listing) -> Value {
         json!({ "person": person, "account": account.to_string(), "displayName": name, "devices": devices })
     });
     let absence = listing.absence.filter(|_| listing.awaited.is_empty()).map(|it| it.to_string());
-    json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence })
+    json!({ "people": people.collect::<Value>(), "more": listing.more, "absence": absence, "generation": listing.direct_generation, "hasBlocked": listing.has_blocked })
 }
 
 pub(crate) fn block(block: &Block) -> Value {

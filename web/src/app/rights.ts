@@ -2,7 +2,8 @@
 
 import type { Group, Overview, Rule } from "../model";
 
-export const isIn = (group: Group) => group.status !== "removed" && !group.leaving;
+export const isIn = (group: Group) =>
+  group.status !== "removed" && !group.leaving && group.direct !== "ended";
 
 /** Whether the user's leave is still on this device. */
 export const isLeaveQueued = (group: Group) =>

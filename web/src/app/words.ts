@@ -50,8 +50,13 @@ export function opening(text: string): string {
 export const gist = ({ text, file }: Pick<Message, "text" | "file">) =>
   (text && tamed(opening(text))) || (file && (isPhoto(file) ? "Photo" : file.name));
 
-export const title = ({ name, unverifiedName }: Summary) =>
-  name || (unverifiedName ? `Name not verified: ${unverifiedName}` : "New group");
+export const title = ({ name, unverifiedName, direct }: Summary) =>
+  name ||
+  (unverifiedName
+    ? `Name not verified: ${unverifiedName}`
+    : direct
+      ? "New conversation"
+      : "New group");
 
 export const sentence = (text: string) =>
   `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
@@ -91,7 +96,15 @@ function rules({ adminsOnly, admins }: Policy): string {
 
 const was = (people: People) => (people.count > 1 ? "were" : "was");
 
+const IN_DIRECT: Partial<Record<Notice["kind"], string>> = {
+  founded: "You started this conversation",
+  added: "This conversation starts here on this device",
+  removed: "This conversation has ended",
+};
+
 export function notice(row: Notice): string {
+  const own = row.direct && IN_DIRECT[row.kind];
+  if (own) return own;
   switch (row.kind) {
     case "founded":
       return "You made this group";

@@ -1,4 +1,4 @@
-import { Copy, Pencil, Reply, Trash2 } from "lucide-react";
+import { Copy, MessageCircle, Pencil, Reply, Trash2 } from "lucide-react";
 import { useState } from "react";
 import { call, useQuery } from "../app/device";
 import { gist, names } from "../app/words";
@@ -21,12 +21,14 @@ interface Props {
   posting: boolean;
   /** Whether the user is an admin, who may delete anybody's message. */
   admin: boolean;
+  /** Opens the direct conversation with its sender, unless this is that. */
+  onDirect?: () => void;
   onIntent: (intent: Intent) => void;
   onClose: () => void;
 }
 
 /** What can be done with one message. */
-export function Actions({ group, message, posting, admin, onIntent, onClose }: Props) {
+export function Actions({ group, message, posting, admin, onDirect, onIntent, onClose }: Props) {
   const [sure, setSure] = useState(false);
   const record = posting ? message.record : null;
   const reactors = useQuery("reactors", { group, position: message.position });
@@ -62,6 +64,14 @@ export function Actions({ group, message, posting, admin, onIntent, onClose }: P
         {record && (
           <button className="item" onClick={closing(() => onIntent({ to: "reply", message }))}>
             <Reply /> Reply
+          </button>
+        )}
+        {onDirect && !message.mine && (
+          <button className="item" onClick={closing(onDirect)}>
+            <MessageCircle />{" "}
+            <span>
+              Write to <bdi>{message.from}</bdi>
+            </span>
           </button>
         )}
         {message.text && (

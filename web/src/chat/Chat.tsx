@@ -9,7 +9,9 @@ import {
 } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call } from "../app/device";
+import { openDirect } from "../app/direct";
 import { hasKeyboard, useArrival } from "../app/focus";
+import { usePeerName } from "../app/names";
 import { useClearing } from "../app/notifications";
 import { isAdmin, isIn, isLeaveQueued, may } from "../app/rights";
 import { count, LEAVING, title } from "../app/words";
@@ -17,9 +19,11 @@ import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
 import { Connection } from "../parts/Connection";
+import { Given } from "../parts/Name";
 import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
 import { Composer, Leftover } from "./Composer";
+import { DirectEnd, DirectWait } from "./Direct";
 import { findMessage, type Intent, intents } from "./intents";
 import { Request } from "./Request";
 import { Timeline } from "./Timeline";
@@ -45,6 +49,15 @@ export function Chat({ me, group, at, isHit }: Props) {
   const [chosen, setChosen] = useState<Message | null>(null);
   const [sent, setSent] = useState(0);
   useClearing(group.id);
+  const given = usePeerName(group);
+  // A topic never stands alone, as it could make a group pass for a direct conversation.
+  const about = group.topic ? (
+    <>
+      Group: <bdi>{group.topic}</bdi>
+    </>
+  ) : (
+    count(group.people, "person", "people")
+  );
   const posting = may(me, group, "post") && !me.rejection;
   // This is a copy, which must change and go as its message does.
   useEffect(() => {
@@ -68,13 +81,19 @@ export function Chat({ me, group, at, isHit }: Props) {
           <ChevronLeft />
         </a>
         <a className="title" href={`#/group/${group.id}/details`} title="Group details">
-          <Avatar name={group.name} kind="group small" />
+          <Avatar name={group.name} kind={group.direct ? "group direct small" : "group small"} />
           <span className="lines">
             <h1 dir="auto" {...useArrival(!hasKeyboard || !posting)}>
               {title(group)}
+              {given && (
+                <>
+                  {" "}
+                  <Given name={given} />
+                </>
+              )}
             </h1>
             <small dir="auto">
-              {STATUS[group.status] ?? (group.topic || count(group.people, "person", "people"))}
+              {group.direct ? "Direct conversation" : (STATUS[group.status] ?? about)}
             </small>
           </span>
         </a>
@@ -96,6 +115,7 @@ export function Chat({ me, group, at, isHit }: Props) {
         </p>
       )}
       <Request me={me} group={group} />
+      <DirectWait group={group} />
       <FailedRemoval group={group} />
       {group.failure !== null && group.failure !== group.last?.position && group.failure !== at && (
         <p className="banner" role="status">
@@ -105,7 +125,7 @@ export function Chat({ me, group, at, isHit }: Props) {
           </a>
         </p>
       )}
-      {!me.relay && <Underway group={group} />}
+      {!me.relay && !group.direct && <Underway group={group} />}
       {group.trouble && (
         <p className="banner" role="alert">
           <TriangleAlert size={22} /> This group is held up: {group.trouble}. Your other groups are
@@ -136,6 +156,8 @@ export function Chat({ me, group, at, isHit }: Props) {
         <p className="closed" role="status">
           <UserX /> {LEAVING}
         </p>
+      ) : group.direct === "ended" ? (
+        <DirectEnd me={me} group={group} />
       ) : !isIn(group) ? (
         <p className="closed alarm" role="alert">
           <UserX /> You are no longer in this group. You keep what you have, but cannot read or send
@@ -157,6 +179,7 @@ export function Chat({ me, group, at, isHit }: Props) {
           message={chosen}
           admin={isAdmin(me, group)}
           posting={posting}
+          onDirect={group.direct ? undefined : () => attempt(openDirect(me, chosen.from))}
           onIntent={begin}
           onClose={() => setChosen(null)}
         />

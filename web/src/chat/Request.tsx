@@ -6,7 +6,7 @@ import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
 /** Asks whether the user wants a group that a stranger added them to. */
-export function Request({ me, group: { id: group, request, status } }: Props) {
+export function Request({ me, group: { id: group, request, status, direct } }: Props) {
   if (!request) return null;
   const { account, from } = request;
   const hasEnded = status === "removed";
@@ -18,9 +18,13 @@ export function Request({ me, group: { id: group, request, status } }: Props) {
     <section className="banner offer" aria-label="Request">
       <UserPlus size={22} />
       <span>
-        You were added by <bdi>{from}</bdi>
+        {direct ? "This is from" : "You were added by"} <bdi>{from}</bdi>
         {isBlocked && ", whom you have blocked"}.{" "}
-        {hasEnded ? "This request has ended." : "Do you want to be in this group?"}
+        {hasEnded
+          ? "This request has ended."
+          : direct
+            ? "Do you want to hear from them?"
+            : "Do you want to be in this group?"}
         {request.paused &&
           !hasEnded &&
           ` Until you answer, each message is fetched only when it is ${request.days / 2} days old.`}

@@ -2,13 +2,16 @@ import { ChevronRight, LogOut, Pencil, ShieldCheck, Trash2, Users } from "lucide
 import { type FormEvent, useState } from "react";
 import { call } from "../app/device";
 import { drafts } from "../app/drafts";
+import { usePeerName } from "../app/names";
 import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
 import { go } from "../app/route";
 import { count, LEAVING, LIFETIMES } from "../app/words";
 import { trays } from "../files/trays";
 import type { Group, Overview, Rule } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Block } from "../parts/Block";
 import { Underway } from "../parts/Changes";
+import { Given } from "../parts/Name";
 import { Page, Switch } from "../parts/Page";
 import { Confirm, Sheet } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
@@ -21,7 +24,9 @@ const RULES: [Rule, string][] = [
 
 export function Details({ me, group }: { me: Overview; group: Group }) {
   const [editing, setEditing] = useState(false);
-  const { id, policy } = group;
+  const { id, policy, direct } = group;
+  const noun = direct ? "conversation" : "group";
+  const given = usePeerName(group);
   const admin = isAdmin(me, group);
   const forget = async () => {
     if (!(await attempt(call("clear", { group: id })))) return;
@@ -33,12 +38,17 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
     go("");
   };
   return (
-    <Page title="Group details" back={`group/${id}`}>
+    <Page title={direct ? "Direct conversation" : "Group details"} back={`group/${id}`}>
       <div className="portrait">
-        <Avatar name={group.name} kind="group large" />
+        <Avatar name={group.name} kind={direct ? "large" : "group large"} />
         <h2>{group.name}</h2>
+        {given && (
+          <p>
+            <Given name={given} />
+          </p>
+        )}
         {group.topic && <p>{group.topic}</p>}
-        {(admin || policy?.admins.length === 0) && (
+        {!direct && (admin || policy?.admins.length === 0) && (
           <button className="quiet" onClick={() => setEditing(true)}>
             <Pencil size={16} /> Edit name and topic
           </button>
@@ -51,16 +61,18 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
       ) : isIn(group) ? (
         <>
           <div className="card">
-            <a className="item" href={`#/group/${id}/members`}>
-              <Users />
-              <span className="lines">
-                Members
-                <small>
-                  {count(group.people, "person", "people")}, on {count(group.devices, "device")}
-                </small>
-              </span>
-              <ChevronRight />
-            </a>
+            {!direct && (
+              <a className="item" href={`#/group/${id}/members`}>
+                <Users />
+                <span className="lines">
+                  Members
+                  <small>
+                    {count(group.people, "person", "people")}, on {count(group.devices, "device")}
+                  </small>
+                </span>
+                <ChevronRight />
+              </a>
+            )}
             <a className="item" href={`#/group/${id}/safety`}>
               <ShieldCheck />
               <span className="lines">
@@ -96,51 +108,63 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
               </select>
             </label>
           </div>
-          <h3>Rules{!admin && ", which admins set"}</h3>
-          <div className="card">
-            {RULES.map(([rule, label]) => (
-              <Switch
-                // `Policy` in crates/protocol/proto/hawser/v1/policy.proto says which rules are
-                // off, and why.
-                key={rule}
-                label={label}
-                checked={policy?.adminsOnly[rule] ?? false}
-                disabled={!admin || group.changing}
-                onChange={(adminsOnly) => attempt(call("rule", { group: id, rule, adminsOnly }))}
-              />
-            ))}
-          </div>
+          {!direct && (
+            <>
+              <h3>Rules{!admin && ", which admins set"}</h3>
+              <div className="card">
+                {RULES.map(([rule, label]) => (
+                  <Switch
+                    // `Policy` in crates/protocol/proto/hawser/v1/policy.proto says which rules are
+                    // off, and why.
+                    key={rule}
+                    label={label}
+                    checked={policy?.adminsOnly[rule] ?? false}
+                    disabled={!admin || group.changing}
+                    onChange={(adminsOnly) =>
+                      attempt(call("rule", { group: id, rule, adminsOnly }))
+                    }
+                  />
+                ))}
+              </div>
+            </>
+          )}
           <Underway group={group} />
           <div className="card">
             <Confirm
               className="item danger"
-              title={`Leave ${group.name}?`}
-              text="This device keeps its messages, and gets no more. Your other devices stay in the group."
-              verb="Leave"
+              title={direct ? `End your conversation with ${group.name}?` : `Leave ${group.name}?`}
+              text={
+                direct
+                  ? "It ends on all your devices and theirs, which keep its messages. Either of you can start a new one."
+                  : "This device keeps its messages, and gets no more. Your other devices stay in the group."
+              }
+              verb={direct ? "End it" : "Leave"}
               onConfirm={() => attempt(call("leave", { group: id }))}
             >
-              <LogOut /> Leave group
+              <LogOut /> {direct ? "End conversation" : "Leave group"}
             </Confirm>
           </div>
         </>
       ) : (
-        <p className="banner alarm">You are no longer in this group.</p>
+        <p className="banner alarm">
+          {direct ? "This conversation has ended." : "You are no longer in this group."}
+        </p>
       )}
       <div className="card">
         {group.departed ? (
           <Confirm
             className="item danger"
-            title="Take this group off your list?"
-            text="Its messages and files are deleted from this device for good. It comes back if you are added again."
+            title={`Take this ${noun} off your list?`}
+            text={`Its messages and files are deleted from this device for good.${direct ? "" : " It comes back if you are added again."}`}
             verb="Delete it"
             onConfirm={forget}
           >
-            <Trash2 /> Delete this group here
+            <Trash2 /> Delete this {noun} here
           </Confirm>
         ) : (
           <Confirm
             className="item danger"
-            title="Delete this group’s messages?"
+            title={`Delete this ${noun}’s messages?`}
             text="They and their files are deleted from this device for good. Other members keep theirs."
             verb="Delete them"
             onConfirm={() => attempt(call("clear", { group: id }))}
@@ -149,6 +173,9 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
           </Confirm>
         )}
       </div>
+      {group.peer && !me.blocks.some((it) => it.account === group.peer) && (
+        <Block account={group.peer} person={group.name} onBlocked={() => go("")} />
+      )}
       {editing && <Relabel group={group} onClose={() => setEditing(false)} />}
     </Page>
   );

@@ -3,6 +3,7 @@ import {
   BellOff,
   Clock,
   HardDrive,
+  MessageCirclePlus,
   ShieldAlert,
   SquarePen,
   TriangleAlert,
@@ -11,8 +12,11 @@ import {
 } from "lucide-react";
 import { useEffect, useState } from "react";
 import { useQuery } from "../app/device";
+import { sought } from "../app/direct";
 import { drafts } from "../app/drafts";
 import { useArrival } from "../app/focus";
+import { peers, useNames } from "../app/names";
+import { go } from "../app/route";
 import { useSearch } from "../app/search";
 import { useSignal } from "../app/signal";
 import { isSafariTab, persist, useEvictable } from "../app/storage";
@@ -23,6 +27,7 @@ import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Awaited } from "../parts/Awaited";
 import { Connection } from "../parts/Connection";
+import { Given } from "../parts/Name";
 import { NotificationOffer } from "../parts/Notifications";
 import { SearchBox } from "../parts/Page";
 import { Preview } from "../parts/Preview";
@@ -45,6 +50,7 @@ interface Props {
 export function Groups({ me, current, alone, searching }: Props) {
   const [words, setWords] = useState("");
   useEffect(() => void (searching && setWords("")), [searching]);
+  const names = useNames(peers(me.groups));
   return (
     <nav aria-label="Groups">
       <header className="bar">
@@ -52,6 +58,9 @@ export function Groups({ me, current, alone, searching }: Props) {
           <Avatar name={me.person} kind="small" />
         </a>
         <h1 {...useArrival(alone)}>{me.federation}</h1>
+        <a className="icon" href="#/write" aria-label="Write to someone">
+          <MessageCirclePlus />
+        </a>
         <a className="icon" href="#/new" aria-label="New group">
           <SquarePen />
         </a>
@@ -62,11 +71,17 @@ export function Groups({ me, current, alone, searching }: Props) {
       <SearchBox label="Search" value={words} onChange={setWords} />
       <div className="scroll">
         {words.trim() ? (
-          <Results key={words.trim()} me={me} words={words.trim()} shown={alone || WIDE.matches} />
+          <Results
+            key={words.trim()}
+            me={me}
+            names={names}
+            words={words.trim()}
+            shown={alone || WIDE.matches}
+          />
         ) : me.groups.length + me.awaited.length > 0 ? (
           <>
             {me.groups.map((group) => (
-              <Line key={group.id} group={group} current={group.id === current} />
+              <Line key={group.id} group={group} names={names} current={group.id === current} />
             ))}
             <Awaited groups={me.awaited} />
           </>
@@ -125,21 +140,33 @@ function useDraft(group: string) {
   return tamed(opening(typed)) || (files.length > 0 && count(files.length, "file"));
 }
 
-function Line({ group, current }: { group: Summary; current?: boolean }) {
+type Names = ReturnType<typeof useNames>;
+
+function Line({ group, names, current }: { group: Summary; names: Names; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
   const warning = request?.paused && `Paused: messages come ${request.days / 2} days late`;
   const draft = useDraft(id);
+  const given = group.peer && names.get(name);
   const percent = group.keys ? ` ${Math.floor((100 * group.keys[0]) / group.keys[1])}%` : "";
   const isNew = ["creating", "joining"].includes(group.status);
   const empty = isNew ? `Getting ready…${percent}` : "No messages";
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
-      <Avatar name={name} kind="group" />
+      <Avatar name={name} kind={group.direct ? "group direct" : "group"} />
       <span className="lines">
         <span>
           <strong dir="auto">
             {request?.paused && !last ? `Request from ${request.from}` : title(group)}
+            {given && (
+              <>
+                {" "}
+                <Given name={given} />
+              </>
+            )}
           </strong>
+          {group.direct && (
+            <span className="tag">{group.direct === "ended" ? "Ended" : "Direct"}</span>
+          )}
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
           )}
@@ -188,16 +215,20 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
   );
 }
 
-function Results({ me, words, shown }: { me: Overview; words: string; shown: boolean }) {
+function Results(props: { me: Overview; names: Names; words: string; shown: boolean }) {
+  const { me, names, words, shown } = props;
   const found = useSearch(me, words, shown);
   const named = useQuery("groupsNamed", { words });
   const groups = me.groups.filter(({ id }) => named?.includes(id));
   return (
     <>
       {groups.map((group) => (
-        <Line key={group.id} group={group} />
+        <Line key={group.id} group={group} names={names} />
       ))}
       {(groups.length === 0 || Boolean(found.hits?.length)) && <Hits me={me} {...found} />}
+      <button className="item accent" onClick={() => (sought.set(words), go("write"))}>
+        <MessageCirclePlus /> Look for a person by this name
+      </button>
     </>
   );
 }

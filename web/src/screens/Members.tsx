@@ -1,6 +1,7 @@
-import { UserPlus } from "lucide-react";
+import { MessageCircle, UserPlus } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call, useQuery } from "../app/device";
+import { openDirect } from "../app/direct";
 import { useNames } from "../app/names";
 import { isAdmin, isIn, may } from "../app/rights";
 import { count, some } from "../app/words";
@@ -122,7 +123,20 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         )}
         {list?.people.map(({ person, devices, admin }) => {
           const hint = `${person === me.person ? "You · " : ""}${devices ? count(devices, "device") : "No device yet"}`;
-          const tag = admin && <span className="tag">Admin</span>;
+          const tag = (
+            <>
+              {admin && <span className="tag">Admin</span>}
+              {person !== me.person && (
+                <button
+                  className="icon"
+                  aria-label={`Write to ${person}`}
+                  onClick={() => attempt(openDirect(me, person))}
+                >
+                  <MessageCircle />
+                </button>
+              )}
+            </>
+          );
           return choosing ? (
             <Person key={person} name={names.get(person)} {...{ person, hint }} {...picking}>
               {tag}

@@ -281,7 +281,7 @@ impl TimelineWriter {
             added: change.newcomers.clone(),
             removed,
             staying,
-            policy: change.policy.clone(),
+            policy: change.policy.clone().filter(|_| !group.is_direct()),
         }
     }
 

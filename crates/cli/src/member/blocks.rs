@@ -22,9 +22,12 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
     let Some((hawser_client::Person { account, person }, _)) = listing.people().pop() else {
         return Err(usage(format!("\"{person}\" {}", listing.absence.unwrap_or(Absence::Unknown))));
     };
+    // The block ends their direct conversation only if this device has it.
+    session.try_catch_up(CatchUp::Welcomes).await?;
     session.client.block(account, person.clone()).await?;
     session.finish(session.client.catch_up_on(CatchUp::Account)).await?;
     session.try_catch_up(CatchUp::Welcomes).await?;
+    session.flush().await?;
     let is_theirs =
         move |it: &GroupView| it.request().is_some_and(|it| it.adder.account == account);
     let describe =
@@ -32,8 +35,9 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
     let look = move |it: &Device| it.groups().filter(is_theirs).map(describe).unzip();
     let (ids, titles): (Vec<_>, Vec<_>) = session.client.inspect(look).await?;
     let name = line(&person);
-    let mut text =
-        format!("Blocked {name}. They can add you to no group, and are told so if they try.");
+    let mut text = format!(
+        "Blocked {name}. They can neither write to you directly nor add you to a group, and are told so if they try."
+    );
     if !titles.is_empty() {
         text += &format!(
             "\nYou still have {} from them: {}. To leave those, run `hawser decline --from {name}`.",

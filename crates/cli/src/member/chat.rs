@@ -67,7 +67,11 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     if session.options.json || !stdin().is_terminal() || !stdout().is_terminal() {
         return Err(usage("chat is for a terminal; scripts have `send` and `read --follow`"));
     }
-    let (group, client) = (args.which.find(session).await?, &session.client);
+    let group = match args.which.start_direct(true, session).await? {
+        Some(group) => group,
+        None => args.which.find(session).await?,
+    };
+    let client = &session.client;
     let look = |it: hawser_client::GroupView| {
         (text::title(it), it.unsent().map(|(id, _)| (Operation::Message(id), "")).collect())
     };

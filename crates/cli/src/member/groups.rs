@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use hawser_client::preferences::Unread;
-use hawser_client::{Device, GroupView, Intent};
+use hawser_client::{Device, DirectState, GroupView, Intent};
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
@@ -76,13 +76,17 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     session.client.erase_expired().await?;
     let describe = |group: GroupView| {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
+        let has_ended = group.direct_state() == Some(DirectState::Ended);
         let status = match (group.request(), group.trouble()) {
             (Some(_), _) => "request",
             (None, Some(_)) => "in trouble",
+            (None, None) if has_ended => "ended",
+            (None, None) if group.id().is_direct() => "direct",
             (None, None) => group.status().name(),
         };
         let (status, devices) = (status.into(), group.member_count());
-        let row = [text::title(group), short(group.id()), status, devices.to_string(), epoch];
+        let id = if has_ended { group.id().to_string() } else { short(group.id()) };
+        let row = [text::title(group), id, status, devices.to_string(), epoch];
         (row, group.id(), shape::group(group))
     };
     let mut groups: Vec<_> =
@@ -146,7 +150,7 @@ pub(super) fn describe(group: GroupView) -> String {
         "{title}\nEpoch {epoch}, with {} on {}.\nRules: {}.\n\n{}",
         count(people.len(), "member"),
         count(group.member_count(), "device"),
-        text::policy(policy, &admins),
+        text::rules(group.id(), policy, &admins),
         table(["PERSON", "ROLE", "DEVICES"], &rows),
     )
 }

@@ -31,6 +31,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "group": group.id().to_string(),
         "name": group.name(),
         "unverified_name": group.unverified_name(),
+        "direct": group.direct_state().map(|it| json!({ "with": group.direct_peer().map(person), "state": it.name() })),
         "topic": group.topic(),
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "adder": peer(&it.adder), "paused": it.paused })),

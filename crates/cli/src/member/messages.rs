@@ -179,7 +179,7 @@ pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
         Ok(())
     };
     session.ask(succession).await?;
-    if !session.view(group, move |it| it.policy().is_some_and(|it| it.is_admin(me))).await? {
+    if !session.view(group, move |it| it.is_admin(me)).await? {
         return Err(usage(format!("message #{number} is not yours, and you are not an admin")));
     }
     post(group, Payload::admin_deletion(number), session).await

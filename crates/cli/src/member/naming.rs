@@ -5,20 +5,20 @@
 
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Mark};
-use hawser_client::{Device, GroupView, Status};
+use hawser_client::{Device, DirectState, GroupView, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::handle::selects;
 use hawser_protocol::text::fold;
 
-use super::offline;
 use super::question::agrees;
 use super::session::Session;
 use super::text::{line, names};
+use super::{direct, offline};
 use crate::exit::{Stop, usage};
 
 #[derive(clap::Args)]
 pub(crate) struct Which {
-    /// The group's name, or the start of its id
+    /// The group's name, the start of its id, or @PERSON for a direct conversation
     pub(super) group: String,
 }
 
@@ -87,6 +87,9 @@ impl Which {
         waits: bool,
         session: &Session,
     ) -> Result<GroupId> {
+        if let Some(group) = self.start_direct(waits, session).await? {
+            return Ok(group);
+        }
         if waits {
             self.check_patiently(session).await?;
         } else if self.stored(session).await?.is_empty() {
@@ -105,6 +108,19 @@ impl Which {
     pub(super) async fn find_seat_to_leave(&self, session: &Session) -> Result<GroupId> {
         self.check_unless_leaving(session).await?;
         ready_to_remove(self.pick_to_read(session).await?, session).await
+    }
+
+    /// The direct conversation, if that is what this names, for a command that writes there and so starts
+    /// it if need be.
+    pub(super) async fn start_direct(
+        &self,
+        waits: bool,
+        session: &Session,
+    ) -> Result<Option<GroupId>> {
+        match direct::person_in(&self.group, session).await? {
+            Some(person) => direct::open(person, waits, session).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// A queued leave refuses neither a removal nor a leave, and must not go before them.
@@ -128,7 +144,7 @@ impl Which {
 
     async fn pick(&self, session: &Session) -> Result<GroupId> {
         let group = self.pick_to_read(session).await?;
-        if self.is_id_of(group) {
+        if self.is_id_of(group) || group.is_direct() {
             return Ok(group);
         }
         let Some(doubt) = session.client.inspect(move |me| unchosen(group, me)).await? else {
@@ -145,6 +161,9 @@ impl Which {
     }
 
     async fn pick_to_read(&self, session: &Session) -> Result<GroupId> {
+        if let Some(person) = direct::person_in(&self.group, session).await? {
+            return direct::find(person, session).await;
+        }
         let found = self.stored(session).await?;
         session.named.set(found.first().copied());
         let name = &self.group;
@@ -210,6 +229,10 @@ impl Which {
     /// Learns of new groups and new names, and returns whether it has. With no relay in reach the
     /// stored names must do. With one, a name that cannot be checked in time picks no group.
     async fn check(&self, session: &Session) -> Result<bool> {
+        if direct::person_in(&self.group, session).await?.is_some() {
+            // Nobody can take a person's handle, so there is no name to wait for.
+            return session.try_catch_up(CatchUp::Welcomes).await.map(|_| true);
+        }
         let is_id = |found: &[GroupId]| found.iter().any(|it| self.is_id_of(*it));
         let found = self.stored(session).await?;
         if is_id(&found) {
@@ -298,10 +321,14 @@ pub(super) fn matching(device: &Device, typed: &str) -> Vec<GroupId> {
         return device.group(id).iter().map(GroupView::id).collect();
     }
     let fits = |group: &GroupView| {
-        (!wanted.is_empty() && fold(group.latest_name()) == wanted)
+        (!wanted.is_empty() && !group.id().is_direct() && fold(group.latest_name()) == wanted)
             || begins_id(&wanted, group.id())
     };
     let mut found = Vec::from_iter(device.groups().filter(fits));
+    // The ids of two people's conversations begin alike, and the open one is meant.
+    let has_ended = |it: &GroupView| it.direct_state() == Some(DirectState::Ended);
+    found.sort_by_key(|it| (*it.id().generations().start(), has_ended(it)));
+    found.dedup_by_key(|it| it.id().generations());
     // `Maße` and `Masse` fit each other. Spelling decides only for a group that the user has chosen.
     let is_spelt = |it: &GroupView| it.latest_name().to_lowercase() == typed.to_lowercase();
     if found.iter().any(|it| is_spelt(it) && it.is_accepted()) {

@@ -56,7 +56,7 @@ pub(super) async fn run(mut args: Args, session: &Session) -> Result<()> {
     }
     let (policy, admins) = shown(group, session).await?;
     if asking {
-        return session.say(json::policy(&policy, &admins), text::policy(&policy, &admins));
+        return session.say(json::policy(&policy, &admins), text::rules(group, &policy, &admins));
     }
 
     args.promote = respell(group, args.promote, session).await?;

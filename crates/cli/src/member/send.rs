@@ -76,7 +76,10 @@ impl Manner {
         if self.no_wait {
             return Ok(());
         }
-        let outcome = session.finish(session.outcome(ticket)).await;
+        let outcome = tokio::select! {
+            outcome = session.finish(session.outcome(ticket)) => outcome,
+            Ok(()) = super::direct::until_held(ticket.group, session), if ticket.group.is_direct() => Err(Stop::Held.into()),
+        };
         if outcome.as_ref().is_err_and(is_queued) {
             session.explain_wait(ticket.group);
         }

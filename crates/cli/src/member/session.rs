@@ -183,6 +183,7 @@ impl Session {
     /// Tells the user why a message will not go at once, if it waits for an earlier change.
     pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
         if let Operation::Message(id) = ticket.operation
+            && !ticket.group.is_direct()
             && let Some(hold) = self.view(ticket.group, move |group| group.hold(id)).await?
         {
             eprintln!("hawser: the message is queued; it waits {}", Wait::from(hold));
@@ -273,7 +274,7 @@ impl Session {
         self.has_flushed_all.update(|it| it || named.is_none());
         let is_own = move |group| named.is_none_or(|named| named == group);
         for ticket in self.client.inspect(queued).await?.into_iter().filter(|it| is_own(it.group)) {
-            if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
+            if self.view(ticket.group, |it| is_stuck(&it)).await? {
                 continue;
             }
             match self.wait(SHORT_TIMEOUT, self.client.outcome(ticket)).await {
@@ -399,9 +400,13 @@ pub(super) fn queued(device: &Device) -> Vec<Ticket> {
 
 /// The groups in which queued work can go on.
 fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
-    device
-        .groups()
-        .filter(|it| !it.is_rolled_back() && !it.is_set_aside() && !it.is_departing(device.id()))
+    device.groups().filter(|it| !is_stuck(it) && !it.is_departing(device.id()))
+}
+
+/// Whether what is queued there waits for something that no command should stay for.
+fn is_stuck(group: &GroupView) -> bool {
+    let awaits_others = group.awaits_other_device() && !group.is_seating();
+    group.is_rolled_back() || group.is_set_aside() || awaits_others
 }
 
 /// Names a group that has not caught up, unless that is for want of a relay.

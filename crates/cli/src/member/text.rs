@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use anstyle::{AnsiColor, Style};
 use hawser_client::conversation::{MessageView, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{AskedBy, GroupRequest, GroupView, Label, Peer};
+use hawser_client::{AskedBy, DirectState, GroupRequest, GroupView, Label, Peer};
+use hawser_protocol::GroupId;
+use hawser_protocol::text::fold;
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use indicatif::HumanBytes;
@@ -86,6 +88,11 @@ pub(super) fn policy(policy: &Policy, admins: &[String]) -> String {
     )
 }
 
+/// The same, for a group that may be a direct conversation.
+pub(super) fn rules(group: GroupId, rules: &Policy, admins: &[String]) -> String {
+    if group.is_direct() { "it is for these two people only".into() } else { policy(rules, admins) }
+}
+
 /// An entry as a line of conversation, unless it is mere bookkeeping.
 pub(super) fn entry(entry: &Entry) -> Option<String> {
     let (style, words) = match &entry.kind {
@@ -94,6 +101,12 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             let number = entry.file().and(message.record).map(|it| format!("{DIM}#{it}{DIM:#} "));
             let (number, words) = (number.unwrap_or_default(), payload(&message.payload));
             (Style::new(), format!("{ink}{name}:{ink:#} {number}{words}"))
+        }
+        Kind::Epoch { cause: Cause::Founded, .. } if entry.group.is_direct() => {
+            (DIM, "* You started this conversation".into())
+        }
+        Kind::Removed { .. } | Kind::Forgotten { .. } if entry.group.is_direct() => {
+            (ALERT, "* This conversation has ended".into())
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
         Kind::Done { .. } | Kind::Disappeared { .. } => return None,
@@ -263,10 +276,14 @@ pub(super) fn time(time_ms: u64) -> String {
     then.strftime(if today { "%H:%M" } else { "%Y-%m-%d %H:%M" }).to_string()
 }
 
-/// What to call a group.
+/// What to call a group. Only a direct conversation's title begins with `@`.
 pub(super) fn title(group: GroupView) -> String {
     let unverified = |name| format!("{} (name not verified)", line(name));
-    group.unverified_name().map_or_else(|| line(group.name()), unverified)
+    match group.unverified_name().map_or_else(|| line(group.name()), unverified) {
+        title if group.direct_peer().is_some() => format!("@{title}"),
+        title if fold(&title).trim_start().starts_with('@') => format!("group {title}"),
+        title => title,
+    }
 }
 
 /// What the user should know before relying on what a group shows, if anything.
@@ -274,9 +291,26 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
     if let Some(GroupRequest { adder, paused }) = group.request() {
         let (adder, id) = (line(&adder.person), short(group.id()));
         let pause = if paused { ", and nothing more is fetched until you answer" } else { "" };
+        let did = if group.id().is_direct() {
+            "started this conversation"
+        } else {
+            "added you to this group"
+        };
         return Some(format!(
-            "{adder}, whom you do not know, added you to this group{pause}: hawser accept {id}, or hawser decline {id}"
+            "{adder}, whom you do not know, {did}{pause}: hawser accept {id}, or hawser decline {id}"
         ));
+    }
+    let peer = line(group.name());
+    match group.direct_state() {
+        Some(DirectState::AwaitingPeer) => {
+            return Some(format!("{peer} has no device here yet, so messages wait on this one"));
+        }
+        Some(DirectState::AwaitingSeat) => {
+            return Some(format!(
+                "messages wait until this device is added: by {peer}'s once that is online, or by `hawser devices share` on another of yours"
+            ));
+        }
+        _ => {}
     }
     if group.trouble().is_none() && group.delayed() > 0 {
         let delayed = count(group.delayed(), "message");

@@ -408,9 +408,23 @@ pub struct Listing {
     pub administered: Vec<GroupId>,
     /// Where the next page of that begins, if there is one.
     pub next_place: Option<Box<hawser_protocol::wire::PlaceCursor>>,
+    /// For [`Device::open_direct`](crate::Device::open_direct), if a whole handle was asked for.
+    pub direct_generation: u32,
+    /// Whether the person with that whole handle has blocked the user, by the relay's word.
+    pub has_blocked: bool,
 }
 
 impl Listing {
+    /// The person whom a lookup of this whole handle has found, with or without a device, unless the
+    /// user may not write to her.
+    pub fn addressee(&self, handle: &str) -> Result<Person, Denial> {
+        if self.has_blocked {
+            return Err(Denial::blocked_in_direct());
+        }
+        let absence = || self.absence.unwrap_or(Absence::Unknown).denial(handle);
+        self.people().pop().map(|(person, _)| person).ok_or_else(absence)
+    }
+
     /// Each person with their devices, if any, in order of handle.
     pub fn people(&self) -> Vec<(Person, &[Peer])> {
         let owner = |it: &Peer| Person { account: it.account, person: it.person.clone() };

@@ -14,6 +14,8 @@ pub enum Wait {
     Revocation,
     /// Devices are to be removed first, so that they cannot read it.
     Removal,
+    /// Another device has started this direct conversation, and has yet to add this one.
+    Seat,
     /// Devices are to be added first, so that they can.
     Addition,
     /// The user is [revising](crate::Device::revise_message) it, or an earlier one.
@@ -37,6 +39,8 @@ pub enum Wait {
     MemberCheck,
     /// Members have new devices, which this one is adding so that they can read it.
     Seating,
+    /// The other person in a direct conversation has no device there, so she could never read it.
+    Peer,
     /// The next admin has yet to be named, which decides whether this device may post.
     Succession,
     /// The device was restored, or may have been, so it changes its key before it uses any.
@@ -65,6 +69,8 @@ impl Wait {
             }
             Self::Removal => ("removal", "until those who are leaving or being removed are gone"),
             Self::Addition => ("addition", "until the people you asked for earlier are added"),
+            Self::Seat => ("seat", "until another device adds this one to the conversation"),
+            Self::Peer => ("peer", "until the other person has a device"),
             Self::Editing => ("editing", "for your correction"),
             Self::Unconfirmed => ("unconfirmed", "until you confirm this group"),
             Self::RolledBack => ("rolled_back", "until the relays have this group's lost records"),

@@ -1,6 +1,6 @@
 //! Blocking people, and keeping each group's label in step with the user's [answers](crate::consent::blocks).
 //!
-//! The relays refuse a blocked person's additions, so nothing here ends or hides a seat.
+//! The relays refuse a blocked person's additions, so no list that they send ends or hides a seat.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
 use hawser_protocol::wire::{Answer, Block, BlockList, Reason, Standing};
@@ -14,7 +14,8 @@ use crate::base::peer::{Peer, Person};
 
 impl Device {
     /// Has the relays refuse this person's additions of the user, to any group and on any device. The
-    /// person is told so. It changes no membership: see [`Self::decline_from`] for their requests.
+    /// person is told so. It ends their direct conversation, if this device has that as more than a
+    /// request, and no other membership: see [`Self::decline_from`] for their requests.
     pub fn block(
         &mut self,
         account: AccountId,
@@ -32,6 +33,7 @@ impl Device {
             return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
         }
         self.blocks.add(Person { account, person: handle.into() }, &mut self.cx);
+        self.accepted_directs(account).into_iter().for_each(|id| self.withdraw_from(id));
         self.stirred.extend(self.groups.keys());
         self.hurry();
         Ok(())

@@ -47,10 +47,21 @@ impl Device {
         let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());
         let texts = founding_texts(Label::parse(name), id, &cx.identity);
         let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
+        self.create_with(id, extensions, &texts, now_ms)
+    }
+
+    pub(super) fn create_with(
+        &mut self,
+        id: GroupId,
+        extensions: hawser_mls::Extensions,
+        texts: &LabelTexts,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let cx = &mut self.cx;
         let me = cx.identity.mls();
         let keys =
             hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.rng.rng());
-        self.take_group(&texts, keys.map_err(Denial::from)?, true, now_ms)
+        self.take_group(texts, keys.map_err(Denial::from)?, true, now_ms)
     }
 
     /// Puts on the relay a group whose keys were made elsewhere, with whatever members it has.
@@ -113,6 +124,9 @@ impl Device {
     ) -> Result<IntentId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
         Label::check_edit(name)?;
+        if group.is_direct() {
+            return Err(Denial::fixed_in_direct().into());
+        }
         self.write_in(group, now_ms, |group, cx| group.rename(name, cx))
     }
 
@@ -124,6 +138,7 @@ impl Device {
         intent: Intent,
         now_ms: u64,
     ) -> Result<IntentId, CommandError> {
+        self.check_direct_intent(group, &intent)?;
         match &intent {
             Intent::SetPolicy(policy) => drop(Policy::of(&policy.to_extensions())?),
             Intent::Remove(devices) if devices.contains(&self.cx.id) => {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use hawser_protocol::wire::{Answer, Ask, Seat, Standing};
-use hawser_protocol::{AccountId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Device;
@@ -59,6 +59,7 @@ impl Device {
     /// out to have accepted it, or to have it as an ordinary group. This device forgets the request, which
     /// makes room for another, and the others show it as ended. What the device has from an earlier
     /// membership, which was not a request, is kept. Only a [block](Self::block) stops a repeat.
+    /// A direct conversation ends on all devices of both people, accepted or not.
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(group, now_ms, |_, _| Ok(()))?;
         self.withdraw_from(group);
@@ -101,7 +102,7 @@ impl Device {
         self.groups.keys().copied().filter(move |id| may_be_seated && self.is_declining(*id))
     }
 
-    fn withdraw_from(&mut self, id: GroupId) {
+    pub(super) fn withdraw_from(&mut self, id: GroupId) {
         let me = self.account();
         let Some((group, mut cx)) = self.stir(id) else { return };
         let since = group.consent.request().map(|_| group.place_since(me));
@@ -163,7 +164,12 @@ impl Device {
 
     /// Whether one of those may have accepted the request, unknown to this one.
     fn needs_fresh_answers(&self, id: GroupId) -> bool {
-        self.ends_place(id) && self.account.list().valid_devices().any(|it| it.id != self.id())
+        self.ends_place(id) && self.other_devices().next().is_some()
+    }
+
+    /// The user's other valid devices.
+    pub(super) fn other_devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.account.list().valid_devices().map(|it| it.id).filter(|it| *it != self.id())
     }
 
     /// Declines the requests that have been offered since [`Self::decline_from`], before they are fetched.
@@ -185,9 +191,14 @@ impl Device {
                 // The later epoch covers more seats, but a log that has been rolled back may lack it.
                 let latest = self.declines.open.get(&group).map(|it| it.epoch);
                 let epochs = latest.filter(|it| *it > seated).into_iter().chain([seated]);
-                let sign = |epoch| match self.ends_place(group) {
-                    true => self.cx.identity.removal_of_account(group, epoch),
-                    false => self.cx.identity.removal(group, epoch, vec![self.id()]),
+                let (identity, mut targets, mut accounts) =
+                    (&self.cx.identity, vec![self.id()], Vec::new());
+                if group.is_direct() || self.ends_place(group) {
+                    targets.extend(self.other_devices());
+                    accounts.push(self.account());
+                }
+                let sign = |epoch| {
+                    identity.removal_of_people(group, epoch, targets.clone(), accounts.clone())
                 };
                 let removals = epochs.map(sign).collect();
                 self.cx.output.request(Ask { group, removals, ..Ask::default() }.into());

@@ -366,6 +366,11 @@ impl Device {
             Subject::Claim if self.account.shares.is_asking(refusal.number) => {
                 return self.account.shares.handle_refusal(refusal, &mut self.cx);
             }
+            Subject::Create if self.awaits_end_in_vain(refusal) => {
+                let (reason, detail) =
+                    (Reason::Invalid.into(), "you two have another conversation already".into());
+                return self.handle_refusal(&Refusal { reason, detail, ..refusal.clone() });
+            }
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
             _ => Some(refusal.group),
         };

@@ -142,6 +142,7 @@ impl Device {
             self.inbox.provisional.insert(id);
         }
         self.tell(id, |group, cx| {
+            group.yield_creation(&seat, cx);
             consent.into_iter().for_each(|consent| group.renew_consent(consent));
             group.handle_seat(&seat, cx.device.log_ms());
         });

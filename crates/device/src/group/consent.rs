@@ -5,6 +5,7 @@ use hawser_mls::{Extensions, Proposal};
 use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn, notice::Kind};
 use hawser_protocol::{AccountId, DeviceId};
 
+use super::changes::targets::sign_removal;
 use super::membership::unseating::Unseating;
 use super::{Group, Membership, Status};
 use crate::base::consent::Consent;
@@ -241,7 +242,8 @@ impl Group {
     /// Takes this device out at once.
     pub(crate) fn decline(&mut self, cx: &mut Scope) {
         if let Some(epoch) = self.withdraw_consent(cx).filter(|_| cx.device.connected) {
-            let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
+            let removals =
+                Vec::from_iter(sign_removal(&[cx.device.id].into(), &[].into(), epoch, cx));
             cx.device.output.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
         }
     }
@@ -261,7 +263,10 @@ impl Group {
             cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
         }
         // In a log that has been rolled back, this is how a leave is made.
-        if !self.departing.contains(&cx.device.id) && !self.feed.is_refused() {
+        if !(self.departing.contains(&cx.device.id)
+            || self.feed.is_refused()
+            || self.awaits_direct_seat())
+        {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));

@@ -121,7 +121,7 @@ pub(super) enum Role {
 impl Unread {
     /// A message that the relay says is this member's.
     pub(super) fn new(ciphertext: &[u8], sender: &Member, roster: &Roster) -> Self {
-        let role = match roster.policy().is_admin(Certificate::of(sender).account()) {
+        let role = match roster.may_moderate(Certificate::of(sender).account()) {
             true => Role::Admin,
             false if roster.may_rename(sender.id().into()) => Role::Renamer,
             false => Role::Member,

@@ -73,6 +73,9 @@ impl Group {
                 }
             },
             Some(Body::Departure(warrants)) => self.take_departure(record, warrants, cx),
+            Some(Body::Creation(it)) if self.is_of_other_keys(it) => {
+                return self.yield_to_seat(0, it.epoch, cx);
+            }
             Some(Body::Creation(_)) => self.take_creation(record, cx),
             Some(Body::GapNote(note)) => self.take_gap_note(note, record.time_ms, cx),
             Some(Body::Message(_)) | None => {}
@@ -510,7 +513,7 @@ impl Member {
         let opened = opened.accept();
         let purpose = Purpose::of(&message.ciphertext);
         let author = peer(&opened.sender);
-        let is_admin = || self.roster.policy().is_admin(author.account);
+        let is_admin = || self.roster.may_moderate(author.account);
         let (content, is_waiting) =
             Content::from_plaintext(opened.plaintext.into(), purpose, is_admin);
         Some((author, content, is_waiting))

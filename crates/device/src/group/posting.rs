@@ -84,6 +84,8 @@ impl Group {
             first_change: self.intents.first_hold(),
             is_checking_members: self.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
+            lacks_peer: self.roster().is_some_and(|it| it.lacks_peer()),
+            awaits_seat: self.awaits_direct_seat(),
             right: self.right(device),
             may_lose_right: self.is_restricting_posts(),
         }
@@ -92,7 +94,7 @@ impl Group {
     fn right(&self, device: &Context) -> Right {
         let Some(roster) = self.roster() else { return Right::None };
         let (policy, account) = (roster.policy(), device.identity.account());
-        if policy.is_admin(account) {
+        if roster.may_moderate(account) {
             Right::Moderate
         } else if policy.may_post(account) {
             Right::Post

@@ -138,6 +138,12 @@ impl Group {
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
         }
+        if self
+            .roster()
+            .is_some_and(|it| it.is_direct() && !it.policy().is_admin(certificate.account()))
+        {
+            return Err(Denial::third_in_direct());
+        }
         let allowed = |roster: &Roster| {
             roster.policy().may_add(cx.device.identity.account(), certificate.account())
         };
@@ -175,6 +181,9 @@ impl Group {
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
         if self.prefetch.later_seat.as_mut().is_some_and(|it| it.handle_refusal(refusal, cx)) {
+            return;
+        }
+        if self.direct_start_refused(refusal, cx) {
             return;
         }
         if refusal.subject() == Subject::ReadRange {

@@ -9,6 +9,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 use super::send::content::Content;
 use super::{Group, Membership};
 use crate::base::consent::GroupRequest;
+use crate::base::direct::DirectState;
 use crate::base::event::{MessageId, Peer, Person, Trouble, UnverifiedRejoin};
 use crate::base::handle_set::HandleSet;
 use crate::base::intent::{Hold, IntentId};
@@ -81,14 +82,38 @@ impl<'a> GroupView<'a> {
     }
 
     /// Its name, which the relay does not know. Empty until the device has joined, and while it
-    /// has only an [unverified](Self::unverified_name) one.
+    /// has only an [unverified](Self::unverified_name) one. A direct conversation's is the other
+    /// person's handle. Any group can be given that name too, so show which kind it is.
     pub fn name(&self) -> &'a str {
-        self.group.name.label().name
+        self.direct_peer().map_or(self.group.name.label().name, |peer| &peer.person)
+    }
+
+    /// The other person, if it is a direct conversation that the device has opened or joined.
+    pub fn direct_peer(&self) -> Option<&'a Person> {
+        self.device.directs.peers.get(&self.id)
+    }
+
+    /// How it stands, if it is a direct conversation.
+    pub fn direct_state(&self) -> Option<DirectState> {
+        self.id.is_direct().then(|| self.group.direct_state(self.device))
+    }
+
+    /// Whether it is a direct conversation whose messages wait for another device, perhaps for days.
+    pub fn awaits_other_device(&self) -> bool {
+        self.group.awaits_other_device()
+    }
+
+    /// Whether this person has an admin's rights. Nobody has in a direct conversation.
+    pub fn is_admin(&self, person: hawser_protocol::AccountId) -> bool {
+        self.group.roster().is_some_and(|it| it.may_moderate(person))
     }
 
     /// Its name as far as the device has [looked ahead](crate::Device::look_ahead), verified or not.
     /// It is empty if the device has missed a rename, as the old name may be another group's by now.
     pub fn latest_name(&self) -> &'a str {
+        if self.id.is_direct() {
+            return self.name();
+        }
         let epoch = self.group.roster().map(|it| it.epoch());
         let prefetch = &self.group.prefetch;
         let later = prefetch.later_seat.as_ref().and_then(|it| it.lookahead.as_ref());
@@ -119,7 +144,7 @@ impl<'a> GroupView<'a> {
     /// A name that the device cannot vouch for: the last that it knew, if it has missed a rename.
     /// In a group that release 0.1.0 named, it may also be the mere word of the member that added it.
     pub fn unverified_name(&self) -> Option<&'a str> {
-        self.group.name.unverified()
+        self.group.name.unverified().filter(|_| !self.id.is_direct())
     }
 
     /// Whether it has been given a name that the device has yet to learn, and so may have any.
@@ -224,7 +249,7 @@ impl<'a> GroupView<'a> {
 
     /// The handles of the admins who are on the roll, in order, in O(n).
     pub fn admins(&self) -> Vec<String> {
-        let is_admin = |peer: &Peer| self.policy().is_some_and(|it| it.is_admin(peer.account));
+        let is_admin = |peer: &Peer| self.is_admin(peer.account);
         let admins = self
             .group
             .roster()

@@ -3,6 +3,8 @@
 //! A roster comes only from checking a whole tree, or from judging a commit by the same rules as
 //! the relay. So the relay's word is never enough to seat a reader.
 
+mod direct;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -226,7 +228,7 @@ impl Roster {
     /// Admins name a group, or anyone if it has none.
     pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
         self.policy.admins.is_empty()
-            || self.peer(device).is_some_and(|peer| self.policy.is_admin(peer.account))
+            || self.peer(device).is_some_and(|peer| self.may_moderate(peer.account))
     }
 
     /// The members that belong to this device's account.

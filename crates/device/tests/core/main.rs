@@ -8,6 +8,7 @@ mod aftermath;
 mod attestations;
 mod connection;
 mod crashes;
+mod direct;
 mod doubts;
 mod epoch_recovery;
 mod escrow;

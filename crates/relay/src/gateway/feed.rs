@@ -166,15 +166,17 @@ impl Feed {
             return session.push_notice(rollback());
         }
         let Some(subscription) = session.subscription(group).filter(asked) else { return };
+        // Anyone can work out a direct conversation's id, and must not learn how long its log is.
+        let is_hidden = access == Access::None && group.is_direct();
         (subscription.progress, subscription.end) = match access {
             Access::RolledBack => {
                 session.push_notice(rollback());
                 return self.unsubscribe(session, group);
             }
             // Seats may begin or end before this node reaches the cursor, so ask again then.
-            _ if next > head => (Progress::Ahead, u64::MAX),
+            _ if next > head && !is_hidden => (Progress::Ahead, u64::MAX),
             // Its creator follows a group before it exists.
-            Access::None if head == 0 => (Progress::Ahead, u64::MAX),
+            Access::None if head == 0 && !is_hidden => (Progress::Ahead, u64::MAX),
             Access::Open if next == head => (Progress::Live, u64::MAX),
             Access::Open => (Progress::Behind, u64::MAX),
             Access::Until(end) if next < end => (Progress::Behind, end),

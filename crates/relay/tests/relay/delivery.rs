@@ -191,6 +191,27 @@ fn a_cursor_with_no_seat_is_refused_even_at_the_end_of_a_log_that_never_grows() 
 }
 
 #[test]
+fn an_outsider_cannot_tell_by_following_a_direct_conversation_whether_it_exists_or_how_long_it_is()
+{
+    let (mut rig, _) = group_of(1);
+    let group = GroupId::direct(["bo", "cy"].map(|it| AccountId::from_seed(it, &[])), 0);
+    for length in 0..3 {
+        for next in 0..4 {
+            let outsider = rig.identity();
+            let id = rig.dial(&outsider, vec![Follow { group, next, ..Follow::default() }], PLENTY);
+            rig.settle();
+            assert_eq!(
+                rig.refusals(id),
+                [(Subject::Follow, Reason::NotAMember)],
+                "{next} of {length}"
+            );
+        }
+        rig.publish(group, 10, &[], &[]);
+        rig.settle();
+    }
+}
+
+#[test]
 fn a_connected_device_is_told_of_a_new_seat_and_sent_none_of_it_unasked() {
     let (mut rig, members) = group_of(1);
     let id = rig.follow(&members[0], 1, PLENTY);

@@ -235,9 +235,10 @@ fn in_order(mut warrants: Warrants, group: &Group, state: &State) -> Vec<Warrant
     let Warrants { removals, revocations } = &mut warrants;
     removals.sort_by_key(|it| {
         let asker = state.person(it.asker);
-        it.accounts.iter().all(|it| Some(*it) == asker)
-            && it.targets == [it.asker]
-            && is_admin(asker)
+        let is_own = |device: &DeviceId| state.person(*device) == asker;
+        let names_only_own =
+            it.accounts.iter().all(|it| Some(*it) == asker) && it.targets.iter().all(is_own);
+        it.is_leave() && names_only_own && is_admin(asker)
     });
     let heirs = BTreeSet::from_iter(revocations.iter().flat_map(Revocation::successors));
     if heirs.is_empty() {
@@ -289,20 +290,14 @@ pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
 }
 
 /// Fills in the devices that a removal's accounts have had added since it was signed. Someone who was
-/// struck from the roll and added again has none. Of the asker's own account, which it names if it takes
-/// all its owner's devices out, it need not have listed any.
+/// struck from the roll and added again has none.
 pub(crate) fn find_siblings(removal: &mut Removal, group: &Group) {
     let accounts = BTreeSet::from_iter(&removal.accounts);
     let places = accounts.into_iter().filter_map(|it| group.places.as_of(*it, removal.epoch));
-    let is_later = |it| group.find_seat(it).is_some_and(|it| it.epoch > removal.epoch);
-    let unlisted = places.flat_map(|place| {
-        let is_own = place.devices.contains(&removal.asker);
-        let is_unlisted = |it| is_later(it) || !removal.targets.contains(&it);
-        let devices = place.devices.iter().copied();
-        Vec::from_iter(devices.filter(|it| if is_own { is_unlisted(*it) } else { is_later(*it) }))
-    });
-    let siblings = unlisted.take(SIBLINGS).map(|device| Sibling { device, ..Sibling::default() });
-    removal.siblings = siblings.collect();
+    let is_later =
+        |it: &&DeviceId| group.find_seat(**it).is_some_and(|it| it.epoch > removal.epoch);
+    let later = places.flat_map(|place| &place.devices).filter(is_later).take(SIBLINGS);
+    removal.siblings = later.map(|&device| Sibling { device, ..Sibling::default() }).collect();
 }
 
 /// The members that a removal removes along with their owners.

@@ -27,6 +27,8 @@ pub(super) struct LeaderState {
     /// The time of the latest record, and its MAC, which the others of that millisecond share.
     pub(super) time_tag: Option<(u64, u64)>,
     pub(super) schedulers: HashMap<GroupId, Box<CommitScheduler>>,
+    /// The direct conversations whose creation has been proposed, and has yet to be applied.
+    pub(super) founding: BTreeSet<GroupId>,
     /// The groups that wait for a member to commit a departure.
     pub(super) halted: BTreeSet<GroupId>,
     /// The first group that has yet to be [reviewed](super::review), if any has.

@@ -39,7 +39,8 @@ impl Sequencer {
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
-        let found = look_up(&self.state, origin.device, lookup)?;
+        let mut found = look_up(&self.state, origin.device, lookup)?;
+        self.describe_direct(origin.device, lookup, &mut found);
         self.note_devices_count(lookup.node_count.as_deref());
         let node_counts = self.decrees().node_counts.after(lookup.node_count.as_deref());
         self.notify(origin, Found { node_counts, ..found });
@@ -124,7 +125,8 @@ fn administered(state: &State, asker: DeviceId, from: &PlaceCursor) -> Result<Fo
     let next = places.split_off(places.len().min(PAGE_PLACES)).pop();
     let is_admin = |place: &&Span| {
         let group = state.group(place.group).filter(|_| place.last_record.is_none());
-        group.is_some_and(|it| !it.is_over() && it.policy.is_admin(account))
+        !place.group.is_direct()
+            && group.is_some_and(|it| !it.is_over() && it.policy.is_admin(account))
     };
     Ok(Found {
         administered: places.iter().filter(is_admin).map(|it| it.group).collect(),

@@ -7,6 +7,7 @@ mod clerks;
 mod commits;
 mod decrees;
 mod devices;
+mod direct;
 mod entries;
 mod expulsions;
 mod gap_notes;

@@ -51,7 +51,8 @@ impl Entries {
 
     /// Record 0 of a group that begins at epoch 0.
     pub fn create(self, group: GroupId, founders: Vec<DeviceId>) -> Entry {
-        let body = Body::Creation(CreationBody { creator: founders[0], epoch: 0 });
+        let body =
+            Body::Creation(CreationBody { creator: founders[0], epoch: 0, ..<_>::default() });
         let (policy, checkpoint) = (Some(Policy::open()), Some(Bytes::new()));
         self.record(
             group,

@@ -316,11 +316,9 @@ impl Group {
         let meant = |device: &DeviceId| {
             self.seats.get(device).is_some_and(|seat| seat.epoch <= removal.epoch)
         };
-        let is_unlisted = |device: &DeviceId| {
-            let is_own = || removal.is_leave() && !removal.targets.contains(device);
-            self.seats.get(device).is_some_and(|it| it.epoch > removal.epoch || is_own())
-        };
-        let siblings = removal.siblings.iter().map(|it| it.device).filter(is_unlisted);
+        let is_later =
+            |it: &DeviceId| self.seats.get(it).is_some_and(|it| it.epoch > removal.epoch);
+        let siblings = removal.siblings.iter().map(|it| it.device).filter(is_later);
         removal.targets.iter().copied().filter(meant).chain(siblings)
     }
 

@@ -396,7 +396,7 @@ mod tests {
         let is_just = |seated: &[DeviceId], ended_ms| {
             let removal = Removal { epoch: 1, targets: vec![ids[3]], ..Removal::default() };
             let bodies = [
-                Body::Creation(CreationBody { creator: ids[0], epoch: 0 }),
+                Body::Creation(CreationBody { creator: ids[0], epoch: 0, ..<_>::default() }),
                 Body::Commit(CommitBody { epoch: 1, added: seated.into(), ..<_>::default() }),
                 Body::Departure(Warrants { removals: vec![removal], ..Warrants::default() }),
             ];
@@ -423,7 +423,7 @@ mod tests {
         let adds = |epoch, device| {
             Body::Commit(CommitBody { epoch, added: vec![device], ..<_>::default() })
         };
-        let creation = Body::Creation(CreationBody { creator: ids[0], epoch: 0 });
+        let creation = Body::Creation(CreationBody { creator: ids[0], epoch: 0, ..<_>::default() });
         let mut ledger = Ledger::default();
         for (number, body) in (0..).zip([creation, adds(1, ids[2]), adds(2, ids[3])]) {
             let record = Record { number, time_ms: number, body: Some(body), ..<_>::default() };

@@ -275,7 +275,7 @@ mod tests {
     fn every_founder_is_a_member_of_the_first_epoch() {
         let (group, [creator, founder, stranger]) =
             (GroupId::default(), [1, 2, 3].map(|low| DeviceId { high: 0, low }));
-        let body = Some(Body::Creation(CreationBody { creator, epoch: 1 }));
+        let body = Some(Body::Creation(CreationBody { creator, epoch: 1, ..<_>::default() }));
         let record = Record { group, body, ..Record::default() }.encode_to_vec().into();
         let (offer, returning, removed) = Default::default();
         let seating = Seating {
@@ -309,7 +309,7 @@ mod tests {
             ledger.logs.entry(group).or_default().insert(number, (Bytes::new(), record));
             [(b, 1), (b, 3), (a, 3), (stranger, 3)].map(|(it, at)| ledger.seat(group, it, at))
         };
-        log(0, Body::Creation(CreationBody { creator: a, epoch: 0 }));
+        log(0, Body::Creation(CreationBody { creator: a, epoch: 0, ..<_>::default() }));
         log(1, commit(1, &[b], &[]));
         log(2, commit(2, &[], &[b]));
         log(3, commit(3, &[b], &[]));

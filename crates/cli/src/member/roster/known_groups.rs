@@ -36,7 +36,9 @@ impl KnownGroups {
     /// `administered` is the relay's list of the groups that the user is an admin of.
     pub(super) fn new(device: &Device, administered: &BTreeSet<GroupId>) -> Self {
         let (mut named, mut others) = (BTreeMap::new(), Vec::new());
-        for group in device.groups().filter(|it| it.status() != Status::Removed) {
+        for group in
+            device.groups().filter(|it| it.status() != Status::Removed && !it.id().is_direct())
+        {
             let name = fold(group.latest_name());
             match own_since(group, device.account()) {
                 Ok(since) => {

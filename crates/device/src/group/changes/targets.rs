@@ -377,15 +377,23 @@ impl Leavers {
     }
 }
 
-/// The Removal of these devices and accounts, if there are any. A device never strikes its own account.
+/// The Removal of these devices and accounts, if there are any. A device strikes its own account
+/// only when it leaves a direct conversation.
 pub(in crate::group) fn sign_removal(
     devices: &BTreeSet<DeviceId>,
     accounts: &BTreeSet<AccountId>,
     epoch: u64,
     cx: &Scope,
 ) -> Option<Removal> {
-    let (identity, devices) = (&cx.device.identity, Vec::from_iter(devices.iter().copied()));
-    let accounts = Vec::from_iter(accounts.iter().copied().filter(|it| *it != identity.account()));
+    let (identity, mut devices) = (&cx.device.identity, Vec::from_iter(devices.iter().copied()));
+    let mut accounts =
+        Vec::from_iter(accounts.iter().copied().filter(|it| *it != identity.account()));
+    if cx.group.is_direct() && devices.contains(&cx.device.id) {
+        let unnamed =
+            Vec::from_iter(cx.device.directs.siblings.iter().filter(|it| !devices.contains(it)));
+        devices.extend(unnamed);
+        accounts.push(identity.account());
+    }
     let is_needed = !(devices.is_empty() && accounts.is_empty());
     is_needed.then(|| identity.removal_of_people(cx.group, epoch, devices, accounts))
 }

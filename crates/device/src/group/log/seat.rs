@@ -303,7 +303,10 @@ impl Group {
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
         self.pending_commits.clear(cx);
         self.departing.clear();
-        self.remember(cx);
+        // Another device may yet make a direct conversation under this id, with no link to these keys.
+        if self.direct_founder().is_none() {
+            self.remember(cx);
+        }
         self.stand(Membership::Removed, cx);
         self.recheck.end(cx);
         self.intents.succession.take().inspect(|_| cx.touch(Part::Succession));

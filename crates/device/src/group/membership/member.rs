@@ -34,6 +34,8 @@ pub(in crate::group) struct Member {
     pub(in crate::group) memory: Memory,
     pub(in crate::group) revoked: RevokedMembers,
     pub(in crate::group) unlisted: UnlistedMembers,
+    /// It is making a direct conversation, which the relay says another device has made.
+    pub(in crate::group) is_outrun: bool,
     /// The senders, each with an epoch, that have had their allowance for skipped records.
     allowed: BTreeSet<(DeviceId, u64)>,
     skips: Skips,
@@ -108,6 +110,7 @@ impl Member {
             memory,
             revoked: RevokedMembers::default(),
             unlisted: UnlistedMembers::default(),
+            is_outrun: false,
             allowed: BTreeSet::new(),
             skips: Skips::default(),
         };

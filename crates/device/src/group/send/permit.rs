@@ -40,6 +40,9 @@ pub(in crate::group) struct SendFacts {
     pub(in crate::group) is_checking_members: bool,
     /// Devices that are due a seat have yet to be given one.
     pub(in crate::group) is_seating: bool,
+    /// In a direct conversation: the other person has no device there, or another device has made it.
+    pub(in crate::group) lacks_peer: bool,
+    pub(in crate::group) awaits_seat: bool,
     pub(in crate::group) right: Right,
     /// It has that right only because a succession was deferred, and is about to complete that.
     pub(in crate::group) may_lose_right: bool,
@@ -127,6 +130,8 @@ pub(in crate::group) fn permit(facts: &SendFacts, class: Class) -> Result<SendPe
     let members = first_of([
         (facts.has_revoked_member, Wait::Revocation),
         (facts.has_departing_member, Wait::Removal),
+        (facts.awaits_seat, Wait::Seat),
+        (user.is_some() && facts.lacks_peer, Wait::Peer),
         (facts.is_checking_members, Wait::MemberCheck),
         (needs_right && facts.is_seating, Wait::Seating),
         (needs_right && facts.may_lose_right, Wait::Succession),

@@ -68,7 +68,7 @@ impl Node {
         fetch: &Fetch,
     ) -> Result<(AccountId, ShardId, BlobName), Denial> {
         let (shard, name) = self.locate_part(fetch.group, &fetch.digest)?;
-        if self.sequencer.head(fetch.group).unwrap_or(0) < fetch.cursor {
+        if self.sequencer.is_behind(origin.device, fetch.group, fetch.cursor) {
             return Err(Reason::Unavailable.because("this node has not come so far in that group"));
         }
         let forbidden = || Reason::Forbidden.because("no seat of this device holds that file");

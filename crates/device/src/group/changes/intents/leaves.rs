@@ -40,6 +40,7 @@ impl Pending {
         let Grounds { roster, departing, .. } = *grounds;
         if !matches!(self.aim, IntentKind::Leave)
             || self.may_be_sent
+            || roster.is_direct()
             || !is_last(cx.device.id, roster, departing)
         {
             return;

@@ -1,0 +1,38 @@
+//! Opening a direct conversation by a person's handle.
+
+use std::time::Duration;
+
+use hawser_protocol::GroupId;
+
+use super::client::Client;
+use super::error::Error;
+use crate::CommandError;
+
+/// How long to wait for the directory, if the device knows the person without it.
+const LOOKUP: Duration = Duration::from_secs(3);
+
+impl Client {
+    /// See [`Device::open_direct`](crate::Device::open_direct). With no connection, it goes on waiting for
+    /// one only if this person is in none of the device's groups.
+    pub async fn open_direct(&self, handle: &str) -> Result<GroupId, Error> {
+        let mut lookup = std::pin::pin!(self.lookup(handle, false));
+        let listing = match tokio::time::timeout(LOOKUP, &mut lookup).await {
+            Ok(listing) => listing?,
+            Err(_) => match self.open_known_direct(handle).await? {
+                Some(group) => return Ok(group),
+                None => lookup.await?,
+            },
+        };
+        let peer = listing.addressee(handle).map_err(CommandError::from)?;
+        self.run(move |it, now| it.open_direct(peer, Some(listing.direct_generation), now)).await
+    }
+
+    /// The same with no lookup, if the device [knows](crate::Device::known_person) the person.
+    pub async fn open_known_direct(&self, handle: &str) -> Result<Option<GroupId>, Error> {
+        let handle = handle.to_owned();
+        self.run(move |it, now| {
+            it.known_person(&handle).map(|peer| it.open_direct(peer, None, now)).transpose()
+        })
+        .await
+    }
+}
