@@ -155,6 +155,7 @@ soak:
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 20)) --crowd
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --small-disks
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --people
+	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --people --direct
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 5)) --hostile
 	from=$$(date +%s)000000; \
 	HAWSER_SEEDS=$$from..$$((from + $(SEEDS))) \

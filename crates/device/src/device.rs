@@ -503,6 +503,9 @@ impl Device {
         self.prepare_direct(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
+        if group.review_direct(&mut self.cx.scope(id)) {
+            return self.withdraw_from(id);
+        }
         self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
         let list =
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };

@@ -282,7 +282,6 @@ impl Group {
             self.ousted.get_or_insert_with(|| checks::ousted::Ousted::begin(cx));
         }
         self.fail_held(cx);
-        self.end_if_alone(cx);
         let is_other = |device: &DeviceId| *device != cx.device.id && self.has_member(*device);
         self.revoking = cx.device.revoking.iter().any(is_other);
         if self.is_paused() {
@@ -337,10 +336,6 @@ impl Group {
             }
             self.check_members(cx);
             self.review_intents(cx);
-        }
-        self.end_if_alone(cx);
-        if self.is_over() {
-            return;
         }
         if self.post_messages(cx) {
             // Pending messages have failed, and a leave may have been waiting for them.

@@ -1,6 +1,7 @@
 //! What people do about each other and their devices: answering requests, blocking, linking,
 //! recovering, hiring and off-boarding. [`oracles`] holds the outcome to what they asked for.
 
+mod direct;
 mod oracles;
 mod seating;
 
@@ -39,6 +40,8 @@ enum Deed {
     Enrol,
     Sleep,
     Wake,
+    /// Opens a direct conversation, and writes there.
+    Write,
 }
 
 /// Each deed, and its weights in different runs.
@@ -74,6 +77,8 @@ struct Wishes {
     founders: BTreeSet<(GroupId, AccountId)>,
     /// For each group and person: who has asked to add her, and whether the relays had her block of him then.
     additions: BTreeMap<(GroupId, AccountId), Vec<(AccountId, bool)>>,
+    /// The two people of each direct conversation that has been opened.
+    pairs: BTreeMap<GroupId, [AccountId; 2]>,
     /// Each phone's messages. A crash can undo one, whose id is then used again.
     messages: BTreeMap<(usize, GroupId, MessageId), bytes::Bytes>,
 }
@@ -95,9 +100,11 @@ pub(crate) struct People {
 
 impl People {
     pub(crate) fn new(world: &mut World) -> Self {
+        let direct = (Deed::Write, [10, 25, 40]);
+        let habits = HABITS.into_iter().chain(world.shape.direct.then_some(direct));
         let weighted = |(deed, weights)| std::iter::repeat_n(deed, world.dice.of(weights));
         Self {
-            deeds: HABITS.into_iter().flat_map(weighted).collect(),
+            deeds: habits.flat_map(weighted).collect(),
             next_at: world.now(),
             handles: world.phones.iter().map(|it| it.device.person().into()).collect(),
             hires: Vec::new(),
@@ -132,7 +139,9 @@ impl People {
         let device = &world.phones[phone].device;
         let wants_request = matches!(deed, Deed::Accept | Deed::Decline);
         let fits = |it: &GroupView| {
-            it.status() != Status::Removed && it.request().is_some() == wants_request
+            it.status() != Status::Removed
+                && it.request().is_some() == wants_request
+                && !(it.id().is_direct() && matches!(deed, Deed::Add | Deed::Remove))
         };
         let mut group = world.dice.pick(device.groups().filter(fits).map(|it| it.id()));
         let blocked =
@@ -144,6 +153,7 @@ impl People {
         };
         match deed {
             Deed::Talk => self.talk(world, phone, group?)?,
+            Deed::Write => return self.write_directly(world, phone, &other),
             Deed::Create if self.groups == GROUPS => return None,
             Deed::Create | Deed::Add => {
                 if deed == Deed::Create {
@@ -179,6 +189,7 @@ impl People {
             }
             Deed::Block => {
                 self.wishes.blocks.insert((me, account(&other)));
+                direct::note_block(world, phone, &other);
                 world.with_device(phone, |it, now_ms| {
                     it.device.block(account(&other), &other, now_ms).ok()
                 })?;

@@ -62,6 +62,12 @@ pub struct Variant {
     // roll or push. See journal/decisions/simulate-the-whole-system.md.
     #[arg(long, global = true, conflicts_with_all = ["crowd", "hostile"])]
     pub people: bool,
+    /// With `--people`: have them start, end and write in direct conversations too.
+    // This checks that each pair has one, and that nothing is lost in it. The gain was not measured.
+    // It is off so that the seeds of `--people` tell the stories that they did. Give it after changing
+    // consent, creation or the roll. See journal/decisions/direct-conversations.md.
+    #[arg(long, global = true, requires = "people")]
+    pub direct: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -70,6 +76,7 @@ pub(crate) struct Shape {
     pub(crate) crowd: bool,
     pub(crate) hostile: bool,
     pub(crate) people: bool,
+    pub(crate) direct: bool,
     /// How many groups a connection may follow, in a run with attackers.
     pub(crate) subscriptions: Option<usize>,
     /// The nodes that found the cluster.
@@ -201,7 +208,7 @@ impl Shape {
 
     fn draw_honest(
         dice: &mut Dice,
-        Variant { plant, crowd, hostile, small_disks, people }: Variant,
+        Variant { plant, crowd, hostile, small_disks, people, direct }: Variant,
     ) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
@@ -231,6 +238,7 @@ impl Shape {
             crowd,
             hostile,
             people,
+            direct,
             subscriptions: None,
             nodes,
             spares: 2,

@@ -117,6 +117,21 @@ fn people_are_seated_and_woken_and_leave_only_when_they_ask() {
     }
 }
 
+#[test]
+fn each_pair_has_one_direct_conversation_and_loses_nothing_there() {
+    let Totals { failures, coverage, .. } =
+        run_all(0..32, Variant { people: true, direct: true, ..Variant::default() });
+    let replay = "hawser-sim replay SEED --people --direct";
+    assert!(failures.is_empty(), "`{replay}` tells the story: {failures:#?}");
+    let fates = ["is saved", "fails", "waits"].map(|it| format!("a direct message {it}"));
+    for path in fates.iter().map(String::as_str).chain(["two phones start one conversation"]) {
+        assert!(
+            coverage.hits(&format!("people: {path}")) >= 5,
+            "too little of `{path}`:\n{coverage}"
+        );
+    }
+}
+
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn a_message_that_passes_a_due_phone_by_is_caught() {

@@ -101,23 +101,25 @@ impl Group {
         self.retry();
     }
 
-    /// Leaves a conversation that the other person has left, or could not be added to. A request stays,
-    /// so that it still counts against its sender's quota. A device that waits for a seat has none to
-    /// leave, so its leave ends at once.
-    pub(super) fn end_if_alone(&mut self, cx: &mut Scope) {
-        let Membership::Member(member) = &self.membership else { return };
-        if !cx.group.is_direct() || self.consent.request().is_some() {
-            return;
-        }
-        let has_failed = member.metadata.since == 0
-            && self.direct_peer(cx.device).is_none()
-            && self.intents.pending.is_empty();
-        if self.is_caught_up() && (has_failed || self.is_deserted()) {
+    /// Whether the device is to walk out of a conversation. If the other person has left it, or could not
+    /// be added, this fails what is queued. A request stays, so that it still counts against its sender's
+    /// quota. A device that waits for a seat has none to leave, so its leave ends at once.
+    pub(crate) fn review_direct(&mut self, cx: &mut Scope) -> bool {
+        let Some(roster) = self.roster().filter(|it| it.is_direct()) else { return false };
+        // It is for the founder to add her, for as long as that is there.
+        let has_failed = self.direct_peer(cx.device).is_none()
+            && self.intents.pending.is_empty()
+            && roster
+                .public()
+                .members()
+                .all(|it| it.since().0 > 0 || cx.device.id == it.id().into());
+        let is_alone = self.is_caught_up()
+            && self.consent.request().is_none()
+            && (has_failed || self.is_deserted());
+        if is_alone {
             let ended = Failure::Refused(Denial::ended_direct());
             self.outbox.fail_all(&ended, &ended, cx);
-            self.decline(cx);
-        } else if self.awaits_direct_seat() && self.intents.has_leave() {
-            self.decline(cx);
         }
+        is_alone || (self.awaits_direct_seat() && self.intents.has_leave())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::{GroupEvent, Outcome, Status};
+use hawser_client::{DirectState, GroupEvent, Outcome, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
@@ -35,7 +35,9 @@ impl People {
                         "phone {phone} is wrong about whether phone {at} lacks {group}"
                     );
                     let is_shown =
-                        other.groups().any(|it| it.id() == group && it.status() != Status::Removed);
+                        other.groups().any(|it| it.id() == group && it.status() != Status::Removed)
+                            && other.group(group).and_then(|it| it.direct_state())
+                                != Some(DirectState::AwaitingSeat);
                     // A paused request has yet to read that its seat has ended.
                     let is_paused =
                         other.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused);
@@ -75,7 +77,8 @@ impl People {
             let (device, diary) = (&world.phones[phone].device, &world.phones[phone].diary);
             for group in world.ledger.groups() {
                 let may_end = self.wishes.exits.contains(&(group, device.account()))
-                    || self.wishes.leaves.contains(&(group, phone));
+                    || self.wishes.leaves.contains(&(group, phone))
+                    || self.may_have_ended(world, group);
                 let has_left = world.ledger.has_lost_seat(group, device.id());
                 ensure!(may_end || !has_left, Answered, "phone {phone} left {group} unasked");
                 for (_, event) in diary.seen_in(group) {

@@ -97,6 +97,7 @@ impl People {
         let owner = world.phones[phone].device.account();
         let mut hers = world.phones.iter().map(|it| &it.device).filter(|it| it.account() == owner);
         self.wishes.exits.contains(&(group, owner))
+            || self.may_have_ended(world, group)
             || hers.any(|it| it.rejection().is_none() && world.ledger.has_lost_seat(group, it.id()))
     }
 }

@@ -25,6 +25,7 @@ pub(super) fn play(world: &mut World) -> Verdict {
     wake_all(world);
     settle(world, &mut operator, |world, operator| {
         is_quiet(world, operator)?;
+        people.check_one_for_each_pair(world)?;
         People::check_shown(world).and_then(|()| people.check_seats(world))
     })?;
 
@@ -64,6 +65,7 @@ pub(super) fn play(world: &mut World) -> Verdict {
         People::check_woken(world)?;
     }
     settle(world, &mut operator, |world, _| people.check_messages(world))?;
+    people.check_direct_messages(world)?;
     people.check_refusals(world)?;
     people.check_exits(world)
 }

@@ -1,0 +1,141 @@
+//! Direct conversations: each pair has one, nobody else is in it, and no message there is lost unseen.
+
+use std::collections::BTreeMap;
+
+use hawser_client::{DirectState, GroupEvent, Outcome, Person};
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{AccountId, GroupId};
+
+use super::{People, account, valid_phones};
+use crate::violation::{Verdict, ensure};
+use crate::world::World;
+
+impl People {
+    /// Often the other person, or another phone of the writer's, starts at the same moment.
+    pub(super) fn write_directly(
+        &mut self,
+        world: &mut World,
+        phone: usize,
+        other: &str,
+    ) -> Option<String> {
+        let group = self.open_and_talk(world, phone, other)?;
+        let me = world.phones[phone].device.person().to_owned();
+        for rival in Vec::from_iter(valid_phones(world).filter(|it| *it != phone)) {
+            let owner = world.phones[rival].device.person();
+            let peer = [(other, &*me), (&*me, other)].into_iter().find(|it| it.0 == owner);
+            if let Some((_, peer)) = peer.filter(|_| world.dice.one_in(3)) {
+                let is_same = self.open_and_talk(world, rival, peer) == Some(group);
+                if is_same && !world.ledger.groups().contains(&group) {
+                    world.coverage.hit("people: two phones start one conversation");
+                }
+            }
+        }
+        Some(format!("{group} {other}"))
+    }
+
+    /// It makes no lookup, as with no connection, which leaves the most to go wrong.
+    fn open_and_talk(&mut self, world: &mut World, phone: usize, peer: &str) -> Option<GroupId> {
+        let pair = [world.phones[phone].device.account(), account(peer)];
+        let peer = Person { account: pair[1], person: peer.into() };
+        let group = world
+            .with_device(phone, |it, now_ms| it.device.open_direct(peer, None, now_ms))
+            .ok()?;
+        self.wishes.pairs.insert(group, pair);
+        self.talk(world, phone, group).map(|()| group)
+    }
+
+    /// Whether it is a direct conversation that one of its people has asked to end, or that could not go on.
+    pub(super) fn may_have_ended(&self, world: &World, group: GroupId) -> bool {
+        let Some(&[one, two]) = self.wishes.pairs.get(&group) else { return false };
+        let is_gone =
+            |it| valid_phones(world).all(|phone| world.phones[phone].device.account() != it);
+        let has_failed_to_add = |(_, event): (_, &GroupEvent)| matches!(event, GroupEvent::Ended { outcome: Outcome::Refused(why) | Outcome::Partial(why), .. } if why.reason != Reason::NotAMember);
+        self.wishes.leaves.iter().any(|it| it.0 == group)
+            || world.phones.iter().any(|it| it.diary.seen_in(group).any(has_failed_to_add))
+            || [(one, two), (two, one)].into_iter().any(|(me, other)| {
+                self.wishes.exits.contains(&(group, me))
+                    || self.wishes.blocks.contains(&(me, other))
+                    || is_gone(me)
+            })
+    }
+
+    /// All phones of a pair agree on which conversation is open, and show it under the other's name.
+    pub(crate) fn check_one_for_each_pair(&self, world: &World) -> Verdict {
+        let mut open = BTreeMap::new();
+        for phone in valid_phones(world) {
+            let device = &world.phones[phone].device;
+            // A paused request has yet to read that it has ended.
+            let views = device.groups().filter(|it| !it.request().is_some_and(|it| it.paused));
+            for view in
+                views.filter(|it| it.direct_state().is_some_and(|it| it != DirectState::Ended))
+            {
+                let (id, pair) = (view.id(), self.wishes.pairs[&view.id()]);
+                let first = *open.entry(GroupId::direct(pair, 0)).or_insert(id);
+                ensure!(first == id, Answered, "phone {phone} has {id} open beside {first}");
+                let mut shown = [device.account(), account(view.name())];
+                let mut pair = pair;
+                [&mut shown, &mut pair].into_iter().for_each(|it| it.sort_unstable());
+                ensure!(shown == pair, Answered, "phone {phone} calls {id} {:?}", view.name());
+            }
+        }
+        Ok(())
+    }
+
+    /// Each message was saved while the other person had a seat, or has failed, or waits for a device.
+    /// Nobody else has had a seat.
+    pub(crate) fn check_direct_messages(&self, world: &mut World) -> Verdict {
+        for (&group, pair) in &self.wishes.pairs {
+            let mut others =
+                world.phones.iter().map(|it| &it.device).filter(|it| !pair.contains(&it.account()));
+            let has_sat =
+                |id| world.ledger.has_seat(group, id) || world.ledger.has_lost_seat(group, id);
+            ensure!(!others.any(|it| has_sat(it.id())), Answered, "a third person was in {group}");
+        }
+        for phone in Vec::from_iter(valid_phones(world)) {
+            let (device, diary) = (&world.phones[phone].device, &world.phones[phone].diary);
+            let mut fates = Vec::new();
+            for (&group, pair) in &self.wishes.pairs {
+                let Some(view) = device.group(group) else { continue };
+                if view.unsent().next().is_some() {
+                    ensure!(
+                        view.awaits_other_device(),
+                        Drains,
+                        "phone {phone} keeps a message for {group}"
+                    );
+                    fates.push("people: a direct message waits");
+                }
+                let is_theirs = |it: AccountId| it != device.account() && pair.contains(&it);
+                for (_, event) in diary.seen_in(group) {
+                    match *event {
+                        GroupEvent::Saved { id, epoch: Some(epoch), .. } => {
+                            let mut theirs = world
+                                .phones
+                                .iter()
+                                .map(|it| &it.device)
+                                .filter(|it| is_theirs(it.account()));
+                            ensure!(
+                                theirs.any(|it| world.ledger.was_member(group, it.id(), epoch)),
+                                Delivered,
+                                "message {id} of phone {phone} in {group} was saved for nobody"
+                            );
+                            fates.push("people: a direct message is saved");
+                        }
+                        GroupEvent::Failed { .. } => fates.push("people: a direct message fails"),
+                        _ => {}
+                    }
+                }
+            }
+            fates.into_iter().for_each(|it| world.coverage.hit(it));
+        }
+        Ok(())
+    }
+}
+
+/// A block walks out of the conversations with that person, so the phone is owed nothing more there.
+pub(super) fn note_block(world: &mut World, phone: usize, blocked: &str) {
+    let phone = &mut world.phones[phone];
+    let ids = GroupId::direct([phone.device.account(), account(blocked)], 0).generations();
+    let accepted =
+        phone.device.groups().filter(|it| ids.contains(&it.id()) && it.request().is_none());
+    phone.diary.declined.extend(accepted.map(|it| it.id()));
+}
