@@ -34,6 +34,18 @@ def texts(messages):
 
 class Bindings(unittest.TestCase):
     @scene
+    async def test_two_who_start_at_once_have_one_direct_conversation(self, relays):
+        ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
+        ours, theirs = await asyncio.gather(ada.open_direct("bram"), bram.open_direct("ada"))
+        self.assertEqual(ours, theirs)
+        await asyncio.gather(ada.send(ours, "hello"), bram.send(ours, "ahoy"))
+        for client, name in [(ada, "bram"), (bram, "ada")]:
+            await first(client, ours, lambda kind: kind.is_posted() and not kind.message.own)
+            self.assertEqual([(it.name, it.is_direct) for it in await client.groups()], [(name, True)])
+        with self.assertRaises(HawserError):
+            await ada.add(ours, ["cho"])
+
+    @scene
     async def test_members_talk_and_a_removed_one_reads_no_more(self, relays):
         ada, bram, cho = [await relays.enrol(name, f"r{n}") for n, name in enumerate(["ada", "bram", "cho"])]
         group = await make_group(ada, "bram", "cho")
