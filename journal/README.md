@@ -3,6 +3,7 @@
 Why Hawser is as it is: each problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
 It has [decisions](#decisions), [runs](#runs) and [bugs](#bugs). Each entry was written at the time, so where one differs from `docs/`,
 believe `docs/`. Many use [names that the code has since dropped](decisions/the-fields-terms.md).
+- [The package is made by debhelper, and never restarts a relay](decisions/the-debian-package.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
@@ -429,6 +430,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
 - [BK2, BK3: A request named the wrong person](bugs/bk2-a-request-named-the-wrong-person.md)
 - [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
+- [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)

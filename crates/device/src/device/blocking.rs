@@ -34,7 +34,7 @@ impl Device {
         }
         self.blocks.add(Person { account, person: handle.into() }, &mut self.cx);
         self.accepted_directs(account).into_iter().for_each(|id| self.withdraw_from(id));
-        self.stirred.extend(self.groups.keys());
+        self.work.stir_all(self.groups.keys().copied());
         self.hurry();
         Ok(())
     }
@@ -62,7 +62,7 @@ impl Device {
 
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
-            self.stirred.extend(self.inbox.requests());
+            self.work.stir_all(self.inbox.requests());
             Vec::from_iter(self.accepted_groups())
                 .into_iter()
                 .for_each(|id| self.adopt_acceptance(id));

@@ -7,6 +7,7 @@ use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, GroupId};
 
 use super::{People, account, valid_phones};
+use crate::check::Diary;
 use crate::violation::{Verdict, ensure};
 use crate::world::World;
 
@@ -49,9 +50,8 @@ impl People {
         let Some(&[one, two]) = self.wishes.pairs.get(&group) else { return false };
         let is_gone =
             |it| valid_phones(world).all(|phone| world.phones[phone].device.account() != it);
-        let has_failed_to_add = |(_, event): (_, &GroupEvent)| matches!(event, GroupEvent::Ended { outcome: Outcome::Refused(why) | Outcome::Partial(why), .. } if why.reason != Reason::NotAMember);
         self.wishes.leaves.iter().any(|it| it.0 == group)
-            || world.phones.iter().any(|it| it.diary.seen_in(group).any(has_failed_to_add))
+            || world.phones.iter().any(|it| has_failed_to_add(&it.diary, group))
             || [(one, two), (two, one)].into_iter().any(|(me, other)| {
                 self.wishes.exits.contains(&(group, me))
                     || self.wishes.blocks.contains(&(me, other))
@@ -138,4 +138,15 @@ pub(super) fn note_block(world: &mut World, phone: usize, blocked: &str) {
     let accepted =
         phone.device.groups().filter(|it| ids.contains(&it.id()) && it.request().is_none());
     phone.diary.declined.extend(accepted.map(|it| it.id()));
+}
+
+/// Whether a phone could not add the other person to a direct conversation, and so has walked out of it.
+pub(super) fn has_failed_to_add(diary: &Diary, group: GroupId) -> bool {
+    group.is_direct()
+        && diary.seen_in(group).any(|(_, event)| match event {
+            GroupEvent::Ended {
+                outcome: Outcome::Refused(why) | Outcome::Partial(why), ..
+            } => why.reason != Reason::NotAMember,
+            _ => false,
+        })
 }

@@ -6,6 +6,7 @@ use hawser_client::{DirectState, GroupEvent, Outcome, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
+use super::direct::has_failed_to_add;
 use super::{People, Succession, Wishes, account, ordinary_groups, valid_phones};
 use crate::violation::{Verdict, ensure};
 use crate::world::World;
@@ -150,7 +151,8 @@ impl People {
                 ));
                 ensure!(
                     copies == owed
-                        || (copies == 0 && world.phones[reader].diary.declined.contains(&group)),
+                        || (copies == 0 && world.phones[reader].diary.declined.contains(&group))
+                        || (copies == 0 && has_failed_to_add(&world.phones[reader].diary, group)),
                     Delivered,
                     "phone {reader} has {copies} of message {sent} of phone {sender} in {group}"
                 );

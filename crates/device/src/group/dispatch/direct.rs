@@ -7,12 +7,14 @@
 use hawser_protocol::Denial;
 use hawser_protocol::wire::{CreationBody, Reason, Refusal, Seat, Subject};
 
-use super::membership::member::Member;
-use super::{Group, Membership};
 use crate::base::direct::DirectState;
 use crate::base::event::Failure;
 use crate::base::peer::Person;
 use crate::context::{Context, Scope};
+use crate::group::Group;
+use crate::group::membership::Membership;
+use crate::group::membership::member::Member;
+use crate::group::recovery::EpochRecovery;
 
 impl Group {
     /// The other person, if the roll shows her.
@@ -34,35 +36,38 @@ impl Group {
     }
 
     /// Whether it is a direct conversation that the other person has left.
-    pub(super) fn is_deserted(&self) -> bool {
+    pub(in crate::group) fn is_deserted(&self) -> bool {
         self.roster().is_some_and(|it| it.is_direct() && it.policy().pair().is_none())
     }
 
     /// Whether it is one that waits for another device, perhaps for days.
-    pub(super) fn awaits_other_device(&self) -> bool {
+    pub(in crate::group) fn awaits_other_device(&self) -> bool {
         let roster = self.roster().filter(|it| it.is_direct());
         self.awaits_direct_seat() || roster.is_some_and(|it| it.absentees().next().is_some())
     }
 
     /// Whether the relay has said that another device's Create came first.
-    pub(super) fn awaits_direct_seat(&self) -> bool {
+    pub(in crate::group) fn awaits_direct_seat(&self) -> bool {
         self.direct_founder().is_some_and(|it| it.is_outrun)
     }
 
     /// The keys with which it is making a direct conversation.
-    pub(super) fn direct_founder(&self) -> Option<&Member> {
-        let Membership::Member(member) = &self.membership else { return None };
-        (member.metadata.creating && member.roster.is_direct()).then_some(member)
+    pub(in crate::group) fn direct_founder(&self) -> Option<&Member> {
+        self.standing.member().filter(|it| it.metadata.creating && it.roster.is_direct())
     }
 
     /// Takes a refusal of its Create or its Follow while it is making one. Returns whether that was all
     /// there is to do.
-    pub(super) fn direct_start_refused(&mut self, refusal: &Refusal, cx: &mut Scope) -> bool {
+    pub(in crate::group) fn direct_start_refused(
+        &mut self,
+        refusal: &Refusal,
+        cx: &mut Scope,
+    ) -> bool {
         if self.direct_founder().is_none() {
             return false;
         }
-        match (refusal.subject(), refusal.reason(), &mut self.membership) {
-            (Subject::Create, Reason::GroupExists, Membership::Member(it)) => it.is_outrun = true,
+        match (refusal.subject(), refusal.reason(), self.standing.member_mut()) {
+            (Subject::Create, Reason::GroupExists, Some(it)) => it.is_outrun = true,
             (Subject::Create, reason, _) if reason.is_final() => {
                 let failure = Failure::Refused(reason.because(&refusal.detail));
                 self.outbox.fail_all(&failure, &failure, cx);
@@ -87,17 +92,21 @@ impl Group {
     }
 
     /// Whether the conversation that it is making was made before, as by another copy of this device.
-    pub(super) fn is_of_other_keys(&self, creation: &CreationBody) -> bool {
+    pub(in crate::group) fn is_of_other_keys(&self, creation: &CreationBody) -> bool {
         let founder = self.direct_founder().map(|it| it.keys.own_member());
         founder.is_some_and(|it| it.encryption_key()[..] != creation.leaf_key[..])
     }
 
-    pub(super) fn yield_to_seat(&mut self, record: u64, epoch: u64, cx: &mut Scope) {
+    pub(in crate::group) fn yield_to_seat(&mut self, record: u64, epoch: u64, cx: &mut Scope) {
         self.feed.unfollow(cx);
         self.stand(Membership::Invited, cx);
         self.restart_at(0);
-        self.seats.insert(record, epoch);
-        self.escrow.since = None;
+        self.seats.note_offer(
+            &Seat { record, epoch, ..Seat::default() },
+            false,
+            cx.device.log_ms(),
+        );
+        self.recovery = EpochRecovery::supplying_since(None);
         self.retry();
     }
 
@@ -108,7 +117,7 @@ impl Group {
         let Some(roster) = self.roster().filter(|it| it.is_direct()) else { return false };
         // It is for the founder to add her, for as long as that is there.
         let has_failed = self.direct_peer(cx.device).is_none()
-            && self.intents.pending.is_empty()
+            && self.intents.is_empty()
             && roster
                 .public()
                 .members()

@@ -2,16 +2,18 @@
 
 use hawser_mls::wire::{Content, PublicMessage};
 use hawser_mls::{Extensions, Proposal};
-use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn, notice::Kind};
+use hawser_protocol::wire::notice::Kind;
+use hawser_protocol::wire::{Ask, Chunk, Entry, Follow, Message, Reason, Seat, Turn};
 use hawser_protocol::{AccountId, DeviceId};
 
-use super::changes::targets::sign_removal;
-use super::membership::unseating::Unseating;
-use super::{Group, Membership, Status};
 use crate::base::consent::Consent;
+use crate::base::error::CommandError;
 use crate::base::event::{Failure, GroupEvent};
 use crate::base::peer::Peer;
 use crate::context::{Context, Scope};
+use crate::group::changes::targets::sign_removal;
+use crate::group::membership::unseating::Unseating;
+use crate::group::{Group, Membership, Status};
 use crate::store::Part;
 use crate::trust::roster::Roster;
 
@@ -29,17 +31,6 @@ pub(super) fn marked_request(extensions: &Extensions) -> Option<Peer> {
 }
 
 impl Group {
-    /// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new
-    /// device of the same person.
-    pub(super) fn mark_request(&self, extensions: Extensions) -> Extensions {
-        let Some(request) = self.consent.request() else { return extensions };
-        let Peer { device: adder, account, person: handle } = request.adder;
-        extensions.with(
-            REQUEST_EXTENSION,
-            Seat { adder, account, handle, ..Seat::default() }.encode_to_vec(),
-        )
-    }
-
     /// Whose doing it is that the device has just entered, if this member committed that. `None` if the
     /// roll gives no better answer than the offer did.
     pub(crate) fn responsible_for_seat(&self, committer: Peer, cx: &Context) -> Option<Peer> {
@@ -56,13 +47,11 @@ impl Group {
     }
 
     /// Whether this is the Entry of the next membership that is on offer.
-    pub(super) fn is_offered(&self, entry: &Entry) -> bool {
-        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
+    pub(in crate::group) fn is_offered(&self, entry: &Entry) -> bool {
+        let is_outside = self.standing.is_outside();
         // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
         let is_welcomed = !entry.welcome.is_empty() || entry.record == 0;
-        is_outside
-            && is_welcomed
-            && self.seats.first_key_value() == Some((&entry.record, &entry.epoch))
+        is_outside && is_welcomed && self.seats.first_offer() == Some((entry.record, entry.epoch))
     }
 
     /// When the user's place began, as far as that is known. It is never too early.
@@ -75,16 +64,19 @@ impl Group {
     /// The first and the last epoch that the device is in or has been offered. If there is none, the
     /// last that it was in.
     pub(crate) fn open_epochs(&self) -> (u64, u64) {
-        let mut epochs =
-            self.roster().map(Roster::epoch).into_iter().chain(self.seats.values().copied());
-        let first = epochs.next().unwrap_or(self.past.ended.unwrap_or(0).saturating_sub(1));
+        let mut epochs = self
+            .roster()
+            .map(Roster::epoch)
+            .into_iter()
+            .chain(self.seats.offers().values().copied());
+        let first = epochs.next().unwrap_or(self.seats.past().ended.unwrap_or(0).saturating_sub(1));
         (first, epochs.last().unwrap_or(first))
     }
 
     /// Whether it is a request whose seat has ended, and whose adder may not have given the next.
     pub(crate) fn is_between_seats(&self) -> bool {
         self.roster().is_none()
-            && self.past.ended.is_some()
+            && self.seats.past().ended.is_some()
             && matches!(&self.consent, Consent::Pending(it) if it.since.is_none())
     }
 
@@ -104,7 +96,7 @@ impl Group {
 
     /// Whether the device has left or been removed, and has not been added again.
     pub(crate) fn is_over(&self) -> bool {
-        matches!(self.membership, Membership::Removed) && self.seats.is_empty()
+        matches!(self.standing.membership(), Membership::Removed) && !self.seats.has_offer()
     }
 
     /// Whether it is a request of which nothing has been fetched or saved.
@@ -114,18 +106,18 @@ impl Group {
 
     /// Whether the next thing that it needs is an Entry, and that is not in trouble.
     pub(crate) fn is_fetching_tree(&self) -> bool {
-        let needs_tree = match self.membership {
-            Membership::Invited | Membership::Removed => !self.seats.is_empty(),
+        let needs_tree = match *self.standing.membership() {
+            Membership::Invited | Membership::Removed => self.seats.has_offer(),
             Membership::Lost { .. } => true,
-            Membership::Member(_) | Membership::Watching { .. } => self.needs_current_epoch(),
+            Membership::Member(_) | Membership::Watching(_) => self.needs_current_epoch(),
         };
         needs_tree && !self.breaker.is_open() && self.breaker.trouble().is_none()
     }
 
     /// Whether this offer begins something that the user has not consented to yet.
     pub(crate) fn needs_consent_for(&self, seat: &Seat) -> bool {
-        let is_outside = matches!(self.membership, Membership::Invited | Membership::Removed);
-        let is_first = is_outside && self.seats.is_empty();
+        let is_outside = self.standing.is_outside();
+        let is_first = is_outside && !self.seats.has_offer();
         !self.knows_seat(seat.record)
             && match self.consent {
                 Consent::Given | Consent::Implied(_) => is_first && !self.has_operations(),
@@ -138,7 +130,7 @@ impl Group {
 
     /// Whether the seat that has been entered is an old one, and the user's present one is on offer.
     pub(crate) fn has_later_present_seat(&self) -> bool {
-        self.seats.range(self.feed.cursor..).next().is_some() && self.is_offer_present
+        self.seats.has_present_offer_from(self.feed.cursor())
     }
 
     /// Takes the consent for a new seat. A request that stays one keeps what it has used of the quota.
@@ -153,14 +145,14 @@ impl Group {
 
     /// Whether the membership that began at this record has been entered, or waits to be.
     pub(crate) fn knows_seat(&self, record: u64) -> bool {
-        record < self.feed.cursor
-            || self.seats.contains_key(&record)
+        record < self.feed.cursor()
+            || self.seats.offers().contains_key(&record)
             || (record == 0 && self.roster().is_some())
     }
 
     /// Whether it has been offered a membership that it has not entered.
     pub(crate) fn has_seats(&self) -> bool {
-        !self.seats.is_empty()
+        self.seats.has_offer()
     }
 
     /// Whether it is paused or reading a backlog. What it has not read may hold a reseat's Welcome.
@@ -170,7 +162,7 @@ impl Group {
 
     /// Whether a request has so many memberships to work through that the next can be left for later.
     pub(crate) fn has_seats_enough(&self) -> bool {
-        matches!(self.consent, Consent::Pending(_)) && self.seats.len() >= QUEUED_SEATS
+        matches!(self.consent, Consent::Pending(_)) && self.seats.offers().len() >= QUEUED_SEATS
     }
 
     /// Counts something that was downloaded against the quota.
@@ -207,7 +199,8 @@ impl Group {
 
     /// The group is no longer a request, so all that has been read in it is the user's to keep.
     pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
-        (self.consent, self.past.kept) = (consent, self.past.ended);
+        self.consent = consent;
+        self.seats.keep_past();
         cx.touch(Part::Header);
     }
 
@@ -220,23 +213,10 @@ impl Group {
     }
 
     /// Tells the user that the seat has ended.
-    pub(super) fn note_removal(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
+    pub(in crate::group) fn note_removal(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
         self.sent_ahead.end_before(u64::MAX, &mut self.outbox, cx);
-        self.past.ended = Some(epoch);
-        if !matches!(self.consent, Consent::Pending(_)) {
-            self.past.kept = self.past.ended;
-        }
+        self.seats.note_end(epoch, matches!(self.consent, Consent::Pending(_)));
         cx.event(how.event(epoch));
-    }
-
-    /// The user has written here on another device, which is as good as accepting on this one.
-    pub(super) fn accept_if_own(&mut self, sender: DeviceId, cx: &mut Scope) {
-        let is_own = |peer: Peer| peer.account == cx.device.identity.account();
-        if !self.consent.is_given()
-            && self.roster().and_then(|it| it.peer(sender)).is_some_and(is_own)
-        {
-            self.accept(cx);
-        }
     }
 
     /// Takes this device out at once.
@@ -262,35 +242,33 @@ impl Group {
             let why = "it was declined before the relays had confirmed it";
             cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
         }
-        // In a log that has been rolled back, this is how a leave is made.
-        if !(self.departing.contains(&cx.device.id)
-            || self.feed.is_refused()
-            || self.awaits_direct_seat())
-        {
+        // In a log that has been rolled back, or with no seat to end, this is how a leave is made.
+        let is_made = self.feed.is_refused() || self.awaits_direct_seat();
+        if !self.removals.is_departing(cx.device.id) && !is_made {
             self.intents.give_up_leave(cx);
         }
-        let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
+        let offered = self.seats.last_offer();
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group, cx.device).epoch());
-        self.feed.unfollow(cx);
+
         // A founder's seat begins at record 0, which its cursor may not have passed.
-        self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
-        self.seats.clear();
+        self.feed.abandon(offered.map_or(0, |it| it.0), cx);
+        self.seats.forget_offers();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
-        self.delayed.discard_runs(cx);
-        self.end_epoch_recovery(cx);
+        self.recovering().discard(cx);
         if is_request {
-            self.past.ended = self.past.kept;
-            cx.event(GroupEvent::Declined { kept: self.past.kept });
+            self.seats.discard_request();
+            cx.event(GroupEvent::Declined { kept: self.seats.past().kept });
         } else if !self.is_over() {
             self.note_removal(next_epoch, Unseating::Uncommitted, cx);
         }
-        let hidden = is_request && self.past.kept.is_none();
+        let hidden = is_request && self.seats.past().kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);
-        (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
+        self.breaker.reset();
+        self.feed.note_read(cx.device.log_ms());
         self.consent = Consent::Withdrawn { hidden, confirmed };
         if hidden {
             self.name = <_>::default();
-            self.believe_if(|_| true, cx);
+            self.doubt.forget(cx);
         }
         epoch.filter(|_| !confirmed)
     }
@@ -298,7 +276,7 @@ impl Group {
     /// Takes an offer of a membership that the user has declined. Returns whether it was one.
     pub(crate) fn handle_declined_seat(&mut self, seat: &Seat, cx: &mut Scope) -> bool {
         let Consent::Withdrawn { confirmed, .. } = &mut self.consent else { return false };
-        if seat.record >= self.feed.cursor {
+        if seat.record >= self.feed.cursor() {
             return false;
         }
         if seat.ended {
@@ -312,24 +290,41 @@ impl Group {
     /// that the device is in come first, and then those that it left most recently.
     pub(crate) fn covering_cursor(&self, cx: &Scope) -> Option<(u64, Follow)> {
         let unconfirmed = matches!(self.consent, Consent::Withdrawn { confirmed: false, .. });
-        let has_entered = self.feed.cursor > 0 || self.roster().is_some();
-        let rank = if self.roster().is_some() { u64::MAX } else { self.read_ms };
+        let has_entered = self.feed.cursor() > 0 || self.roster().is_some();
+        let rank = if self.roster().is_some() { u64::MAX } else { self.feed.read_ms() };
         let was_removed = self.is_over() && !matches!(self.consent, Consent::Withdrawn { .. });
-        let last = if was_removed { self.feed.last } else { <_>::default() };
-        let cursor = Follow { group: cx.group, next: self.feed.cursor, last, ..Follow::default() };
+        let last = if was_removed { self.feed.last() } else { <_>::default() };
+        let cursor =
+            Follow { group: cx.group, next: self.feed.cursor(), last, ..Follow::default() };
         (has_entered && !unconfirmed).then_some((rank, cursor))
     }
 
-    /// A device commits no other member's addition in a group that is only a request. Otherwise a
-    /// stranger could have it add its own contacts, to whom it would look like this user's doing.
-    pub(super) fn drop_additions_unless_wanted(&self, turn: &mut Turn) {
-        if matches!(self.consent, Consent::Pending(_)) {
-            let is_add = |message: PublicMessage| {
-                matches!(message.content.content, Content::Proposal(Proposal::Add(_)))
-            };
-            turn.proposals
-                .retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
-            turn.newcomers.clear();
-        }
+    pub(crate) fn confirm(&mut self, number: u32, cx: &mut Scope) -> Result<(), CommandError> {
+        self.doubt.confirm(number, cx)
+    }
+
+    pub(crate) fn offered_ms(&self) -> u64 {
+        self.seats.offered_ms()
+    }
+}
+
+/// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new
+/// device of the same person.
+pub(super) fn mark_request(consent: &Consent, extensions: Extensions) -> Extensions {
+    let Some(request) = consent.request() else { return extensions };
+    let Peer { device: adder, account, person: handle } = request.adder;
+    extensions
+        .with(REQUEST_EXTENSION, Seat { adder, account, handle, ..Seat::default() }.encode_to_vec())
+}
+
+/// A device commits no other member's addition in a group that is only a request. Otherwise a
+/// stranger could have it add its own contacts, to whom it would look like this user's doing.
+pub(super) fn drop_additions_unless_wanted(consent: &Consent, turn: &mut Turn) {
+    if matches!(consent, Consent::Pending(_)) {
+        let is_add = |message: PublicMessage| {
+            matches!(message.content.content, Content::Proposal(Proposal::Add(_)))
+        };
+        turn.proposals.retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
+        turn.newcomers.clear();
     }
 }

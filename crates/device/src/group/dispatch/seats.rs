@@ -2,23 +2,25 @@
 
 use std::sync::Arc;
 
-use hawser_mls::{GroupInfo, TreeSource, Welcome};
 use hawser_protocol::Denial;
 use hawser_protocol::limits::CURRENT_EPOCH;
+use hawser_protocol::wire::{
+    Ask, CommitBody, Enter, Entry, Head, LabelTexts, Reason, Record, Seat,
+};
 
-use hawser_protocol::wire::{Ask, Enter, Entry, Head, LabelTexts, Reason, Record, Seat};
-
+use super::consent::marked_request;
 use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Via};
 use crate::base::peer::Peer;
 use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
+use crate::group::changes::claims::Claims;
 use crate::group::changes::name::Name;
-use crate::group::consent::marked_request;
-use crate::group::membership::provenance::Provenance;
+use crate::group::membership::Standing;
+use crate::group::membership::member::Member;
 use crate::group::membership::unseating::Unseating;
-use crate::group::membership::unverified_rejoin::Known;
-use crate::group::recovery::escrow::Escrow;
-use crate::group::{Asked, Group, Member, Membership, NO_EPOCH};
+use crate::group::membership::welcome::{lacks_leaf, open_welcome, unopened};
+use crate::group::recovery::EpochRecovery;
+use crate::group::{Group, Membership, NO_EPOCH};
 use crate::store::Part;
 use crate::trust::roster::{Roster, Verdict};
 
@@ -37,34 +39,25 @@ impl Group {
         member.metadata.creating = creating;
         // Nobody can have missed the first epoch.
         member.keys.take_epoch_secret();
-        let mut escrow = Escrow::default();
+
         let members = member.roster.public().member_count();
         let supplies = cx.device.config.is_supplier(cx.device.id, members);
-        escrow.since = supplies.then(|| member.roster.epoch() + 1);
+        let recovery = EpochRecovery::supplying_since(supplies.then(|| member.roster.epoch() + 1));
         if !creating {
             member.announce(0, cx.device.log_ms(), Via::Founding, cx);
         }
         cx.touch(Part::Header);
-        let (membership, read_ms) = (Membership::Member(Box::new(member)), cx.device.log_ms());
-        Self { name, membership, read_ms, escrow, ..Self::default() }
-    }
-
-    /// Where in the log an intent stands that is made now.
-    pub(in crate::group) fn position_of(&self, takes_access: bool, cx: &Scope) -> Asked {
-        let offered = self.seats.last_key_value().map_or(0, |(record, _)| record.saturating_add(1));
-        let position = self.feed.known_end().max(offered).max(self.intents.queries.known_end);
-        let mut asked = Asked::on_present_links(position, cx.device);
-        if self.is_paused() || (!takes_access && cx.device.connected && self.feed.has_head()) {
-            asked.fix();
-        }
-        asked
+        let standing = Standing::new(Membership::Member(Box::new(member)));
+        let mut group = Self { name, standing, recovery, ..Self::default() };
+        group.feed.note_read(cx.device.log_ms());
+        group
     }
 
     pub(crate) fn handle_head(&mut self, head: &Head, cx: &mut Scope) {
         if self.roster().is_some() {
             self.feed.handle_head(head);
             if head.wants_committer && self.consent.request().is_none() {
-                self.turns.summons.get_or_insert_default();
+                self.turns.summon();
             }
             if head.has_seats_due && self.consent.request().is_none() {
                 self.seating.begin();
@@ -79,16 +72,10 @@ impl Group {
             if !self.feed.has_head() {
                 self.feed.restart();
             }
-        } else if seat.record >= self.feed.cursor {
-            let first = self.seats.first_key_value().is_none_or(|(first, _)| seat.record < *first);
-            self.join_sent &= !first || self.roster().is_some();
-            (self.may_have_next_seat, self.is_offer_present) = (false, !seat.ended);
-            let is_new = self.seats.insert(seat.record, seat.epoch).is_none();
-            if is_new && first {
-                self.offered_ms = seat.earliest_ms.unwrap_or(log_ms);
-            }
+        } else if seat.record >= self.feed.cursor() {
+            let is_new = self.seats.note_offer(seat, self.standing.roster().is_some(), log_ms);
             // Only a Head that comes after this offer is sure to cover the removal before it.
-            if is_new && self.skipped.is_some() && self.feed.has_head() {
+            if is_new && self.standing.skipped().is_some() && self.feed.has_head() {
                 self.feed.restart();
             }
         }
@@ -96,17 +83,19 @@ impl Group {
 
     /// Sends the Create, Enter and Follow that it takes to be reading the log.
     pub(in crate::group) fn seek_seat(&mut self, cx: &mut Scope) {
-        let (group, cursor) = (cx.group, self.feed.cursor);
-        self.seats.retain(|record, _| *record >= cursor);
+        let (group, cursor) = (cx.group, self.feed.cursor());
+        self.seats.forget_offers_before(cursor);
         self.notice_expired_commit(cx);
-        if let (Membership::Lost { epoch }, false) = (&self.membership, self.seats.is_empty()) {
+        if let Membership::Lost { epoch } = *self.standing.membership()
+            && self.seats.has_offer()
+        {
             // A new seat shows that the old one ended, somewhere in what has expired.
             self.intents.carry_leaves();
             self.unseat(epoch + 1, Unseating::Forgotten, cx);
         }
-        let enter = match (&self.membership, self.seats.first_key_value()) {
+        let enter = match (self.standing.membership(), self.seats.first_offer()) {
             (Membership::Member(member), _) if member.metadata.creating => {
-                if !std::mem::replace(&mut self.join_sent, true) {
+                if self.seats.ask() {
                     cx.device.output.request(member.creation(group).into());
                 }
                 // Only the group's first record stops the timer. A Head answers the Follow alone.
@@ -114,17 +103,17 @@ impl Group {
                 return cx.device.arm(&mut self.feed.repeat);
             }
             // No commit has come since the records that were skipped, so the Entry must tell.
-            (Membership::Watching { .. }, _) if self.needs_current_epoch() => {
+            (Membership::Watching(_), _) if self.needs_current_epoch() => {
                 Enter { group, epoch: CURRENT_EPOCH, rejoin: true }
             }
-            (Membership::Member(_) | Membership::Watching { .. }, _) => return self.follow(cx),
+            (Membership::Member(_) | Membership::Watching(_), _) => return self.follow(cx),
             (Membership::Lost { .. }, _) => {
                 Enter { group, epoch: self.wanted_epoch(), rejoin: true }
             }
-            (_, Some((_, &epoch))) => Enter { group, epoch, rejoin: false },
+            (_, Some((_, epoch))) => Enter { group, epoch, rejoin: false },
             // The device may have been added again. If not, the group's leader refuses any Ask.
             (Membership::Removed, None) if self.asks_for_next_seat() => {
-                if !std::mem::replace(&mut self.join_sent, true) {
+                if self.seats.ask() {
                     cx.device.request(Ask { group, ..Ask::default() }, &mut self.feed.repeat);
                 }
                 return;
@@ -132,9 +121,9 @@ impl Group {
             // A restart has forgotten the offer. If none comes again, a refusal ends the
             // operations.
             (_, None) if self.has_operations() => Enter { group, epoch: NO_EPOCH, rejoin: false },
-            (_, None) => return self.feed.fetch_from_ended_seat(self.delayed.first_due(), cx),
+            (_, None) => return self.feed.fetch_from_ended_seat(self.recovery.first_due(), cx),
         };
-        if !std::mem::replace(&mut self.join_sent, true) {
+        if self.seats.ask() {
             cx.device.request(enter, &mut self.feed.repeat);
         }
     }
@@ -142,8 +131,10 @@ impl Group {
     /// What a device that is lost asks to enter. It goes back as far as it can to look for a
     /// witness, or for pending messages that another copy of it may have sent.
     pub(in crate::group) fn wanted_epoch(&self) -> u64 {
-        match self.membership {
-            Membership::Lost { epoch } if self.wants_oldest_tree || self.outbox.is_copied() => {
+        match *self.standing.membership() {
+            Membership::Lost { epoch }
+                if self.seats.wants_oldest_tree() || self.outbox.is_copied() =>
+            {
                 epoch.max(1)
             }
             _ => CURRENT_EPOCH,
@@ -158,9 +149,9 @@ impl Group {
         shelf: &mut Shelf,
         cx: &mut Scope,
     ) -> Option<Peer> {
-        self.prefetch.later_seat.iter_mut().for_each(|it| it.handle_entry(entry, shelf, cx));
+        self.prefetch.handle_entry(entry, shelf, cx);
         let checked = self.compare_epochs(entry, cx);
-        let lost = matches!(self.membership, Membership::Lost { epoch } if epoch <= entry.epoch)
+        let lost = matches!(*self.standing.membership(), Membership::Lost { epoch } if epoch <= entry.epoch)
             && entry.asked == self.wanted_epoch();
         if !(lost || self.is_offered(entry)) {
             return None;
@@ -172,41 +163,38 @@ impl Group {
                 return None;
             }
         };
-        let is_old = |known: &Known| entry.epoch < known.epoch() + u64::from(!lost);
-        if self.unverified_rejoin.as_deref().is_some_and(is_old) {
+        if self.doubt.since().is_some_and(|known| entry.epoch < known + u64::from(!lost)) {
             let denial = Reason::Invalid.because("it is older than what this device has seen");
             self.reject(entry.record, RelayMisbehaviour::BadEntry(denial), cx);
             return None;
         }
-        self.believe_if(|known| known.accepts(entry, &roster), cx);
-        if lost && self.unverified_rejoin.is_some() && entry.asked == CURRENT_EPOCH {
-            self.wants_oldest_tree = true;
-            self.restart_at(self.feed.cursor);
+        self.doubt.weigh_entry(entry, &roster, cx);
+        if lost && self.doubt.is_open() && entry.asked == CURRENT_EPOCH {
+            self.seats.want_oldest_tree(true);
+            self.restart_at(self.feed.cursor());
             return None;
         }
-        self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
-        self.sent_ahead.end_before(self.feed.cursor, &mut self.outbox, cx);
-        (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
+        self.restart_at(self.feed.cursor().max(entry.record.saturating_add(1)));
+        self.sent_ahead.end_before(self.feed.cursor(), &mut self.outbox, cx);
+        self.feed.note_entry(entry.time_ms);
         self.name.learn(&LabelTexts::default(), cx.group, &roster);
         let signer = roster.signer_of(&entry.group_info);
-        self.committer = signer.as_ref().map(|signer| signer.device);
+        self.blame.note_committer(signer.as_ref().map(|signer| signer.device));
         if lost {
-            if let Membership::Lost { epoch } = self.membership
+            if let Membership::Lost { epoch } = *self.standing.membership()
                 && epoch != entry.epoch
             {
                 self.intents.note_unread(epoch, &roster, entry.record, cx);
             }
-            self.stand(Membership::Watching { roster, blind: true, unreadable: false }, cx);
+            self.stand(Membership::blind(roster), cx);
             return None;
         }
         self.outbox.renumber(0, cx);
-        self.intents.note_seat(entry.record, self.past.ended.is_none(), cx);
+        self.intents.note_seat(entry.record, self.seats.past().ended.is_none(), cx);
         let since = roster.roll().place(cx.device.identity.account()).map_or(0, |it| it.since);
         self.senders.seat(cx.device.id, entry.epoch, since, cx);
         let opened = open_welcome(&entry.welcome, &roster, entry.time_ms, false, shelf, cx);
-        self.provenance.iter().for_each(|it| it.end(cx));
-        self.provenance = Some(Provenance::new(opened.as_ref().map(|(_, info)| info), &roster));
-        cx.touch(Part::Provenance);
+        self.checks.begin_seat(opened.as_ref().map(|(_, info)| info), &roster, cx);
         let adder = roster.peer(entry.adder).or_else(|| signer.clone());
         let adder =
             adder.filter(|it| since == entry.epoch && it.account != cx.device.identity.account());
@@ -225,7 +213,7 @@ impl Group {
         self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
         self.stand(Membership::Member(Box::new(member)), cx);
         self.note_epoch(entry.time_ms, None, shelf, cx);
-        self.escrow.inherit(&info, &roster, cx);
+        self.recovery.inherit(&info, &roster, cx);
         let is_own = signer.as_ref().is_some_and(|it| it.account == cx.device.identity.account());
         marked_request(&info.extensions).filter(|_| is_own).or(adder).or(signer)
     }
@@ -240,11 +228,11 @@ impl Group {
         authors: Vec<Peer>,
         cx: &mut Scope,
     ) {
-        let unreadable = cause == GapCause::Unreadable && !self.must_rejoin();
+        let unreadable = cause == GapCause::Unreadable && !self.standing.must_rejoin();
         if cause == GapCause::Unreadable {
-            self.delayed.cut_off(roster.epoch(), cx);
+            self.recovery.cut_off(roster.epoch(), cx);
         }
-        self.stand(Membership::Watching { roster, blind: self.is_blind(), unreadable }, cx);
+        self.stand(Membership::watching(roster, self.standing.is_blind(), unreadable), cx);
         cx.event(GroupEvent::Gap { from, cause, authors });
     }
 
@@ -258,38 +246,36 @@ impl Group {
         let (roster, key) = (verdict.next.clone(), cx.device.identity.key());
         let join = |own| hawser_mls::Group::join_by_commit(&verdict.commit, own, key.clone()).ok();
         if let Some(keys) = self.pending_commits.held().commits.iter().find_map(join) {
-            let key_origin = KeyOrigin { copied: self.pending_commits.copied, last_resort: false };
+            let key_origin =
+                KeyOrigin { copied: self.pending_commits.is_copied(), last_resort: false };
             let member = Member::new(keys, roster, record.time_ms, key_origin, cx);
             self.intents.note_new_key(verdict.next.epoch(), cx);
             let via = Via::Rejoining(Arc::clone(&verdict.change));
             member.announce(record.number, record.time_ms, via, cx);
             return self.stand(Membership::Member(Box::new(member)), cx);
         }
-        if self.has_current_keys()
-            && let Some(reader) = &mut self.reader
+        if self.standing.has_current_keys()
+            && let Some(reader) = self.standing.read_keys_mut()
+            && let Err(cause) = reader.follow(record, verdict, &self.pending_commits, cx)
         {
-            if let Err(cause) = reader.follow(record, verdict, &self.pending_commits) {
-                return self.fall_behind(record, verdict, cause, cx);
-            }
-            let via = Via::Commit(Arc::clone(&verdict.change));
-            reader.announce(record.number, record.time_ms, via, cx);
+            return self.fall_behind(record, verdict, cause, cx);
         }
-        let (blind, unreadable) = (self.is_blind(), !self.must_rejoin());
-        self.stand(Membership::Watching { roster, blind, unreadable }, cx);
+        let (blind, unreadable) = (self.standing.is_blind(), !self.standing.must_rejoin());
+        self.stand(Membership::watching(roster, blind, unreadable), cx);
     }
 
     /// The seat has ended. The cursor stays, so that the relay does not offer it again.
     pub(in crate::group) fn unseat(&mut self, epoch: u64, how: Unseating, cx: &mut Scope) {
         let has_commit = matches!(how, Unseating::Commit(..));
-        let sent = if self.is_blind() { Failure::Unknown } else { Failure::Moot };
+        let sent = if self.standing.is_blind() { Failure::Unknown } else { Failure::Moot };
         // Without a commit, nobody is left to answer it.
         if has_commit {
-            self.keep_gaps(cx)
+            self.recovering().keep_gaps(cx)
         } else {
-            self.end_epoch_recovery(cx)
+            self.recovering().end(cx)
         }
         self.note_removal(epoch, how, cx);
-        if has_commit || !self.seats.is_empty() {
+        if has_commit || self.seats.has_offer() {
             self.close_for_next_seat(epoch, has_commit, &sent, cx);
         } else {
             self.close(epoch, &sent, cx);
@@ -299,22 +285,19 @@ impl Group {
     /// Ends everything that was waiting, and wipes the keys.
     pub(in crate::group) fn close(&mut self, epoch: u64, sent: &Failure, cx: &mut Scope) {
         self.outbox.fail_all(sent, &Failure::Moot, cx);
-        self.doubts_departure = false;
+
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
         self.pending_commits.clear(cx);
-        self.departing.clear();
+        self.removals.end(cx);
         // Another device may yet make a direct conversation under this id, with no link to these keys.
         if self.direct_founder().is_none() {
-            self.remember(cx);
+            self.doubt.remember(self.standing.roster(), &self.senders, cx);
         }
         self.stand(Membership::Removed, cx);
-        self.recheck.end(cx);
-        self.intents.succession.take().inspect(|_| cx.touch(Part::Succession));
-        self.feed.finish(cx);
-        // The stamp shows whether the relays lose the end of this seat.
-        let last = if self.feed.rolled_back { <_>::default() } else { self.feed.last };
-        self.restart_at(self.feed.cursor);
-        self.feed.last = last;
+        self.checks.end_seat(cx);
+        self.intents.forget_succession(cx);
+        self.feed.close(cx);
+        self.seats.rewind();
     }
 
     /// The device has ended, so all that was waiting ends too. It will never read whether a message was logged.
@@ -325,103 +308,100 @@ impl Group {
         self.intents.abandon(ending, cx);
     }
 
-    pub(in crate::group) fn is_blind(&self) -> bool {
-        matches!(
-            self.membership,
-            Membership::Lost { .. } | Membership::Watching { blind: true, .. }
-        )
-    }
-
-    /// Whether it has lost count of its messages, or may have a twin, so that new keys from
-    /// another member would not let it send.
-    pub(in crate::group) fn must_rejoin(&self) -> bool {
-        matches!(self.membership, Membership::Watching { unreadable: false, .. })
-    }
-
     pub(in crate::group) fn restart_at(&mut self, cursor: u64) {
-        self.feed = crate::group::Feed::at(cursor);
-        self.join_sent = false;
-    }
-
-    /// Wipes the keys that were kept only for reading.
-    pub(in crate::group) fn drop_reader(&mut self) {
-        self.erased.extend(self.reader.take().into_iter().flat_map(|reader| reader.keys.erase()));
+        self.feed.restart_at(cursor);
+        self.seats.rewind();
     }
 
     /// Drops all that belonged to the old standing, but for keys that it can still read with.
     pub(in crate::group) fn stand(&mut self, membership: Membership, cx: &mut Scope) {
-        if let Membership::Member(member) = std::mem::replace(&mut self.membership, membership) {
-            self.reader = Some(member);
-        }
-        if !matches!(self.membership, Membership::Watching { .. }) {
-            self.drop_reader();
-            self.skipped = None;
-        }
+        self.standing.change(membership);
         if self.roster().is_none() {
-            match self.membership {
-                Membership::Removed => self.keep_gaps(cx),
-                _ => self.end_epoch_recovery(cx),
+            match *self.standing.membership() {
+                Membership::Removed => self.recovering().keep_gaps(cx),
+                _ => self.recovering().end(cx),
             }
             self.senders.clear(cx);
-            self.ousted.take().inspect(|_| cx.touch(Part::Ousted));
+            self.checks.leave_log(cx);
             self.prefetch.clear(cx);
         }
-        self.claims = crate::group::Claims::default();
+        self.claims = Claims::default();
         self.turns.next_epoch();
         self.outbox.rewind();
         self.outbox.repeat.reset();
         cx.touch(Part::Header);
         cx.touch(Part::Watched);
     }
-}
 
-/// The membership and the GroupInfo that a Welcome holds for one of the device's packages.
-pub(in crate::group) fn open_welcome(
-    welcome: &[u8],
-    roster: &Roster,
-    time_ms: u64,
-    reseats: bool,
-    shelf: &mut Shelf,
-    cx: &mut Scope,
-) -> Option<(Member, GroupInfo)> {
-    let (number, keys, info) = join(welcome, roster, shelf, cx)?;
-    let key_origin =
-        if reseats { shelf.lend(number) } else { shelf.spend(number, time_ms, cx.device) };
-    let member = Member::new(keys, roster.clone(), time_ms, key_origin, cx);
-    Some((member, info))
-}
+    /// [Closes](Self::close) the seat, but for the messages and intents that can go on in another.
+    /// A device learns of a removal and of a later addition one after the other. So whatever it is sure not to
+    /// have done stays queued, until it enters the next seat or the group's leader says that there is none.
+    /// `is_read` says whether the cursor is at the commit that ends it.
+    pub(in crate::group) fn close_for_next_seat(
+        &mut self,
+        epoch: u64,
+        is_read: bool,
+        sent: &Failure,
+        cx: &mut Scope,
+    ) {
+        self.intents.carry(is_read.then_some(self.feed.cursor()), cx);
+        self.intents.fail_removals_of_seat();
+        self.fail_held(cx);
+        let unsent = self.outbox.take_unsent(sent, cx);
+        self.seats.expect_next(is_read && !self.feed.is_caught_up());
+        self.close(epoch, sent, cx);
+        self.outbox.requeue(unsent, cx);
+    }
 
-/// The package that opens a Welcome, with the keys and the GroupInfo. It changes nothing.
-pub(in crate::group) fn join(
-    welcome: &[u8],
-    roster: &Roster,
-    shelf: &Shelf,
-    cx: &Scope,
-) -> Option<(u64, hawser_mls::Group, GroupInfo)> {
-    let welcome = Welcome::from_bytes(welcome).ok()?;
-    let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
-    shelf.secrets().find_map(|(number, package)| {
-        let joined =
-            hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
-        joined.ok().map(|(keys, info)| (number, keys, info))
-    })
-}
+    /// Whether the leader is to be asked if the device has a seat.
+    pub(in crate::group) fn asks_for_next_seat(&self) -> bool {
+        self.seats.may_have_next() || self.has_operations()
+    }
 
-/// Whether nothing that is sealed to the device's leaf can be opened here. Its key package bears the
-/// device's signature, so either another copy made that, or its secret has been erased.
-fn lacks_leaf(roster: &Roster, shelf: &Shelf, cx: &Scope) -> bool {
-    roster.member(cx.device.id).is_some_and(|it| shelf.leaf_secret(it.encryption_key()).is_none())
-}
+    /// The leader says that the device has no seat.
+    pub(in crate::group) fn handle_no_seat(&mut self, cx: &mut Scope) {
+        // Another copy of the device may have done what is queued, in a seat that is forgotten by now.
+        let is_blind = cx.device.may_have_expired(self.feed.read_ms());
+        let sent = if is_blind { Failure::Unknown } else { Failure::Moot };
+        self.outbox.fail_all(&sent, &Failure::Moot, cx);
+        self.intents.end_leaves(cx);
+        self.intents.end_all(self.seats.past().ended.unwrap_or(0), is_blind, cx);
+        self.seats.note_none();
+    }
 
-/// Why a Welcome of this time would not open. One that is past retention can outlast its key
-/// package's secret, and then the committer is not to blame. This node's time may lag behind the one
-/// by which the secret was erased.
-pub(in crate::group) fn unopened(
-    time_ms: u64,
-    roster: &Roster,
-    shelf: &Shelf,
-    cx: &Scope,
-) -> GapCause {
-    let is_old = cx.device.may_have_expired(time_ms) || time_ms < shelf.ledger.expired_ms;
-    if is_old && lacks_leaf(roster, shelf, cx) { GapCause::Expired } else { GapCause::Unreadable }
+    /// Enters the epoch of a commit that has given this device a new leaf.
+    pub(in crate::group) fn take_new_leaf(
+        &mut self,
+        record: &Record,
+        body: &CommitBody,
+        verdict: &Verdict,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        let roster = verdict.next.clone();
+        let Some((member, info)) =
+            open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
+        else {
+            if self.standing.must_rejoin() && !self.standing.has_current_keys() {
+                return self.watch_commit(record, verdict, cx);
+            }
+            // The relay chose the package, and could have chosen one whose secret is long gone.
+            let added = verdict.commit.added().iter();
+            let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
+            let mut authors = Vec::new();
+            if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
+                authors = self.blame.accuse_of_welcome(verdict, cx);
+            }
+            let cause = unopened(record.time_ms, &roster, shelf, cx);
+            return self.watch(roster, record.number, cause, authors, cx);
+        };
+        member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
+        self.name.learn_from_welcome(&info.extensions, cx.group, &roster);
+        if self.standing.must_rejoin() {
+            self.stand(Membership::watching(roster, self.standing.is_blind(), false), cx);
+            self.standing.replace_read_keys(Some(Box::new(member)));
+        } else {
+            self.stand(Membership::Member(Box::new(member)), cx);
+        }
+    }
 }
