@@ -203,21 +203,6 @@ fn a_replacement_phone_has_the_conversation_and_what_was_written_while_there_was
 }
 
 #[test]
-fn a_device_that_a_recovered_phone_has_linked_does_not_take_its_seat() {
-    for seed in 0..8 {
-        let mut world = scene(seed);
-        let id = say(&mut world, ANA, "bo", "one");
-        [ANA, BO].into_iter().for_each(|phone| world.go_offline(phone));
-        let new = recover(&mut world, "bo");
-        world.enrol_sibling(new);
-        world.send(ANA, id, "two");
-        world.go_online(ANA);
-        world.run(10_000);
-        assert_eq!(world.phones[new].heard(id), ["two"], "seed {seed}");
-    }
-}
-
-#[test]
 fn two_people_who_have_both_lost_their_phones_start_afresh() {
     let mut world = scene(1);
     let old = say(&mut world, ANA, "bo", "one");

@@ -129,6 +129,19 @@ fn the_device_that_used_an_invitation_is_seated_and_brings_those_that_it_has_sha
 }
 
 #[test]
+fn a_device_that_a_recovered_phone_has_linked_does_not_take_its_seat() {
+    let (mut world, group) = closed_group();
+    lose(&mut world, 3);
+    (0..3).for_each(|it| world.go_offline(it));
+    let phone = replace(&mut world, "p3", 1);
+    link_with_id(&mut world, phone, true);
+    world.send(0, group, "welcome back");
+    world.go_online(0);
+    world.run(20_000);
+    assert_eq!(world.phones[phone].heard(group), ["welcome back"]);
+}
+
+#[test]
 fn a_linked_device_gets_the_seat_if_its_sponsor_is_lost_first() {
     let (mut world, group) = closed_group();
     lose(&mut world, 3);
