@@ -168,7 +168,11 @@ pub fn judge_group(group: &PublicGroup) -> Result<(GroupId, Policy), Denial> {
         return Err(Reason::TooLarge.because(format!("a group holds {GROUP_MEMBERS} devices")));
     }
     let id = GroupId::try_from(group.group_id()).map_err(|e| Reason::Invalid.because(e))?;
-    Ok((id, Policy::of(group.extensions())?))
+    let policy = Policy::of(group.extensions())?;
+    if id.is_direct() {
+        crate::direct::judge(id, group, &policy)?;
+    }
+    Ok((id, policy))
 }
 
 fn judge_change(
@@ -178,7 +182,7 @@ fn judge_change(
     time_ms: u64,
 ) -> Result<Change, Denial> {
     let policy = Policy::of(group.extensions())?;
-    let (_, next_policy) = judge_group(commit.next())?;
+    let (id, next_policy) = judge_group(commit.next())?;
     let (committer, rejoin) = (DeviceId::from(commit.committer().id()), commit.is_external());
     if !commit.psks().is_empty() {
         return Err(Reason::Invalid.because("pre-shared keys are not used"));
@@ -214,6 +218,9 @@ fn judge_change(
     let is_late = names_late_successor(trust, group, (&policy, &next_policy), commit);
     let chooses_policy =
         is_late || check_policy(group, &policy, &next_policy, commit, &removed, &roll)?;
+    if chooses_policy && id.is_direct() {
+        return Err(Denial::fixed_in_direct());
+    }
     let sets_policy = commit.extension_change().is_some() && !only_renames;
     let succession = if !sets_policy || chooses_policy || next_policy.has_admin_in(commit.next()) {
         is_late.then_some(Succession::Late)
@@ -450,7 +457,7 @@ fn check_warrants(
     Ok(grounds)
 }
 
-/// Those of a Removal's Siblings whose places it names, other than its asker's.
+/// Those of a Removal's Siblings whose places it names. Its asker's own counts only if the asker leaves.
 fn siblings<'a>(
     removal: &'a Removal,
     asker: &'a Certificate,
@@ -467,7 +474,11 @@ fn siblings<'a>(
         // Release 0.1.0 named an account by one of its devices.
         let owns_target =
             targets.contains(&it.target) && DeviceId::of(account, &it.target_key) == it.target;
-        ((is_named || owns_target) && account != asker.account()).then_some(it.device)
+        let is_meant = match account == asker.account() {
+            true => is_named && removal.is_leave(),
+            false => is_named || owns_target,
+        };
+        is_meant.then_some(it.device)
     })
 }
 

@@ -11,12 +11,13 @@ use crate::tree::{assert_none, files, read};
 const FIELDS: usize = 20;
 
 /// Where `impl Group` may stand, under `crates/device/src`.
-const GROUP_FILES: [&str; 8] = [
+const GROUP_FILES: [&str; 9] = [
     "group.rs",
     "group/saved.rs",
     "group/dispatch/answers.rs",
     "group/dispatch/backlog.rs",
     "group/dispatch/consent.rs",
+    "group/dispatch/direct.rs",
     "group/dispatch/records.rs",
     "group/dispatch/seats.rs",
     "group/dispatch/sending.rs",

@@ -54,6 +54,9 @@ impl Group {
         if self.prefetch.handle_later_refusal(refusal, cx) {
             return;
         }
+        if self.direct_start_refused(refusal, cx) {
+            return;
+        }
         if refusal.subject() == Subject::ReadRange {
             return self.commits_refused(refusal, cx);
         }
@@ -404,7 +407,10 @@ impl Group {
         let grounds = Grounds {
             roster: &member.roster,
             removals: &self.removals,
-            first_pending_message: self.outbox.first_in_order(),
+            first_pending_message: self
+                .outbox
+                .first_in_order()
+                .filter(|_| !member.roster.lacks_peer()),
             keyed_epoch: member.roster.epoch() + u64::from(!self.pending_commits.is_empty()),
             is_held: self.awaits_revocation() || self.checks.awaits_attestation(),
             is_put_off: self.is_put_off(),

@@ -289,7 +289,10 @@ impl Group {
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
         self.pending_commits.clear(cx);
         self.removals.end(cx);
-        self.doubt.remember(self.standing.roster(), &self.senders, cx);
+        // Another device may yet make a direct conversation under this id, with no link to these keys.
+        if self.direct_founder().is_none() {
+            self.doubt.remember(self.standing.roster(), &self.senders, cx);
+        }
         self.stand(Membership::Removed, cx);
         self.checks.end_seat(cx);
         self.intents.forget_succession(cx);

@@ -120,6 +120,9 @@ impl Group {
         if self.is_leaving(cx.device.id) {
             return Err(CommandError::Leaving);
         }
+        if self.is_deserted() {
+            return Err(CommandError::NotAMember);
+        }
         if self.intents.is_failure_untold() { Err(CommandError::RemovalFailed) } else { Ok(()) }
     }
 
@@ -263,6 +266,8 @@ impl Group {
             first_change: self.intents.first_hold(),
             is_checking_members: self.checks.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
+            lacks_peer: self.roster().is_some_and(|it| it.lacks_peer()),
+            awaits_seat: self.awaits_direct_seat(),
             right: self.right(device),
             may_lose_right: self.intents.is_restricting_posts(),
         }
@@ -271,7 +276,7 @@ impl Group {
     fn right(&self, device: &Context) -> Right {
         let Some(roster) = self.roster() else { return Right::None };
         let (policy, account) = (roster.policy(), device.identity.account());
-        if policy.is_admin(account) {
+        if roster.may_moderate(account) {
             Right::Moderate
         } else if policy.may_post(account) {
             Right::Post
