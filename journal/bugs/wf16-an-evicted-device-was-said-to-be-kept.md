@@ -12,6 +12,10 @@ At `f1688e7b` the app said "The connection was closed.. Nothing has been deleted
 **Fix.** The screen looks at the database every 2 s, and says what it finds: that the device is kept, that it is kept so far but may be evicted, or that it is gone and how to get its groups back.
 If the browser cannot say, it claims nothing. Chromium's eviction spared `localStorage`, so a mark there lets the next start say the same.
 
+**An eviction in the middle of a save.** The test then failed once in CI, with no screen at all. Our first guess was a race with the release of the lock, which did not show in 3,000 tries.
+Clearing the storage at each of 14 points of a save found it: at the five at which the worker had its file of seeds open, the app went on showing the chat and never noticed.
+Having the worker watch its own database changed nothing, as the whole worker hangs, and keeps its lock even when it is ended. The page now looks every 2 s too, while it is shown, and "Start again" takes the lock.
+
 **Firefox.** On a full disk, "Start again" failed with "Entry not found", and once with the advice for a private window. Both now say to free some room.
 Offering to open offline there seemed the obvious fix, and was a wrong guess. These are trials of Firefox 153 on a disk of 300 MB, with storage that was not persisted:
 

@@ -135,15 +135,46 @@ test("a revoked phone offers only what it can do", async ({ harbor, phone }) => 
   await ada.sees("Welcome to Hawser");
 });
 
+/** Runs in the worker. It holds its next open file for three seconds. */
+function dwellOnFile() {
+  const { prototype } = Reflect.get(self, "FileSystemSyncAccessHandle");
+  const { flush } = prototype;
+  prototype.flush = function () {
+    prototype.flush = flush;
+    console.log("dwelling");
+    for (const began = Date.now(); Date.now() - began < 3000;);
+    flush.call(this);
+  };
+}
+
+// Bug WF16.
+test("a device that is evicted in the middle of a save is said to be gone", async ({
+  harbor,
+  installed,
+}) => {
+  const { ada, eve } = await begin(harbor, await installed());
+  const dwelling = ada.page.waitForEvent("console", (it) => it.text() === "dwelling");
+  await deviceWorker(ada.page).evaluate(dwellOnFile);
+  const sent = eve(["send", GROUP, "Anyone?"]);
+  await dwelling;
+  await Promise.all([evict(ada), sent]);
+  await ada.sees("This browser has deleted the device");
+  await ada.tap("Start again");
+  await ada.sees("Welcome to Hawser");
+});
+
+async function evict({ page }: Phone) {
+  const browser = await page.context().newCDPSession(page);
+  await browser.send("Storage.clearDataForOrigin", {
+    origin: new URL(page.url()).origin,
+    storageTypes: "indexeddb,file_systems",
+  });
+}
+
 // Bug WF16.
 test("a device that its browser has evicted is said to be gone", async ({ harbor, installed }) => {
   const { ada, eve } = await begin(harbor, await installed());
-  const browser = await ada.page.context().newCDPSession(ada.page);
-  const { origin } = new URL(ada.page.url());
-  await browser.send("Storage.clearDataForOrigin", {
-    origin,
-    storageTypes: "indexeddb,file_systems",
-  });
+  await evict(ada);
   await eve(["send", GROUP, "Anyone?"]);
   await ada.sees("Hawser had to stop");
   await ada.sees("This browser has deleted the device");

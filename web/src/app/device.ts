@@ -13,7 +13,7 @@ import type {
   Standing,
   Start,
 } from "../model";
-import { hadDevice, noteErasure, noteStanding } from "./eviction";
+import { hadDevice, hasDatabase, LOOK_MS, noteErasure, noteStanding } from "./eviction";
 import { log, readLog, restartLog, unlog } from "./logging";
 import { Signal } from "./signal";
 
@@ -58,6 +58,15 @@ function stand(now: Standing) {
   noteStanding(now);
   standing.set(now);
 }
+
+// If Chromium evicts the site while the worker has a file open, the worker hangs and reports nothing.
+setInterval(async () => {
+  const watched = worker;
+  if (document.hidden || standing.get().is !== "running") return;
+  if ((await hasDatabase().catch(() => true)) || worker !== watched) return;
+  worker?.terminate();
+  stand({ is: "broken", why: "its storage has gone" });
+}, LOOK_MS);
 
 for (const event of ["online", "offline"]) {
   addEventListener(event, () => post({ order: "network" }));

@@ -29,9 +29,16 @@ export function noteErasure() {
   ifPossible(() => localStorage.removeItem(MARK));
 }
 
+/** A browser does not say when it evicts a site, so the app looks this often. */
+export const LOOK_MS = 2000;
+
+/** It fails if the browser cannot say. */
+export const hasDatabase = async () =>
+  (await indexedDB.databases()).some((it) => it.name === "hawser");
+
 /** Whether the vault holds anything. It fails if the browser cannot say. */
 export async function hasVault(): Promise<boolean> {
-  if (!(await indexedDB.databases()).some((it) => it.name === "hawser")) return false;
+  if (!(await hasDatabase())) return false;
   // One that has gone meanwhile must not be made again.
   const db = await openDB("hawser", undefined, {
     upgrade: (_db, _from, _to, tx) => (tx.done.catch(() => {}), tx.abort()),

@@ -1,12 +1,9 @@
 import { useEffect, useState } from "react";
 import { start } from "../app/device";
-import { hadDevice, hasVault, LOST } from "../app/eviction";
+import { hadDevice, hasVault, LOOK_MS, LOST } from "../app/eviction";
 import { sentence } from "../app/words";
 import { Confirm } from "../parts/Sheet";
 import { Splash } from "../parts/Splash";
-
-/** A browser does not say when it evicts a site. */
-const LOOK_MS = 2000;
 
 const FATES = {
   kept: "Nothing has been deleted.",
@@ -30,8 +27,9 @@ export function Broken({ why, full }: { why: string; full?: boolean }) {
     void look();
     return () => clearInterval(timer);
   }, []);
+  // A worker that hung as the device was deleted still holds the lock.
   const again = (
-    <button className="primary" onClick={() => start()}>
+    <button className="primary" onClick={() => start(fate === "lost" ? "steal" : "wait")}>
       Start again
     </button>
   );
