@@ -36,6 +36,8 @@ const SYNC_SPREAD: u32 = 4;
 pub(super) struct Election {
     heard_leader: Duration,
     leaderless_since: Duration,
+    /// When it last heard no voter that has a leader, or lost its own.
+    heard_none_led: Duration,
     /// When too few replicas were last heard to elect anyone.
     lacked_quorum: Duration,
     /// When the first replica's turn comes.
@@ -60,7 +62,12 @@ impl Election {
     pub(super) fn lose_leader(&mut self, context: &Context) {
         (self.leaderless_since, self.turns_from) = (context.awake, context.awake);
         (self.stood, self.attempts, self.hopeful) = (context.awake, 0, false);
-        self.syncing_since = None;
+        (self.syncing_since, self.heard_none_led) = (None, context.awake);
+    }
+
+    /// For how long some other voter has had a leader, while this replica has had none.
+    pub(super) fn others_led_for(&self, context: &Context) -> Duration {
+        context.awake - self.heard_none_led
     }
 
     pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
@@ -125,6 +132,9 @@ impl Election {
 
 impl Replica {
     pub(super) fn watch_leader(&mut self, context: &mut Context) {
+        if self.leader.is_none() && self.count_leaderless(context).1 == 0 {
+            self.election.heard_none_led = context.awake;
+        }
         let silence = context.awake - self.election.heard_leader;
         // A bare majority would otherwise wait for the most stretched of its nodes' timeouts.
         let is_confirmed = || {

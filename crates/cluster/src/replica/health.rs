@@ -89,10 +89,11 @@ impl Replica {
     }
 
     /// Whether this replica has no leader while too few others lack one to elect another. That is
-    /// no election: the shard is going on without it.
+    /// no election: the shard is going on without it. A voter that has been paused goes by its old
+    /// leader for up to a timeout more, so others must have had one for longer than that.
     pub(crate) fn is_left_out(&self, context: &Context) -> bool {
         self.leader.is_none()
-            && self.election.leaderless_for(context) > context.config.timing.election_timeout
+            && self.election.others_led_for(context) > context.config.timing.election_timeout
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
             && self.count_leaderless(context).1 > 0
     }

@@ -29,12 +29,15 @@ fn a_bare_majority_does_not_wait_for_the_timeout_of_a_node_that_was_lately_starv
 
 #[test]
 fn a_pause_during_a_bare_majoritys_election_sends_no_device_elsewhere() {
-    let mut world = World::serving(5, 9, 1);
-    ids(0..4).into_iter().for_each(|id| world.kill(id));
-    world.hardware.freeze(NodeId(8), ms(850));
-    for _ in 0..300 {
-        world.run(ms(10));
-        assert!(ids(4..8).into_iter().all(|id| world.cluster(id).stall().is_none()));
+    for seed in 0..60 {
+        let mut world = World::serving(seed, 9, 1);
+        ids(0..4).into_iter().for_each(|id| world.kill(id));
+        world.hardware.freeze(NodeId(8), ms(850));
+        for step in 0..300 {
+            world.run(ms(10));
+            let stalls = Vec::from_iter(ids(4..8).into_iter().map(|id| world.cluster(id).stall()));
+            assert_eq!(stalls, [None; 4], "seed {seed}, step {step}");
+        }
     }
 }
 
