@@ -15,8 +15,8 @@ use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 
-/// What devices are told by a node whose thread is stuck. As they leave it may recover, and keep the rest.
-pub(crate) const STUCK: Stalled = Stalled { dial_every_ms: 4000 };
+/// What devices are told by a relay with a stuck thread. As they leave it may recover, and keep the rest.
+pub(crate) const STUCK: Stalled = Stalled { dial_every_ms: 2000 };
 /// What they are told when no other node seems to be better off. They look in case that is wrong.
 pub(crate) const ALL_STALLED: Stalled = Stalled { dial_every_ms: 60_000 };
 

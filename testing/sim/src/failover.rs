@@ -39,8 +39,8 @@ pub struct Outcome {
     pub slowest: (usize, i64),
     /// The 99th percentile of the waits that began in the second half of the fault, and the longest.
     pub later_waits: [Duration; 2],
-    /// How many dials phones made in that half.
-    pub later_dials: u64,
+    /// How often phones changed relay in that half.
+    pub later_moves: u64,
     /// The longest wait that began after the fault had ended.
     pub recovery: Duration,
     /// From the fault until a surviving node knew of a surviving leader for every shard.
@@ -64,7 +64,7 @@ impl fmt::Display for Outcome {
         let [stall, bound, elected] = [*stall, scene.bound(), *elected].map(|it| it.as_millis());
         write!(out, "{scene}: stall {stall} ms of {bound} (phone {phone} at {at_ms}); ")?;
         let [p99, most] = self.later_waits.map(|it| it.as_millis());
-        write!(out, "later p99 {p99} ms, at most {most}, {} dials; ", self.later_dials)?;
+        write!(out, "later p99 {p99} ms, at most {most}, {} moves; ", self.later_moves)?;
         write!(out, "recovery {} ms; ", self.recovery.as_millis())?;
         write!(out, "elected in {elected} ms, {} needlessly; ", self.needless_elections)?;
         let verdict = if self.passed() { "passed" } else { "FAILED" };
@@ -103,12 +103,12 @@ impl Scene {
         traffic.run(world, CALM_MS + phase_ms);
 
         let (struck_ms, mut elected) = (world.latest_ms(), Duration::ZERO);
-        let (mut needless_elections, mut dials) = (0, 0);
+        let (mut needless_elections, mut moves) = (0, 0);
         world.narrate(format_args!("FAULT {:?} of nodes {victims:?}", self.failure));
         victims.iter().for_each(|victim| self.strike(world, *victim, &survivors, ms(FAULT_MS)));
         for step in 0..FAULT_MS / STEP_MS {
             if step == SEQUEL_MS / STEP_MS {
-                dials = world.dials();
+                moves = traffic.moves;
                 if let Some(sequel) = self.sequel {
                     let now = leaderships(world, witness);
                     needless_elections += elections(&before, &now, &victims);
@@ -123,7 +123,7 @@ impl Scene {
             }
         }
         needless_elections += elections(&before, &leaderships(world, witness), &victims);
-        let (later_dials, ended_ms) = (world.dials() - dials, world.latest_ms());
+        let (later_moves, ended_ms) = (traffic.moves - moves, world.latest_ms());
 
         world.narrate(format_args!("the fault ends"));
         world.hardware.heal();
@@ -141,7 +141,7 @@ impl Scene {
             stall,
             slowest: (phone, sent_ms as i64 - struck_ms as i64),
             later_waits: [99, 100].map(|it| percentile(struck_ms + SEQUEL_MS..ended_ms, it)),
-            later_dials,
+            later_moves,
             recovery: percentile(ended_ms..u64::MAX, 100),
             elected,
             needless_elections,

@@ -69,6 +69,19 @@ impl Cluster {
                 .all(|shard| shard.is_current(lately) && shard.is_going_on(context))
     }
 
+    /// How long one of a node's threads may do nothing before it counts as hung. That is long enough
+    /// for peers that stopped for the same cause to have said so.
+    pub fn hang_timeout(&self) -> Duration {
+        self.context.config.timing.election_timeout * 3 / 2
+    }
+
+    /// Whether the application has hung, while most peers are fit to take its devices.
+    pub fn has_application_hung(&self) -> bool {
+        let live = self.context.peers.values().filter(|peer| peer.live);
+        self.context.application_pause > self.hang_timeout()
+            && 2 * live.clone().filter(|it| it.is_fit()).count() > live.count()
+    }
+
     /// How long after they are committed the application gets entries, as a mean over the shards.
     /// Without a majority, this node cannot tell whether any are.
     pub fn log_lag(&self) -> Duration {

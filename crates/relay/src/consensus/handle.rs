@@ -17,8 +17,6 @@ use hawser_sequencer::Fence;
 
 /// A view that is older than this, by either of the machine's clocks, may predate a leap of time.
 const TIME_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node that has run this long without a report has sent its peers no heartbeat either.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// As of the events that have been polled.
 #[derive(Clone, Default)]
@@ -42,6 +40,8 @@ pub struct Handle {
     reported_at: Option<Instant>,
     /// The last view's serial, and when it was first seen on the node's waking clock.
     heard: (u64, Duration),
+    /// Whether the node has run for so long without a report that its peers have given it up.
+    has_hung: bool,
     shards: Vec<Shard>,
     node_lists: u64,
     handed_bytes: BTreeMap<NodeId, [u64; 2]>,
@@ -58,6 +58,7 @@ impl Handle {
             events: events.into(),
             reported_at: None,
             heard: Default::default(),
+            has_hung: false,
             shards: vec![Shard::default(); view.shards.len()],
             node_lists: 0,
             handed_bytes: BTreeMap::new(),
@@ -95,15 +96,22 @@ impl Handle {
 
     /// Stops believing what the view is too old to show. `awake` leaves out the process's pauses.
     pub(crate) fn handle_time(&mut self, now: Now, awake: Duration) {
-        let View { serial, at, health, .. } = &mut self.view;
+        let View { serial, at, health, hang_timeout, .. } = &mut self.view;
         let wall_step = Duration::from_millis(now.wall_ms.abs_diff(at.wall_ms));
         health.time_may_leap |= wall_step.max(now.instant - at.instant) > TIME_TIMEOUT;
         if self.heard.0 != *serial {
             self.heard = (*serial, awake);
-        } else if awake > self.heard.1 + REPORT_TIMEOUT {
+        }
+        self.has_hung = awake > self.heard.1 + (*hang_timeout).max(3 * super::TICK);
+        if self.has_hung {
             *health =
                 Health { stall: Some(Stall::CutOff), time_may_leap: true, ..Health::default() };
         }
+    }
+
+    /// Whether the other half has stopped, in which case the node counts as cut off.
+    pub(crate) fn has_hung(&self) -> bool {
+        self.has_hung
     }
 
     /// Gives the latest time in any log, which shows whether this machine's clock is wrong.

@@ -253,10 +253,11 @@ impl Consensus {
     }
 
     fn review_alarm(&mut self) {
-        if !self.cluster.is_application_stuck() {
+        let has_hung = self.health.is_available && self.cluster.has_application_hung();
+        if !has_hung && !self.cluster.is_application_stuck() {
             self.alarm = Alarm::Off;
         } else if self.alarm == Alarm::Off
-            && matches!(self.health.stall, Some(Stall::Behind | Stall::CutOff))
+            && (has_hung || matches!(self.health.stall, Some(Stall::Behind | Stall::CutOff)))
         {
             tracing::warn!("the node's thread is stuck, so its devices are sent elsewhere");
             self.alarm = Alarm::Due;
@@ -282,6 +283,7 @@ impl Consensus {
             serial: self.serial,
             at: now,
             health: self.health,
+            hang_timeout: cluster.hang_timeout(),
             wall_time: cluster.wall_time(),
             shards: shards.collect(),
             links: links.collect(),

@@ -47,7 +47,8 @@ pub(super) enum Service {
 impl Service {
     /// Whether it has devices that have not all been told to leave.
     pub(super) fn is_balanced(self) -> bool {
-        self.is_open() || matches!(self, Self::Stalled(_, notice) if notice != Some(CUT_OFF))
+        self.is_open()
+            || matches!(self, Self::Stalled(_, notice) if ![Some(CUT_OFF), Some(STUCK)].contains(&notice))
     }
 
     fn is_open(self) -> bool {
@@ -145,7 +146,10 @@ impl Node {
         let (now, Some(stall)) = (self.now.instant, self.cluster.stall()) else {
             return Service::Closed;
         };
-        let notice = notice(stall, now - since, self.balance.evacuation_time(now), told);
+        let notice = match self.cluster.has_hung() {
+            true => Some(STUCK),
+            false => notice(stall, now - since, self.balance.evacuation_time(now), told),
+        };
         let may_stay = told.is_none() && notice.is_none_or(|it| it == ALL_STALLED);
         match may_stay && self.cluster.is_nearly_current() {
             true => Service::Lagging(since),

@@ -175,9 +175,9 @@ impl Scene {
             Target::Leader | Target::Follower if self.nodes >= 6 => ms(1500),
             _ => ms(3000),
         };
-        // Gateways go on answering pings, so phones stay until the other thread has sent them away.
+        // Gateways go on answering pings, so phones stay until the other thread has noticed.
         let hang = match self.failure {
-            Failure::HungNode | Failure::HungConsensus => ms(3500),
+            Failure::HungNode | Failure::HungConsensus => ms(500),
             _ => Duration::ZERO,
         };
         let needs_the_slow = self.nodes - lost - self.nodes.div_ceil(8) <= self.nodes / 2;

@@ -33,6 +33,8 @@ pub(super) struct Traffic {
     /// When each unacknowledged message was sent.
     open: BTreeMap<(usize, GroupId, u64), u64>,
     waits: Vec<Wait>,
+    /// How often a phone has connected.
+    pub(super) moves: u64,
     messages: u64,
     requests_before: u64,
 }
@@ -52,7 +54,7 @@ impl Traffic {
         pass(world, 3000);
         (0..phones).for_each(|phone| accept_requests(world, phone));
         let (elapsed_ms, open, waits, messages, requests_before) = Default::default();
-        Self { scene, groups, elapsed_ms, open, waits, messages, requests_before }
+        Self { scene, groups, elapsed_ms, open, waits, moves: 0, messages, requests_before }
     }
 
     /// Forgets all earlier sends.
@@ -108,6 +110,7 @@ impl Traffic {
         self.elapsed_ms += STEP_MS;
         for (phone, it) in world.phones.iter_mut().enumerate() {
             for (at_ms, event) in it.diary.events.drain(..) {
+                self.moves += u64::from(matches!(event, Event::Connected { .. }));
                 if let Event::Group(group, GroupEvent::Saved { id, .. }) = event
                     && let Some(sent_ms) = self.open.remove(&(phone, group, id))
                 {

@@ -46,6 +46,7 @@ impl World {
     }
 
     /// How many links have been dialled.
+    #[cfg(test)]
     pub(crate) fn dials(&self) -> u64 {
         self.links_made
     }
