@@ -255,6 +255,7 @@ impl Connection {
         for outrun in self.dials[..index].iter().chain(&silent) {
             self.routes.shun(outrun.relay, now_ms);
         }
+        self.routes.note_alive(&self.federation.relays, winner.relay);
         self.close_all();
         (self.current, self.challenged_ms) = (Some(winner), now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
@@ -415,6 +416,10 @@ impl Connection {
             self.check_keepalive(now_ms);
         }
         if due(self.next_dial_ms()) {
+            let unanswered = self.dials.iter().filter(|dial| dial.answered.is_none());
+            for link in unanswered.chain(self.current.iter().filter(|_| self.stall.is_none())) {
+                self.routes.note_silent(link.relay, now_ms);
+            }
             let suggested = self.search.as_mut().and_then(Search::take_suggestion);
             let suggested = suggested.filter(|relay| self.free_relays().any(|it| it == *relay));
             let relay = suggested.or_else(|| self.choose(self.free_relays(), rng, now_ms));

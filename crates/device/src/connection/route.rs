@@ -2,6 +2,7 @@
 //!
 //! The device's own region comes first, then each other region, then its own again; a relay that
 //! failed lately comes after all that did not, and a retired one after all that are in service.
+//! A region with two silent relays has probably failed whole, so it comes after the others.
 //! Once all have been tried they come round again in the same order, so none is long passed over.
 //!
 //! The list of those in service may be false and long, so a search that goes on gives every few
@@ -13,6 +14,8 @@ use crate::base::rng::DeviceRng;
 
 /// How long a failure counts against a relay.
 const SHUN_MS: u64 = 30_000;
+/// How long a relay's silence counts against its region, unless one of that region's speaks.
+const SILENCE_MS: u64 = 120_000;
 /// An untried retired relay comes first after this many dials in a row to relays in service.
 const IN_SERVICE_RUN: usize = 4;
 
@@ -22,11 +25,13 @@ pub(super) struct Routes {
     home: u32,
     /// Relays that failed, and when.
     failed: Vec<(usize, u64)>,
+    /// Relays that had not answered when another was dialled, and when that was.
+    silent: Vec<(usize, u64)>,
 }
 
 impl Routes {
     pub(super) fn new(home: u32) -> Self {
-        Self { home, failed: Vec::new() }
+        Self { home, failed: Vec::new(), silent: Vec::new() }
     }
 
     pub(super) fn home(&self) -> u32 {
@@ -40,6 +45,21 @@ impl Routes {
     pub(super) fn shun(&mut self, relay: usize, now_ms: u64) {
         self.failed.retain(|&(other, at_ms)| other != relay && now_ms < at_ms + SHUN_MS);
         self.failed.push((relay, now_ms));
+    }
+
+    pub(super) fn note_silent(&mut self, relay: usize, now_ms: u64) {
+        self.silent.retain(|&(other, at_ms)| other != relay && now_ms < at_ms + SILENCE_MS);
+        self.silent.push((relay, now_ms));
+    }
+
+    /// A relay has spoken, so its region has not failed whole.
+    pub(super) fn note_alive(&mut self, relays: &[Relay], relay: usize) {
+        self.silent.retain(|&(other, _)| relays[other].region != relays[relay].region);
+    }
+
+    fn is_doubted(&self, relays: &[Relay], region: u32, now_ms: u64) -> bool {
+        let recent = self.silent.iter().filter(|(_, at_ms)| now_ms < at_ms + SILENCE_MS);
+        recent.filter(|(relay, _)| relays[*relay].region == region).count() > 1
     }
 
     /// The relay has accepted the device, so its earlier failure no longer counts.
@@ -69,7 +89,8 @@ impl Routes {
             let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
             let last_try = tried.iter().rposition(|&other| other == index);
             let is_put_back = relay.retired != wants_retired;
-            (last_try, self.is_shunned(index, now_ms), is_put_back, rank, rng.number())
+            let is_doubted = self.is_doubted(relays, relay.region, now_ms);
+            (last_try, self.is_shunned(index, now_ms), is_put_back, is_doubted, rank, rng.number())
         })
     }
 }
