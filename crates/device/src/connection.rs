@@ -11,6 +11,7 @@ mod keepalive;
 mod route;
 mod search;
 mod stall;
+mod standby;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) use keepalive::Wait;
 use route::Routes;
 use search::{Conditions, Search};
 use stall::Stall;
+use standby::Standby;
 
 const DIAL_MS: u64 = 15_000;
 /// A dial whose relay has shown that it is running gets this long in all. No other races it for about
@@ -109,6 +111,7 @@ pub(crate) struct Connection {
     /// Whether the current link has answered it.
     ready: bool,
     dials: Vec<Link>,
+    standby: Option<Standby>,
     /// Goes on from the loss, silence or stall of a link until a Ready, or until that has passed.
     search: Option<Search>,
     /// Set while the current link's relay says that it is out of touch.
@@ -133,6 +136,7 @@ impl Connection {
             challenged_ms: 0,
             ready: false,
             dials: Vec::new(),
+            standby: None,
             search: None,
             stall: None,
             homing_ms: None,
@@ -400,7 +404,7 @@ impl Connection {
 
     pub(crate) fn deadline(&self) -> Option<u64> {
         let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
-        [self.keepalive_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
+        [self.keepalive_ms(), self.hedge_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
             .flatten()
             .min()
@@ -414,6 +418,10 @@ impl Connection {
         }
         if due(self.keepalive_ms()) {
             self.check_keepalive(now_ms);
+        }
+        if due(self.hedge_ms()) {
+            self.keepalive.hedge(now_ms);
+            self.look_beyond_current();
         }
         if due(self.next_dial_ms()) {
             let unanswered = self.dials.iter().filter(|dial| dial.answered.is_none());
@@ -484,10 +492,11 @@ impl Connection {
     }
 
     fn next_dial_ms(&self) -> Option<u64> {
-        let due_ms = self.search.as_ref()?.next_dial_ms(self.conditions());
+        let due_ms =
+            self.search.as_ref().filter(|_| !self.has_standby())?.next_dial_ms(self.conditions());
         let urgent = self.keepalive.is_urgent();
         let due_ms = due_ms.max(self.head_start_ends_ms(urgent));
-        match self.current.is_none() || self.keepalive.is_overdue() {
+        match self.current.is_none() || self.keepalive.is_overdue() || self.is_hedging() {
             true => Some(due_ms),
             false => self.stall.as_ref().map(|stall| stall.next_dial_ms(urgent).max(due_ms)),
         }

@@ -410,6 +410,9 @@ impl Device {
 
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
+        if let Some((link, challenge)) = self.connection.take_standby(self.cx.now_ms) {
+            self.handle_challenge(link, &challenge);
+        }
         self.notice_disconnection();
         self.notice_silence();
         for (device, denial) in self.account.take_refused() {

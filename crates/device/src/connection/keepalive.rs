@@ -17,6 +17,8 @@ use super::idle_interval::IdleInterval;
 const PING_AFTER_MS: u64 = 400;
 /// The least time that a ping is given.
 const PONG_MS: u64 = 500;
+/// The least time after which it is late enough to dial a standby.
+const HEDGE_MS: u64 = 150;
 /// The least time that it is given behind a backlog or a tree, for which no user is waiting.
 const DOWNLOAD_MS: u64 = 4000;
 /// The least time that a Hello is given. It may have to wait for the log.
@@ -56,6 +58,8 @@ pub(super) struct Keepalive {
     probed_ms: Option<u64>,
     /// Whether that probe has run out of time.
     overdue: bool,
+    /// When a late pong last caused a dial.
+    hedged_ms: Option<u64>,
     round_trip_ms: u64,
     /// The same by the latest ping, if there has been one.
     latest_round_trip_ms: u64,
@@ -138,6 +142,24 @@ impl Keepalive {
 
     pub(super) fn is_probing(&self) -> bool {
         self.probed_ms.is_some()
+    }
+
+    /// When the pong that a waiting user needs is late. A relay that is busy, or has lately been slow,
+    /// is spared the dials.
+    pub(super) fn hedge_ms(&self) -> Option<u64> {
+        let probed_ms = self.probed_ms.filter(|_| self.is_urgent() && self.busy_ms == 0)?;
+        let is_calm = self.doublings_at(probed_ms) == 0
+            && self.hedged_ms.is_none_or(|at_ms| at_ms + FORGIVE_MS <= probed_ms);
+        is_calm.then(|| probed_ms + HEDGE_MS.max(self.round_trip_ms * 3 / 2))
+    }
+
+    pub(super) fn hedge(&mut self, now_ms: u64) {
+        self.hedged_ms = Some(now_ms);
+    }
+
+    /// Whether the unanswered ping is late, but has time left.
+    pub(super) fn is_hedging(&self) -> bool {
+        !self.overdue && self.probed_ms.is_some() && self.probed_ms < self.hedged_ms
     }
 
     pub(super) fn is_overdue(&self) -> bool {

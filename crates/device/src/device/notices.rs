@@ -222,11 +222,14 @@ impl Device {
         }
     }
 
-    fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
+    pub(super) fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
         let Some(relay) = self.connection.dialling(link) else { return };
         // A proof for another node's name would let this one pose as the device there.
         if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
             return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
+        }
+        if self.connection.stand_by(link, challenge, self.cx.now_ms) {
+            return;
         }
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
