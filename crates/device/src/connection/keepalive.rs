@@ -224,11 +224,11 @@ impl Keepalive {
             };
             let timeout_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
             let timeout_ms = (timeout_ms << self.doublings_at(probed_ms)).min(MOST_TIMEOUT_MS);
-            return probed_ms + timeout_ms + self.busy_ms;
+            return probed_ms + self.stretched(timeout_ms);
         }
         let quiet_ms =
             self.chatter_ms.map_or(u64::MAX, |at_ms| self.heard_ms.saturating_sub(at_ms));
-        let lull_ms = quiet_ms.max(LULL_MS + 4 * self.busy_ms);
+        let lull_ms = quiet_ms.max(LULL_MS).max(4 * self.busy_ms);
         let idle_ms = self.heard_ms.saturating_add(match self.relies_on_push {
             true => self.idle_interval.next_ms(self.heard_ms).max(self.idle_ping_ms),
             false => lull_ms.min(self.idle_ping_ms),
@@ -236,8 +236,13 @@ impl Keepalive {
         // The longer a live relay has kept us waiting, the less its silence means.
         self.awaited_ms.map_or(idle_ms, |since_ms| {
             let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);
-            idle_ms.min(self.heard_ms.max(since_ms) + gap_ms + self.busy_ms)
+            idle_ms.min(self.heard_ms.max(since_ms) + self.stretched(gap_ms))
         })
+    }
+
+    /// Allows for a busy relay. What that announces is a bound, and about twice its actual delay.
+    fn stretched(&self, usual_ms: u64) -> u64 {
+        (usual_ms + self.busy_ms / 2).max(self.busy_ms)
     }
 
     fn doublings_at(&self, now_ms: u64) -> u32 {

@@ -27,7 +27,7 @@ pub(crate) fn wait_ms(world: &mut World, group: GroupId) -> u64 {
 
 /// The longest wait after a fault, over many seeds and each region. The relay here answers at
 /// once, so the limits below leave a real one 400 ms to reach its leader and its majority.
-fn worst_wait_ms(fault: impl Fn(&mut World, usize)) -> u64 {
+pub(crate) fn worst_wait_ms(fault: impl Fn(&mut World, usize)) -> u64 {
     let waits = (0..60).map(|seed| {
         let (mut world, group) = pair(seed, seed as u32 % 3);
         let node = world.phones[0].device.relay().unwrap();
@@ -40,7 +40,7 @@ fn worst_wait_ms(fault: impl Fn(&mut World, usize)) -> u64 {
     waits.max().inspect(|worst_ms| println!("worst: {worst_ms} ms")).unwrap()
 }
 
-fn strike_region(world: &mut World, node: usize, health: Health) {
+pub(crate) fn strike_region(world: &mut World, node: usize, health: Health) {
     (0..3).for_each(|n| world.set_health(node / 3 * 3 + n, health));
 }
 

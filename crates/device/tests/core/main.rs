@@ -26,6 +26,7 @@ mod lies;
 mod lifetimes;
 mod many_groups;
 mod messages;
+mod moving;
 mod offers;
 mod order;
 mod poison;

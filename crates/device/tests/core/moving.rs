@@ -1,0 +1,53 @@
+//! What shortens a device's move from a silent relay, and what it must not cost.
+
+use hawser_device::Event;
+use hawser_protocol::wire::Busy;
+
+use crate::connection::{pair, strike_region, wait_ms, worst_wait_ms};
+use crate::world::Health;
+
+#[test]
+fn a_standby_is_ready_by_the_time_that_a_silent_node_is_given_up() {
+    let worst_ms = worst_wait_ms(|world, node| world.set_health(node, Health::Silent));
+    assert!((900..=1000).contains(&worst_ms));
+}
+
+#[test]
+fn pongs_that_are_late_but_in_time_cost_one_dial_and_no_move() {
+    let (mut world, group) = pair(1, 0);
+    let node = world.phones[0].device.relay().unwrap();
+    world.set_health(node, Health::Busy(400));
+    world.relay.host.stalled = true;
+    world.send(0, group, "hello");
+    world.run(15_000);
+    assert_eq!((world.phones[0].dials, world.sockets(0)), (2, 1));
+    assert!(!world.phones[0].shown.iter().any(|(_, event)| *event == Event::Disconnected));
+    world.relay.host.stalled = false;
+    world.verify(group);
+}
+
+#[test]
+fn a_device_that_loses_its_refuge_does_not_go_back_to_its_silent_region() {
+    for seed in 0..20 {
+        let (mut world, group) = pair(seed, 0);
+        strike_region(&mut world, 0, Health::Silent);
+        wait_ms(&mut world, group);
+        let (refuge, dials) = (world.phones[0].device.relay().unwrap(), world.phones[0].dials);
+        world.set_health(refuge, Health::Silent);
+        world.send(0, group, "again");
+        world.run(2000);
+        assert!(world.phones[0].device.relay().is_some_and(|it| it != refuge), "seed {seed}");
+        assert_eq!(world.phones[0].dials, dials + 1, "seed {seed}");
+    }
+}
+
+/// Bug N590. Every relay with a write limit announces this much.
+#[test]
+fn a_silent_node_that_had_said_it_was_busy_is_left_within_twice_that_time() {
+    let worst_ms = worst_wait_ms(|world, node| {
+        world.tell(0, Busy { delay_ms: 1024 });
+        world.run(100);
+        world.set_health(node, Health::Silent);
+    });
+    assert!(worst_ms <= 2 * 1024 + 300);
+}
