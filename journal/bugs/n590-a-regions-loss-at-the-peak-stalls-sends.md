@@ -7,6 +7,7 @@ Found by: `peak-loss.toml` on forty VMs.
 Open: At Harborline's peak on forty VMs, a region's power cut delayed the slowest sends by 10.7 s, where the goal is 5; nothing was seen to be lost.
 
 The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
+The first three below [have since been made again](../decisions/devices-move-sooner.md), and have not been run at the peak.
 
 **What [the run](../runs/following-the-bottleneck.md#the-peaks-faults) kept.** Only each load VM's longest stall. For 48 of the 57 that was 5.1 to 8.9 s. The other nine were spread evenly from 10 to 20 s, so they are a few devices with a cause of their own.
 Handshakes queued only briefly, and the limiter shut nobody out. The generator's QUIC never falls back to WebSocket, so that played no part.
