@@ -27,17 +27,19 @@ fn pongs_that_are_late_but_in_time_cost_one_dial_and_no_move() {
 }
 
 #[test]
-fn a_device_that_loses_its_refuge_does_not_go_back_to_its_silent_region() {
+fn a_device_that_loses_its_refuge_does_not_try_its_silent_region_first() {
     for seed in 0..20 {
         let (mut world, group) = pair(seed, 0);
         strike_region(&mut world, 0, Health::Silent);
         wait_ms(&mut world, group);
-        let (refuge, dials) = (world.phones[0].device.relay().unwrap(), world.phones[0].dials);
+        let refuge = world.phones[0].device.relay().unwrap();
+        // A dial to its own region would now win.
+        [Health::Dead, Health::Up].into_iter().for_each(|it| strike_region(&mut world, 0, it));
         world.set_health(refuge, Health::Silent);
         world.send(0, group, "again");
         world.run(2000);
-        assert!(world.phones[0].device.relay().is_some_and(|it| it != refuge), "seed {seed}");
-        assert_eq!(world.phones[0].dials, dials + 1, "seed {seed}");
+        let relay = world.phones[0].device.relay().unwrap();
+        assert!(relay >= 3 && relay != refuge, "seed {seed}");
     }
 }
 
