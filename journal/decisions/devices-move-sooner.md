@@ -50,3 +50,11 @@ With a region out and a bare majority of ten left, a leader or every relay pause
 
 A voter that woke from a pause during such an election still had its old leader for a moment. The others took that for a shard that went on without them, and sent their devices away.
 The test of that passed only by its seed. Others must now have had a leader for a whole timeout, and the test runs sixty seeds.
+
+## A day without a region
+
+`a_day_without_a_region_fills_no_disk_and_its_return_stalls_nobody` loses four relays of eleven for 24 accelerated hours, and a fifth for the last twelve. Each disk has room for six days of its usual share. It needed no change to the relays.
+
+- The day took 4.2 days' share of a surviving disk, as history is coded to outlast a minority besides. The log stayed under 0.2 MB.
+- The five were ready 13 s after their return. No send waited over 0.56 s from then until leaders and phones had gone home.
+- Recoding gave back over half of the room within a minute, and all history outlasted the loss of five of those that had stayed.

@@ -1,6 +1,7 @@
 //! A cluster that its own users fill, with no other fault.
 
 mod backlog;
+mod long_outage;
 mod losses;
 mod removals;
 mod shares;
