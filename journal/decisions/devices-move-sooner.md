@@ -31,6 +31,7 @@ Figures are the longest stalls of three seeds in the simulator, with each change
 
 **Why 0.9 s, and not the 0.6 at which shards move.** One large entry can stop every node's thread at once. The extra half timeout lets the others say that they are unfit too, and then nobody sends devices away.
 Listeners leave over 2 s and senders over 0.25 s, so a thread that recovers keeps some.
+The first version also sent devices away when the consensus thread of a bare majority's node hung, which stalls every relay. `a_stall_that_all_relays_share_moves_nobody` caught that, and such a node now waits 2 s, as before.
 
 **The standby is dialled on demand.** At 150,000 sends a second, 800,000 connected devices each send about every 5 s. So one for every device that has lately sent would nearly double the connections, pings and handshakes.
 On demand it costs nothing while records come within 0.4 s or pongs within 0.15 s. After that it is one handshake in 20 s for a device, and none if the relay has said that it is busy.

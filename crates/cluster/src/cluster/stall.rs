@@ -75,6 +75,11 @@ impl Cluster {
         self.context.config.timing.election_timeout * 3 / 2
     }
 
+    /// Whether the live peers are a majority without this node.
+    pub fn is_dispensable(&self) -> bool {
+        self.shards[0].has_quorum_on(|node| node != self.id() && self.context.is_live(node))
+    }
+
     /// Whether the application has hung, while most peers are fit to take its devices.
     pub fn has_application_hung(&self) -> bool {
         let live = self.context.peers.values().filter(|peer| peer.live);

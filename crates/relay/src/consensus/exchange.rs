@@ -65,6 +65,7 @@ pub(super) struct View {
     /// This machine's clocks at that moment.
     pub(super) at: Now,
     pub(super) health: Health,
+    /// For how long the node may go without another.
     pub(super) hang_timeout: Duration,
     pub(super) wall_time: Duration,
     pub(super) shards: Vec<ShardView>,

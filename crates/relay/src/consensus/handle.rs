@@ -102,7 +102,7 @@ impl Handle {
         if self.heard.0 != *serial {
             self.heard = (*serial, awake);
         }
-        self.has_hung = awake > self.heard.1 + (*hang_timeout).max(3 * super::TICK);
+        self.has_hung = awake > self.heard.1 + *hang_timeout;
         if self.has_hung {
             *health =
                 Health { stall: Some(Stall::CutOff), time_may_leap: true, ..Health::default() };

@@ -39,6 +39,9 @@ use crate::latency::RecentWorst;
 
 /// The clocks are read at least this often, however slow the heartbeat is.
 const TICK: Duration = Duration::from_millis(250);
+/// How long this half may be silent if every other relay stalls with it, so that devices have nowhere
+/// better to go.
+const INDISPENSABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How old the view's round trips and delays may be. They are measured by heartbeats.
 const PEERS_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -283,7 +286,10 @@ impl Consensus {
             serial: self.serial,
             at: now,
             health: self.health,
-            hang_timeout: cluster.hang_timeout(),
+            hang_timeout: match cluster.is_dispensable() {
+                true => cluster.hang_timeout().max(3 * TICK),
+                false => cluster.hang_timeout().max(INDISPENSABLE_TIMEOUT),
+            },
             wall_time: cluster.wall_time(),
             shards: shards.collect(),
             links: links.collect(),
