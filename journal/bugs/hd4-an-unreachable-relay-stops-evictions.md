@@ -12,4 +12,4 @@ Found by: the independent test of the fixes at `e6414bd8`.
 
 **Cost.** Newcomers still wait those 15 s. If one that was turned away never dials again, the next may evict an idle device needlessly, which then moves.
 
-**Test.** `another_relays_room_counts_only_while_devices_arrive_there`. [`hd4_an_unreachable_relay_stops_evictions.py`](../../audit/bugs/core/hd4_an_unreachable_relay_stops_evictions.py) now holds on real relays.
+**Test.** `another_relays_room_counts_only_until_this_one_has_long_been_full`, since [HE7](he7-a-site-that-cannot-reach-the-relay-with-room.md) changed the sign. [`hd4_an_unreachable_relay_stops_evictions.py`](../../audit/bugs/core/hd4_an_unreachable_relay_stops_evictions.py) now holds on real relays.

@@ -185,8 +185,8 @@ pub struct Advice {
     pub is_slow: bool,
     /// Whether another relay that is not slow has room beyond its reserve.
     pub has_room_elsewhere: bool,
-    /// How many devices such relays have. A rise shows that devices can reach them.
-    pub devices_elsewhere: u64,
+    /// Whether this one has.
+    pub has_room: bool,
     /// The other relays.
     pub destinations: Vec<Destination>,
 }

@@ -17,7 +17,8 @@ const ASK_AGAIN: (Duration, u8) = (Duration::from_secs(2), 7);
 const TURNED_AWAY: f64 = 0.75;
 /// A gateway looks at every session in the time of this many pieces of advice.
 const SWEEP_REVIEWS: f64 = 4.0;
-/// Room elsewhere is out of reach if no device has taken any this long after one was turned away.
+/// Room elsewhere is out of reach if a relay has stayed full for this long while it turned devices
+/// away. Those that it has are being referred too, and would have left it some.
 const OUT_OF_REACH: Duration = Duration::from_secs(15);
 /// A delay below this is within the timeouts that devices have anyway.
 const NEGLIGIBLE_MS: u32 = 250;
@@ -46,8 +47,8 @@ pub(super) struct Referrer {
     returns: Vec<Returns>,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
-    /// When a newcomer was first left to find room elsewhere, since a device last arrived there.
-    unheeded_since: Option<Instant>,
+    /// When a newcomer first found no room, since this relay last had any, and when one last did.
+    full_between: Option<(Instant, Instant)>,
 }
 
 /// The quota for the devices of one region.
@@ -68,14 +69,14 @@ impl Referrer {
             referrals,
             returns,
             redirects,
-            unheeded_since: None,
+            full_between: None,
         }
     }
 
     /// What is left of the last advice lapses, except that a region's quota is kept for about as long
     /// as a sweep takes to find its devices. While those wait to return, no others are sent there.
     pub(super) fn follow(&mut self, advice: Arc<Advice>) {
-        self.unheeded_since.take_if(|_| advice.devices_elsewhere > self.advice.devices_elsewhere);
+        self.full_between.take_if(|_| advice.has_room);
         self.advice = advice;
         let earlier = std::mem::take(&mut self.returns);
         let reserved = |to: &Destination| {
@@ -141,7 +142,13 @@ impl Referrer {
 
     /// Whether a newcomer for which this relay has no room should be left to find some elsewhere.
     pub(super) fn sends_elsewhere(&mut self, now: Instant) -> bool {
-        self.has_room_elsewhere() && now < *self.unheeded_since.get_or_insert(now) + OUT_OF_REACH
+        // Devices that were shut out would have come back by now.
+        self.full_between.take_if(|(_, last)| *last + 2 * OUT_OF_REACH < now);
+        self.has_room_elsewhere() && {
+            let (first, last) = self.full_between.get_or_insert((now, now));
+            *last = now;
+            now < *first + OUT_OF_REACH
+        }
     }
 
     /// Somewhere with room, for a device that cannot be served here.

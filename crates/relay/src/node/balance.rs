@@ -166,13 +166,13 @@ impl Balance {
                 to.returns = gauge::per_review(taker.intake) / hosts as f64;
             }
         }
-        let with_room =
+        let mut with_room =
             relays.iter().filter(|(_, it)| it.room > it.reserve() && !it.is_slow(usual_ms));
         Advice {
             delay_ms: own.delay_ms,
             is_slow: own.is_slow(usual_ms),
-            has_room_elsewhere: with_room.clone().next().is_some(),
-            devices_elsewhere: with_room.map(|(_, it)| u64::from(it.devices)).sum(),
+            has_room_elsewhere: with_room.next().is_some(),
+            has_room: own.room > 0,
             destinations,
         }
     }

@@ -82,22 +82,24 @@ fn evictions_are_paced_and_their_devices_are_told_to_return_one_after_another() 
     greeted(&mut rig);
 }
 
-/// Bug HD4.
+/// Bugs HD4 and HE7. Who else arrives at the other relay shows nothing.
 #[test]
-fn another_relays_room_counts_only_while_devices_arrive_there() {
+fn another_relays_room_counts_only_until_this_one_has_long_been_full() {
     let mut rig = limited_to(1);
     let idle = greeted(&mut rig);
-    let advise = |rig: &mut Rig, devices_elsewhere| {
-        let advice = Advice { has_room_elsewhere: true, devices_elsewhere, ..Advice::default() };
+    let advise = |rig: &mut Rig, has_room| {
+        let advice = Advice { has_room_elsewhere: true, has_room, ..Advice::default() };
         rig.gateway.handle_update(rig.now, Update::Advice(advice.into()));
     };
-    for devices_elsewhere in [0, 1, 2, 3, 3] {
-        advise(&mut rig, devices_elsewhere);
+    for (has_room, tenures) in [(true, 1), (true, 1), (true, 4), (false, 1), (false, 1)] {
+        advise(&mut rig, has_room);
         assert_has_no_place(&mut rig);
-        rig.send(idle, Ping {});
-        rig.wait(TENURE);
+        for _ in 0..tenures {
+            rig.send(idle, Ping {});
+            rig.wait(TENURE);
+        }
     }
-    advise(&mut rig, 3);
+    advise(&mut rig, false);
     greeted(&mut rig);
     assert_eq!(rig.refusals(idle), [(Subject::Connection, Reason::Unavailable)]);
 }
