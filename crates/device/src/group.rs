@@ -213,6 +213,9 @@ impl Group {
 
     /// Whether the user is waiting for something here, and not the other way round.
     pub(crate) fn has_operations(&self) -> bool {
+        if self.awaits_other_device() {
+            return !self.awaits_direct_seat() && !self.intents.is_empty();
+        }
         let queued = self.outbox.first().is_some() || !self.intents.is_empty();
         let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
@@ -231,6 +234,7 @@ impl Group {
         !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back())
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
+                Membership::Member(_) if self.awaits_direct_seat() => true,
                 Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
                     false
                 }

@@ -11,6 +11,7 @@ use crate::base::error::CommandError;
 use crate::base::event::{Failure, GroupEvent};
 use crate::base::peer::Peer;
 use crate::context::{Context, Scope};
+use crate::group::changes::targets::sign_removal;
 use crate::group::membership::unseating::Unseating;
 use crate::group::{Group, Membership, Status};
 use crate::store::Part;
@@ -221,7 +222,8 @@ impl Group {
     /// Takes this device out at once.
     pub(crate) fn decline(&mut self, cx: &mut Scope) {
         if let Some(epoch) = self.withdraw_consent(cx).filter(|_| cx.device.connected) {
-            let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
+            let removals =
+                Vec::from_iter(sign_removal(&[cx.device.id].into(), &[].into(), epoch, cx));
             cx.device.output.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
         }
     }
@@ -240,8 +242,9 @@ impl Group {
             let why = "it was declined before the relays had confirmed it";
             cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
         }
-        // In a log that has been rolled back, this is how a leave is made.
-        if !self.removals.is_departing(cx.device.id) && !self.feed.is_refused() {
+        // In a log that has been rolled back, or with no seat to end, this is how a leave is made.
+        let is_made = self.feed.is_refused() || self.awaits_direct_seat();
+        if !self.removals.is_departing(cx.device.id) && !is_made {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_offer();

@@ -42,6 +42,7 @@ impl Pending {
         let Grounds { roster, removals, .. } = *grounds;
         if !matches!(self.aim, IntentKind::Leave)
             || self.may_be_sent
+            || roster.is_direct()
             || !is_last(cx.device.id, roster, removals.departing())
         {
             return;
