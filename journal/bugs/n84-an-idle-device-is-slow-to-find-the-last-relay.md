@@ -15,6 +15,8 @@ That leaves over 12 s for each of the others, and so over 108 s for a round. A d
 
 We later considered trying several addresses at each wake-up, as a closed port costs no relay anything. It would still break that limit. And a full relay on a full link now closes connections too, so it would multiply the load on a full cluster.
 
+No order of the addresses helps either, as a device knows nothing of which will return. And with forty, a round in 90 s would send a relay that returns 9,000 dials a second from 800,000 devices, where it now gets 830.
+
 **Tests.** `an_idle_device_finds_the_one_relay_that_is_back_within_ninety_seconds_after_any_outage` is expected to fail. `an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after_any_outage` checks the bound that does hold.
 
 **Attacked independently.** The arithmetic holds: with six brisk dials, nine addresses that are each tried every 90 s need 33 dials in five minutes. The 90 s are the simulator's limit, and no document promises them to a user.
