@@ -76,6 +76,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [All damage to a log is found when the node starts, and costs it only that log](decisions/damage-is-found-at-the-start.md)
 - [Replicas compare logs before anyone stands](decisions/candidates-stand-in-turn.md)
 - [Where a stall's time goes, and an oracle for it](decisions/where-a-stalls-time-goes.md)
+- [Devices move sooner, on the same timers](decisions/devices-move-sooner.md)
 - [Election timers stand still while votes wait for a disk](decisions/elections-wait-for-disks.md)
 - [`raft` is pinned at 0.7.0, and three of its later fixes are made outside it](decisions/raft-is-pinned.md)
 - [Votes change only when history has moved, and the nodes decide when that is](decisions/votes-wait-for-history.md)
@@ -187,6 +188,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
+- [A direct conversation's id is a hash of its two people](decisions/direct-conversations.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
 - [On an even list, a quorum confirms every entry before it is logged](decisions/a-quorum-confirms-every-entry.md)
@@ -310,13 +312,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
-- [BK5: A decline misses a device that is being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
-- [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md) (not reached)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
 - [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
@@ -428,6 +428,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
 - [BK2, BK3: A request named the wrong person](bugs/bk2-a-request-named-the-wrong-person.md)
+- [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
+- [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)
@@ -528,6 +530,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [HD1, HD3: One relay's thin link capped the cluster's writes](bugs/hd1-one-thin-link-capped-the-cluster.md)
 - [HD2, ED5: The upgrade filled disks of the advised size](bugs/hd2-the-upgrade-filled-the-disks.md)
 - [HD4: A relay that devices cannot reach stops all evictions](bugs/hd4-an-unreachable-relay-stops-evictions.md)
+- [HE7: Full relays shut out a site that cannot reach the one with room](bugs/he7-a-site-that-cannot-reach-the-relay-with-room.md)
 - [HE1, HE4, HE6: SE3's fix revived a revoked phone, and dropped edits](bugs/he1-slowing-the-time-broke-three-things.md)
 - [HE2, HE8: A voiding of invitations could have the wrong date](bugs/he2-a-voiding-had-the-wrong-date.md)
 - [HE3: A `revoke` that timed out in an outage seemed to stand](bugs/he3-a-timed-out-revoke-seemed-to-stand.md)

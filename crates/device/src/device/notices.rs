@@ -221,11 +221,14 @@ impl Device {
         }
     }
 
-    fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
+    pub(super) fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
         let Some(relay) = self.connection.dialling(link) else { return };
         // A proof for another node's name would let this one pose as the device there.
         if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
             return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
+        }
+        if self.connection.stand_by(link, challenge, self.cx.now_ms) {
+            return;
         }
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
@@ -362,6 +365,11 @@ impl Device {
             }
             Subject::Claim if self.account.shares.is_asking(refusal.number) => {
                 return self.account.shares.handle_refusal(refusal, &mut self.cx);
+            }
+            Subject::Create if self.awaits_end_in_vain(refusal) => {
+                let (reason, detail) =
+                    (Reason::Invalid.into(), "you two have another conversation already".into());
+                return self.handle_refusal(&Refusal { reason, detail, ..refusal.clone() });
             }
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
             _ => Some(refusal.group),
