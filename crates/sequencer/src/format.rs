@@ -16,18 +16,12 @@ use serde::de::DeserializeOwned;
 /// The version that is written. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
 pub const VERSION: u8 = 15;
-/// The last version in which a device's first key packages were not acknowledged by every shard.
+/// The version that release `f1688e7b` wrote. A device's first key packages were not acknowledged by every shard.
 pub(crate) const V14: u8 = 14;
-/// The last version that logged no voiding of invitations.
-pub(crate) const V13: u8 = 13;
-/// The last version in which only the authority counted the nodes.
-pub(crate) const V12: u8 = 12;
-/// The last version whose commits and Welcomes expire along with messages.
-pub(crate) const V11: u8 = 11;
-/// An upgrade from this version or an earlier one holds all history for another period.
-pub const LAST_WITHOUT_HOLDS: u8 = V11;
-/// The version that brought push and the roll.
+/// The version that release `414cbc76` wrote, and the last whose commits and Welcomes expire along with messages.
 pub(crate) const V10: u8 = 10;
+/// An upgrade from this version or an earlier one holds all history for another period.
+pub const LAST_WITHOUT_HOLDS: u8 = V10;
 /// The version that release 0.1.0 wrote.
 pub(crate) const V9: u8 = 9;
 
@@ -36,7 +30,7 @@ pub(crate) const V9: u8 = 9;
 pub enum Unreadable {
     /// They were written by another version.
     #[error(
-        "stored data has format {0}, but this relay reads formats {V9} to {VERSION}; upgrade it"
+        "stored data has format {0}, but this relay reads only formats {V9}, {V10}, {V14} and {VERSION}"
     )]
     Version(u8),
     /// They do not parse.
@@ -85,8 +79,19 @@ pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<(u8,
 #[inline]
 pub(crate) fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
     match bytes {
-        [V9..=VERSION, body @ ..] => Ok(body),
+        [V9 | V10 | V14 | VERSION, body @ ..] => Ok(body),
         [other, ..] => Err(Unreadable::Version(*other)),
         [] => Err(Unreadable::Malformed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_formats_that_a_release_wrote_are_read() {
+        let read = (0..=u8::MAX).filter(|version| decode::<u8>(&[*version, 7]) == Ok(7));
+        assert_eq!(Vec::from_iter(read), [9, 10, 14, VERSION]);
     }
 }

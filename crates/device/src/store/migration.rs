@@ -20,23 +20,16 @@ use zeroize::Zeroizing;
 
 use crate::store::{Changes, FORMAT, Key, LoadError, decode, encode};
 
-/// The format of release 0.1.0.
-const RELEASED_FORMAT: u32 = 21;
-
 /// A device's stored values.
 pub(crate) type Pairs = BTreeMap<Key, Zeroizing<Vec<u8>>>;
 /// Inserts, rewrites and removes pairs.
 type Step = fn(&mut Pairs) -> Result<(), LoadError>;
 
-/// For each format from [`RELEASED_FORMAT`] on, the steps to the next, in order.
-const STEPS: [&[Step]; (FORMAT - RELEASED_FORMAT) as usize] = [
-    &[intents::replace_times, names::keep_signed],
-    &[],
-    &[blocks::part_edits],
-    &[],
-    &[],
-    &[],
-    &[verdicts::forget],
+/// Each format that a release wrote, and the steps from it to the next one here, or else to [`FORMAT`].
+const STEPS: [(u32, &[Step]); 3] = [
+    (21, &[intents::replace_times, names::keep_signed]), // 0.1.0
+    (22, &[blocks::part_edits]),                         // 414cbc76
+    (27, &[verdicts::forget]),                           // f1688e7b
 ];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.
@@ -51,12 +44,13 @@ pub(crate) fn read(
         None if stored.is_empty() => return Err(LoadError::Empty),
         None => return Err(LoadError::Damaged),
     };
-    if !(RELEASED_FORMAT..=FORMAT).contains(&format) {
+    let since = &STEPS[STEPS.iter().take_while(|(released, _)| *released != format).count()..];
+    if since.is_empty() && format != FORMAT {
         return Err(LoadError::Format(format));
     }
     let pairs = stored.into_iter().map(|(key, value)| Ok((decode(&key)?, value)));
     let pairs = pairs.collect::<Result<Pairs, LoadError>>()?;
-    let steps = STEPS[(format - RELEASED_FORMAT) as usize..].concat();
+    let steps = Vec::from_iter(since.iter().flat_map(|(_, steps)| *steps).copied());
     if format == FORMAT { Ok((pairs, Changes::new())) } else { migrate(pairs, &steps) }
 }
 

@@ -140,7 +140,10 @@ fn a_damaged_store_is_an_error_and_never_a_panic() {
             assert_eq!(load(cut), Some(LoadError::Damaged), "{key:?}");
         }
     }
-    let mut newer = disk.clone();
-    newer.insert(vec![0], vec![99]);
-    assert_eq!(load(newer), Some(LoadError::Format(99)));
+    // No release wrote the first three.
+    for format in [20, 23, 26, 99] {
+        let mut other = disk.clone();
+        other.insert(vec![0], vec![format]);
+        assert_eq!(load(other), Some(LoadError::Format(format.into())));
+    }
 }

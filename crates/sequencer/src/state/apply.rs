@@ -81,7 +81,7 @@ impl StateMachine {
         let (shard, state) = (self.id, &mut self.shard);
         let previous_ms = state.time_ms;
         let time_ms = state.advance_time(entry.time_ms, entry.delayed_ms);
-        let keeps_key_history = version > format::V11;
+        let keeps_key_history = version > format::V10;
         let mut effects = Effects { shard, time_ms, keeps_key_history, out, push: &mut self.push };
         match entry.action {
             Action::Record(bytes, transition) => {
@@ -120,13 +120,9 @@ impl StateMachine {
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
                 if let Some(checkpoints) = state.checkpoints_at(id, epoch) {
-                    // Format 12 told one before a commit from a silent group's only by its age.
                     let kind = if checkpoints.has_tree_after(epoch) {
                         MarkKind::BeforeCommit
                     } else if keeps_key_history && checkpoints.has_lasting_tree() {
-                        MarkKind::Repeat
-                    } else if version == format::V12 && checkpoints.is_recent(time_ms) {
-                        effects.append(Stream::Trees(id), epoch, checkpoint.clone());
                         MarkKind::Repeat
                     } else {
                         MarkKind::Passing

@@ -115,11 +115,6 @@ impl Checkpoints {
         self.marks.last_mut().into_iter().for_each(|it| it.kind = MarkKind::Passing);
     }
 
-    /// Whether the newest is too young to need renewing.
-    pub(super) fn is_recent(&self, time_ms: u64) -> bool {
-        self.age_ms(time_ms) <= AGE_MS
-    }
-
     /// Whether key history has been given a tree of the group.
     pub(super) fn has_lasting_tree(&self) -> bool {
         self.newest().is_some_and(|it| it.kind != MarkKind::Passing)

@@ -21,9 +21,6 @@ mod retention;
 mod roll_index;
 mod sweep;
 mod v10;
-mod v11;
-mod v12;
-mod v13;
 mod v9;
 
 use std::sync::Arc;
@@ -90,9 +87,7 @@ impl Snapshot {
         match bytes {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
-            [format::V11, ..] => format::decode::<v11::Snapshot>(bytes).map(Self::from),
-            [format::V12, ..] => format::decode::<v12::Snapshot>(bytes).map(Self::from),
-            [format::V13, ..] => format::decode::<v13::Snapshot>(bytes).map(Self::from),
+
             _ => format::decode(bytes),
         }
     }

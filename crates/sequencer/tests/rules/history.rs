@@ -36,11 +36,11 @@ fn a_device_added_while_offline_joins_29_days_later_through_any_node() {
 #[test]
 fn a_welcome_just_after_an_upgrade_outlasts_the_earlier_releases_checkpoint() {
     let mut dock = Dock::open(1);
-    dock.node.host.version = 11;
+    dock.node.host.version = 10;
     dock.node.host.history.remove(&Stream::Trees(GROUP));
     dock.node.skip_days(1.0);
     dock.commit(0, vec![]);
-    dock.node.host.version = 12;
+    dock.node.host.version = 14;
     dock.node.fail_over();
     let absent = dock.enrol();
     let add = dock.add(absent);
@@ -70,7 +70,7 @@ fn add_in_a_large_commit(dock: &mut Dock) -> usize {
 /// Bug SD1. Key history has no tree of the group, or one that is about to expire.
 #[test]
 fn a_welcome_in_a_large_commit_has_a_tree_for_as_long_as_it_is_kept() {
-    for (version, quiet_days) in [(11, 1.0), (FORMAT_VERSION, 80.0)] {
+    for (version, quiet_days) in [(10, 1.0), (FORMAT_VERSION, 80.0)] {
         let mut dock = Dock::open(1);
         dock.node.host.version = version;
         dock.node.host.history.remove(&Stream::Trees(GROUP));
@@ -119,19 +119,19 @@ fn a_large_commit_that_is_lost_after_its_checkpoint_leaves_one_tree_for_the_next
 /// Bug SD4.
 #[test]
 fn an_upgrade_holds_what_an_earlier_releases_devices_may_have_left() {
-    upgrade_and_wait(&[(11, 13.0), (FORMAT_VERSION, 13.0)], false);
-    upgrade_and_wait(&[(11, 13.0)], true);
+    upgrade_and_wait(&[(10, 13.0), (FORMAT_VERSION, 13.0)], false);
+    upgrade_and_wait(&[(10, 13.0)], true);
 }
 
 #[test]
 fn it_does_so_even_if_they_had_left_it_for_four_weeks() {
-    upgrade_and_wait(&[(11, 29.0)], false);
+    upgrade_and_wait(&[(10, 29.0)], false);
 }
 
 /// Bug SD4. Messages wait instead, and a relay does not upgrade such a disk unasked.
 #[test]
 fn it_holds_those_four_weeks_even_on_disks_that_are_filling() {
-    upgrade_and_wait(&[(11, 29.0)], true);
+    upgrade_and_wait(&[(10, 29.0)], true);
 }
 
 fn upgrade_and_wait(cases: &[(u8, f64)], short_of_room: bool) {
@@ -147,7 +147,7 @@ fn upgrade_and_wait(cases: &[(u8, f64)], short_of_room: bool) {
             dock.node.host.sequencer.set_short_of_room(short_of_room);
             dock.node.skip_days(days);
         }
-        assert_eq!(is_kept(&dock), version == 11, "upgraded on day {upgrade_day}");
+        assert_eq!(is_kept(&dock), version == 10, "upgraded on day {upgrade_day}");
         dock.node.skip_days(1.1);
         assert!(!is_kept(&dock));
     }

@@ -96,9 +96,9 @@ impl World {
         self.restart(index, false);
     }
 
-    /// Restarts a phone as if an earlier version had saved its store. That format's values need no step.
+    /// Restarts a phone as if the last release had saved its store.
     pub(crate) fn upgrade(&mut self, index: usize) {
-        self.phones[index].disk.insert(vec![0], postcard::to_stdvec(&25u32).unwrap());
+        self.phones[index].disk.insert(vec![0], postcard::to_stdvec(&27u32).unwrap());
         self.crash(index);
     }
 
