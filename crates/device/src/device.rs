@@ -67,7 +67,7 @@ const SILENCES: u8 = 4;
 /// 1. If [`poll_batch`](Self::poll_batch) yields a batch, save it in one transaction and call
 ///    [`handle_saved`](Self::handle_saved). Other calls may be made meanwhile, and their changes
 ///    go into the next batch. If saving fails, drop the device and [load](Self::load) it again.
-///    With [`Config::reads_pages`], then answer [`poll_read`](Self::poll_read), and begin again.
+///    Then answer [`poll_read`](Self::poll_read), and begin again.
 /// 2. Carry out every [`poll_action`](Self::poll_action), and take every
 ///    [`poll_event`](Self::poll_event). Neither yields what depends on unsaved changes.
 /// 3. Arrange to call [`handle_timeout`](Self::handle_timeout) at

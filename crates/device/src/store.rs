@@ -173,8 +173,8 @@ pub(crate) enum Part {
     Skipped,
 }
 
-/// The first byte of every key that a driver which [reads pages](crate::Config::reads_pages) may
-/// leave out when it loads a device, and of no other.
+/// The first byte of every key that a driver may
+/// leave out when it loads a device, and of no other. The device [asks](crate::Device::poll_read) for those.
 pub fn page_key_prefix() -> u8 {
     encode(&Key::Page(GroupId::default(), PageId::Commits(0)))[0]
 }

@@ -276,7 +276,7 @@ fn config(region: u32) -> Config {
     Config {
         credit_bytes: 4 << 20,
         any_relay: true,
-        reads_pages: true,
+
         awaits_intents: false,
         ..Config::watchful(region)
     }

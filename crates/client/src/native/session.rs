@@ -112,7 +112,7 @@ impl DeviceSession {
         let load = if store.is_latest()? { Device::resume } else { Device::load };
         let config = Config {
             any_relay: true,
-            reads_pages: true,
+
             credit_bytes: CREDIT_BYTES,
             awaits_intents,
             ..Config::watchful(region)

@@ -18,13 +18,7 @@ pub struct Config {
     /// Whether the device has a store. If not, it yields no [`Batch`](crate::Batch), encodes
     /// nothing, and holds nothing back.
     pub persistent: bool,
-    /// Whether the driver answers [`Device::poll_read`](crate::Device::poll_read). If not, the
-    /// commits that the device has fetched ahead of a backlog stay in memory as well as in the store.
-    // This keeps one page of about 1 MiB in memory for a group, in place of up to 1 GiB. It is off
-    // because a device would wait for ever for a driver that does not answer. Turn it on in one that
-    // does; the native driver and the web app do. See
-    // journal/decisions/commits-are-fetched-first.md.
-    pub reads_pages: bool,
+
     /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
     /// How many groups one request names. A device with more sends further requests. The default is the
@@ -75,6 +69,12 @@ pub struct Config {
     // run --poison` does. Such runs are in journal/runs/checking-that-poison-loses-nothing.md.
     #[cfg(feature = "dealer")]
     pub poison: Option<(hawser_protocol::GroupId, hawser_mls::dealer::Poison)>,
+    /// Whether a device with a store leaves a flood of delayed messages with the relays, as one without does.
+    // This lets a test make the stores that release `414cbc76` wrote, and crash while it fetches what they
+    // lack. It is off because what is left can expire. Turn it on only in such a test. See
+    // journal/decisions/a-group-is-its-owners.md.
+    #[cfg(feature = "dealer")]
+    pub leaves_ciphertexts: bool,
 }
 
 impl Config {
@@ -101,7 +101,7 @@ impl Default for Config {
         Self {
             region: 0,
             persistent: true,
-            reads_pages: false,
+
             credit_bytes: 1 << 20,
             cursors_at_once: const { NonZeroUsize::new(6144).unwrap() },
             prefetch_after_bytes: 64 << 10,
@@ -115,6 +115,8 @@ impl Default for Config {
             suppliers: None,
             #[cfg(feature = "dealer")]
             poison: None,
+            #[cfg(feature = "dealer")]
+            leaves_ciphertexts: false,
         }
     }
 }

@@ -87,12 +87,6 @@ impl Device {
             device.groups.insert(id, group);
             device.work.stir(id);
         }
-        for (key, value) in &values {
-            if let (Key::Page(id, page), false) = (key, device.cx.config.reads_pages) {
-                let group = device.groups.get_mut(id).ok_or(LoadError::Damaged)?;
-                group.load_page(*page, value);
-            }
-        }
         Ok(device)
     }
 
@@ -133,7 +127,7 @@ impl Device {
         self.settle();
     }
 
-    /// The key of a stored value that the device is waiting for, if it [reads pages](Config::reads_pages).
+    /// The key of a stored value that the device is waiting for.
     /// This yields the same key until it is [answered](Self::handle_read).
     pub fn poll_read(&self) -> Option<Vec<u8>> {
         let wanted = |id: &GroupId| Some(Key::Page(*id, self.groups.get(id)?.wanted_page()?));
@@ -182,9 +176,7 @@ impl Device {
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
-            Key::Page(id, page) => {
-                self.groups.get_mut(id)?.save_page(*page, self.cx.config.reads_pages)
-            }
+            Key::Page(id, page) => self.groups.get_mut(id)?.save_page(*page),
             &Key::FilePart(group, message, index) => {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))
             }

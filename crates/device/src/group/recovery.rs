@@ -138,12 +138,8 @@ impl EpochRecovery {
         self.delayed.wanted_page()
     }
 
-    pub(super) fn save_page(&mut self, record: u64, evicts: bool) -> Option<Vec<u8>> {
-        self.delayed.save_page(record, evicts)
-    }
-
-    pub(super) fn load_page(&mut self, record: u64, value: &[u8]) {
-        self.delayed.load_page(record, value);
+    pub(super) fn save_page(&mut self, record: u64) -> Option<Vec<u8>> {
+        self.delayed.save_page(record)
     }
 
     pub(super) fn save(&self, part: &Part) -> Option<Vec<u8>> {

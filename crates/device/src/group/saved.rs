@@ -79,19 +79,11 @@ impl Group {
         }
     }
 
-    /// The same for a page. With `evicts`, it then leaves memory.
-    pub(crate) fn save_page(&mut self, id: PageId, evicts: bool) -> Option<Vec<u8>> {
+    /// The same for a page. It then leaves memory.
+    pub(crate) fn save_page(&mut self, id: PageId) -> Option<Vec<u8>> {
         match id {
-            PageId::Commits(first_epoch) => self.prefetch.save_page(first_epoch, evicts),
-            PageId::Held(record) => self.recovery.save_page(record, evicts),
-        }
-    }
-
-    /// Keeps a page in memory, for a driver that reads none later.
-    pub(crate) fn load_page(&mut self, id: PageId, value: &[u8]) {
-        match id {
-            PageId::Commits(first_epoch) => self.prefetch.load_page(first_epoch, value),
-            PageId::Held(record) => self.recovery.load_page(record, value),
+            PageId::Commits(first_epoch) => self.prefetch.save_page(first_epoch),
+            PageId::Held(record) => self.recovery.save_page(record),
         }
     }
 

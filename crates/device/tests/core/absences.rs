@@ -13,7 +13,7 @@ const READER: usize = 1;
 /// The reader has gone offline.
 fn away(members: usize) -> (World, GroupId) {
     let mut world = World::new(1);
-    (world.witness, world.config.reads_pages) = (0, true);
+    world.witness = 0;
     let group = world.form_group(members, Default::default());
     if members == 1 {
         world.enrol("reader");

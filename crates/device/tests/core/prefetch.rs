@@ -19,10 +19,9 @@ const READER: usize = 1;
 const LONG_BACKLOG_BYTES: u32 = 1 << 10;
 
 /// The reader has gone offline, and a long backlog has begun.
-fn behind(members: usize, reads_pages: bool) -> (World, GroupId) {
+fn behind(members: usize) -> (World, GroupId) {
     let mut world = World::new(1);
-    (world.config.prefetch_after_bytes, world.config.reads_pages) =
-        (LONG_BACKLOG_BYTES, reads_pages);
+    world.config.prefetch_after_bytes = LONG_BACKLOG_BYTES;
     world.witness = 0;
     let group = world.form_group(members, Policy::open());
     world.go_offline(READER);
@@ -98,8 +97,8 @@ fn reads(world: &World) -> Vec<ReadRange> {
 
 #[test]
 fn a_device_that_connected_briefly_reads_all_that_is_kept_although_it_is_killed_at_any_write() {
-    let run = |reads_pages, crash_at: Option<(usize, Crash)>| {
-        let (mut world, group) = behind(4, reads_pages);
+    let run = |crash_at: Option<(usize, Crash)>| {
+        let (mut world, group) = behind(4);
         rotate(&mut world, group, 1);
         connect_briefly(&mut world);
         say(&mut world, 2, group, "expires");
@@ -117,11 +116,9 @@ fn a_device_that_connected_briefly_reads_all_that_is_kept_although_it_is_killed_
         assert!(!world.reused_a_key(READER));
         world.phones[READER].writes - before
     };
-    for reads_pages in [false, true] {
-        for write in 0..run(reads_pages, None) {
-            run(reads_pages, Some((write, Crash::Before)));
-            run(reads_pages, Some((write, Crash::After)));
-        }
+    for write in 0..run(None) {
+        run(Some((write, Crash::Before)));
+        run(Some((write, Crash::After)));
     }
 }
 
@@ -150,7 +147,7 @@ fn connect_for_100_kib(mut world: World, group: GroupId, messages: usize, days_a
 
 #[test]
 fn commits_are_saved_on_a_connection_that_carries_far_less_than_the_full_credit() {
-    let (world, group) = behind(2, true);
+    let (world, group) = behind(2);
     connect_for_100_kib(world, group, 200, 20);
 }
 
@@ -177,7 +174,7 @@ fn a_device_that_is_a_little_behind_asks_for_no_commits() {
 
 #[test]
 fn no_groups_backlog_is_resumed_until_every_groups_commits_are_saved() {
-    let (mut world, first) = behind(2, true);
+    let (mut world, first) = behind(2);
     world.verify(first);
     let others = [(); 6].map(|()| world.form_group(2, Policy::open()));
     world.go_offline(READER);
@@ -209,7 +206,7 @@ fn a_few_large_messages_are_a_long_backlog() {
 
 #[test]
 fn messages_wait_while_many_commits_are_fetched_and_the_saved_copies_go_once_they_are_read() {
-    let (mut world, group) = behind(2, true);
+    let (mut world, group) = behind(2);
     flood(&mut world, group);
     let before = world.requests.len();
     world.verify(group);
@@ -226,7 +223,7 @@ fn messages_wait_while_many_commits_are_fetched_and_the_saved_copies_go_once_the
 
 #[test]
 fn there_is_no_gap_if_only_commits_have_expired() {
-    let (mut world, group) = behind(2, true);
+    let (mut world, group) = behind(2);
     come_back(&mut world, [READER]);
     world.go_offline(READER);
     rotate(&mut world, group, 10);
@@ -236,7 +233,7 @@ fn there_is_no_gap_if_only_commits_have_expired() {
 
 #[test]
 fn saved_commits_carry_the_proposals_that_they_cite() {
-    let (mut world, group) = behind(24, true);
+    let (mut world, group) = behind(24);
     (2..24).for_each(|phone| _ = world.request_change(phone, group, Intent::Rotate));
     world.settle();
     let cites = |body| matches!(body, Some(Body::Commit(it)) if !it.proposals.is_empty());
@@ -250,7 +247,7 @@ fn saved_commits_carry_the_proposals_that_they_cite() {
 fn messages_after_a_poisoned_commit_that_has_expired_are_read() {
     // A second victim asks for a reseat at once. Without one, the reader must ask for the epochs.
     for members in [2, 4] {
-        let (mut world, group) = behind(members, true);
+        let (mut world, group) = behind(members);
         if members == 4 {
             poison(&mut world, 3, group, Poison::ConfirmationTag);
             world.run(10_000);
@@ -272,7 +269,7 @@ fn messages_after_a_poisoned_commit_that_has_expired_are_read() {
 
 #[test]
 fn a_backup_reads_with_the_commits_that_it_holds() {
-    let (mut world, group) = behind(3, true);
+    let (mut world, group) = behind(3);
     rotate(&mut world, group, 1);
     forty_days(&mut world, group);
     world.restore(READER, world.phones[READER].disk.clone());
@@ -282,20 +279,18 @@ fn a_backup_reads_with_the_commits_that_it_holds() {
 
 #[test]
 fn a_device_whose_pages_are_missing_shows_a_gap_and_rejoins() {
-    for reads_pages in [false, true] {
-        let (mut world, group) = behind(3, reads_pages);
-        rotate(&mut world, group, 1);
-        forty_days(&mut world, group);
-        world.phones[READER].disk.retain(|key, _| key[0] != page_key_prefix());
-        world.crash(READER);
-        assert_whole(&mut world, group);
-        assert_eq!(gaps_shown(&world), 1);
-    }
+    let (mut world, group) = behind(3);
+    rotate(&mut world, group, 1);
+    forty_days(&mut world, group);
+    world.phones[READER].disk.retain(|key, _| key[0] != page_key_prefix());
+    world.crash(READER);
+    assert_whole(&mut world, group);
+    assert_eq!(gaps_shown(&world), 1);
 }
 
 #[test]
 fn a_removed_device_is_given_no_commit_after_its_removal_and_reads_up_to_it() {
-    let (mut world, group) = behind(3, true);
+    let (mut world, group) = behind(3);
     rotate(&mut world, group, 1);
     world.skip_days(20);
     say(&mut world, 0, group, "goodbye");
@@ -312,7 +307,7 @@ fn a_removed_device_is_given_no_commit_after_its_removal_and_reads_up_to_it() {
 
 #[test]
 fn a_device_that_was_removed_and_added_again_in_an_expired_backlog_reads_all_that_is_kept() {
-    let (mut world, group) = behind(3, true);
+    let (mut world, group) = behind(3);
     world.grant(0, group, Intent::Remove(vec![world.id(READER)]));
     world.grant(0, group, Intent::Add(vec![world.id(READER)]));
     forty_days(&mut world, group);
@@ -323,7 +318,7 @@ fn a_device_that_was_removed_and_added_again_in_an_expired_backlog_reads_all_tha
 
 #[test]
 fn a_forged_commit_among_the_saved_ones_raises_an_alarm_and_the_device_rejoins() {
-    let (mut world, group) = behind(3, true);
+    let (mut world, group) = behind(3);
     rotate(&mut world, group, 2);
     connect_briefly_to(&mut world, |range| {
         if let Some(Body::Commit(commit)) = &mut range.records[1].body {
@@ -350,7 +345,7 @@ fn a_page_that_is_out_of_order_is_not_saved_and_the_next_relay_is_asked_again() 
         |range| (range.records, range.more) = (Vec::new(), true),
     ];
     for misbehaviour in lies {
-        let (mut world, group) = behind(3, true);
+        let (mut world, group) = behind(3);
         rotate(&mut world, group, 2);
         connect_briefly_to(&mut world, misbehaviour);
         assert_eq!((saved_pages(&world), reads(&world).len()), (0, 1));
@@ -363,7 +358,7 @@ fn a_page_that_is_out_of_order_is_not_saved_and_the_next_relay_is_asked_again() 
 #[test]
 fn a_relay_that_stops_serving_commits_does_not_stop_the_messages() {
     for reason in [None, Some(Reason::Unavailable), Some(Reason::Forbidden)] {
-        let (mut world, group) = behind(2, true);
+        let (mut world, group) = behind(2);
         flood(&mut world, group);
         let mut served = 0;
         world.intercept = Box::new(move |request| {
@@ -379,7 +374,7 @@ fn a_relay_that_stops_serving_commits_does_not_stop_the_messages() {
 
 #[test]
 fn commits_that_the_relays_have_lost_in_a_rollback_are_fetched_afresh() {
-    let (mut world, group) = behind(3, true);
+    let (mut world, group) = behind(3);
     rotate(&mut world, group, 2);
     connect_briefly(&mut world);
     let lost_ms = world.relay.records(group).pop().unwrap().time_ms;

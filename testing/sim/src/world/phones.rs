@@ -101,7 +101,7 @@ impl World {
         let config = Config {
             region: self.shape.phone_region(index) as u32,
             credit_bytes: self.shape.credit_bytes,
-            reads_pages: true,
+
             prefetch_after_bytes: match crate::harsh::on("behind") {
                 true => 0,
                 false => Config::default().prefetch_after_bytes,

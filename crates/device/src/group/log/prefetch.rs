@@ -241,12 +241,8 @@ impl Prefetch {
         self.saved.load_index(value)
     }
 
-    pub(in crate::group) fn save_page(
-        &mut self,
-        first_epoch: u64,
-        evicts: bool,
-    ) -> Option<Vec<u8>> {
-        self.saved.save_page(first_epoch, evicts)
+    pub(in crate::group) fn save_page(&mut self, first_epoch: u64) -> Option<Vec<u8>> {
+        self.saved.save_page(first_epoch)
     }
 
     pub(in crate::group) fn load_page(&mut self, first_epoch: u64, value: &[u8]) {
@@ -284,10 +280,7 @@ impl Prefetch {
         cx: &mut Scope,
     ) -> Option<Vec<Record>> {
         self.saved.forget_through(epoch, cx);
-        let mut commits = match self.saved.first_page_after(epoch) {
-            None if cx.device.config.reads_pages => return None,
-            commits => commits.unwrap_or_default(),
-        };
+        let mut commits = self.saved.first_page_after(epoch)?;
         if commits.is_empty() && feed.cursor() < first_kept && self.fetch_more() {
             return None;
         }

@@ -106,10 +106,8 @@ impl SavedCommits {
 
     /// The value of a page for a batch, or `None` if it has been deleted. With `evicts`, it then
     /// leaves memory.
-    pub(crate) fn save_page(&mut self, first_epoch: u64, evicts: bool) -> Option<Vec<u8>> {
-        let page = self.resident.remove(&first_epoch)?;
-        self.resident.extend((!evicts).then(|| (first_epoch, page.clone())));
-        Some(page.into())
+    pub(crate) fn save_page(&mut self, first_epoch: u64) -> Option<Vec<u8>> {
+        self.resident.remove(&first_epoch).map(Vec::from)
     }
 
     pub(crate) fn load_page(&mut self, first_epoch: u64, value: &[u8]) {

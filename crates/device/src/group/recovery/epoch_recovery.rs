@@ -434,11 +434,6 @@ impl Recovering<'_> {
 
     /// Gives up what is too old, and works out when to look again.
     pub(in crate::group) fn expire(&mut self, is_caught_up: bool, cx: &mut Scope) {
-        while !cx.device.config.reads_pages
-            && let Some((record, page)) = self.delayed.resident_page()
-        {
-            self.take_held_page(record, Some(&page), cx);
-        }
         let has_looked = cx.device.connected && !self.gap_notes.is_reading();
         if is_caught_up
             || (matches!(self.to.standing.membership(), Membership::Removed) && has_looked)

@@ -1,4 +1,4 @@
-//! A device whose driver reads pages, as every app's does, keeps what is held in its store.
+//! A device that has a store keeps what is held there.
 
 use hawser_device::{GroupEvent, Intent, RelayMisbehaviour, page_key_prefix};
 use hawser_mls::epoch_recovery::Head;
@@ -7,14 +7,10 @@ use hawser_protocol::wire::{Payload, notice, record::Body};
 
 use super::room::{
     a_flooded_gap, ask_in_vain, flood, heard_after_a_flood_has_expired, heard_of_the_flood,
+    leave_ciphertexts,
 };
 use super::{a_sender_without_escrow, come_back, cut_off, say, spoiling};
 use crate::world::{Crash, World};
-
-fn read_pages(world: &mut World) {
-    world.phones[2].config.reads_pages = true;
-    world.crash(2);
-}
 
 /// The bytes in phone 2's pages, and the rest, which is what it loads.
 fn stored_bytes(world: &World) -> [usize; 2] {
@@ -32,7 +28,7 @@ fn undecryptable(world: &World, group: GroupId) -> usize {
 /// Phone 2 is offline, and has been cut off from 50 large messages of phone 1's. Phone 3 is away too.
 fn a_gap_of_some_pages() -> (World, GroupId) {
     let (mut world, group) = World::with_group(4);
-    read_pages(&mut world);
+
     let victims = spoiling(&mut world);
     [2, 3].into_iter().for_each(|phone| world.go_offline(phone));
     cut_off(&mut world, &victims, 0, &[2, 3], group);
@@ -43,7 +39,7 @@ fn a_gap_of_some_pages() -> (World, GroupId) {
 #[test]
 fn a_gap_of_any_size_is_filled_however_late_the_answer_comes() {
     let (mut world, group) = a_flooded_gap();
-    read_pages(&mut world);
+    leave_ciphertexts(&mut world, false);
     let heard = heard_after_a_flood_has_expired(world, group);
     assert_eq!(heard, [3, 660], "the rest expired on the relays");
 }
@@ -51,7 +47,7 @@ fn a_gap_of_any_size_is_filled_however_late_the_answer_comes() {
 #[test]
 fn any_amount_can_wait_behind_a_delayed_message() {
     let (mut world, group) = a_sender_without_escrow();
-    read_pages(&mut world);
+
     flood(&mut world, group, 0..1320);
     assert!(stored_bytes(&world)[1] < 3 << 20, "it is all in memory");
     assert_eq!(world.view(2, group).delayed(), 1322);
@@ -148,7 +144,7 @@ fn a_relay_that_replays_a_message_which_is_in_a_page_is_exposed_and_repeats_noth
 #[test]
 fn the_user_can_free_the_room_that_a_flood_takes_and_loses_nothing_less_by_that() {
     let (mut world, group) = a_sender_without_escrow();
-    read_pages(&mut world);
+
     for (numbers, is_kept) in [(0..50, true), (50..1320, false)] {
         flood(&mut world, group, numbers);
         world.phones[2].device.discard_flood(group, world.now_ms);

@@ -1,12 +1,19 @@
-//! What does not fit on a victim whose driver reads no pages is left with the relays, and fetched again.
+//! What does not fit on a victim with no store is left with the relays, and fetched again. Release
+//! `414cbc76` did that with a store too.
 
 use hawser_device::{GroupEvent, Intent, Status};
 use hawser_mls::epoch_recovery::Head;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Subject, notice, record::Body};
+use hawser_protocol::wire::{Policy, Subject, notice, record::Body};
 
 use super::{a_sender_without_escrow, come_back, cut_off, say, spoiling};
 use crate::world::{Crash, World};
+
+/// Has phone 2 do that, or no longer.
+pub(super) fn leave_ciphertexts(world: &mut World, leaves: bool) {
+    world.phones[2].config.leaves_ciphertexts = leaves;
+    world.crash(2);
+}
 
 /// Phone 1 sends so many numbered messages of 100 KiB.
 pub(super) fn flood(world: &mut World, group: GroupId, numbers: std::ops::Range<usize>) {
@@ -20,7 +27,9 @@ pub(super) fn a_flooded_gap() -> (World, GroupId) {
 
 /// Any further members are offline too.
 fn a_flooded_gap_for(members: usize) -> (World, GroupId) {
-    let (mut world, group) = World::with_group(members);
+    let mut world = World::new(1);
+    world.config.leaves_ciphertexts = true;
+    let group = world.form_group(members, Policy::open());
     let victims = spoiling(&mut world);
     (2..members).for_each(|phone| world.go_offline(phone));
     cut_off(&mut world, &victims, 0, &[2], group);
@@ -159,6 +168,7 @@ fn a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_e
 #[test]
 fn what_was_left_behind_a_message_that_nobody_supplies_is_fetched_before_it_expires() {
     let (mut world, group) = a_sender_without_escrow();
+    leave_ciphertexts(&mut world, true);
     let victims = spoiling(&mut world);
     world.go_offline(2);
     cut_off(&mut world, &victims, 1, &[2], group);

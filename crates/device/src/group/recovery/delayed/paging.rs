@@ -2,8 +2,7 @@
 //!
 //! Once a sender has its share of the memory, runs of its messages are saved as pages. Each run keeps
 //! its place in the sender's queue as one [`DelayedMessage`]. It is paged in when it comes to the front, and
-//! rewritten when one of its messages is amended. Only a driver that
-//! [reads pages](crate::Config::reads_pages) allows this.
+//! rewritten when one of its messages is amended. A device with no store leaves them with the relays instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,7 +31,11 @@ pub(super) struct Pages {
 }
 
 pub(super) fn is_paging(cx: &Scope) -> bool {
-    cx.device.config.persistent && cx.device.config.reads_pages
+    #[cfg(feature = "dealer")]
+    if cx.device.config.leaves_ciphertexts {
+        return false;
+    }
+    cx.device.config.persistent
 }
 
 impl Delayed {
@@ -115,12 +118,6 @@ impl Delayed {
         self.pages.wanted.first().copied()
     }
 
-    /// That page, if it is in memory.
-    pub(in crate::group) fn resident_page(&self) -> Option<(u64, Vec<u8>)> {
-        let record = self.wanted_page()?;
-        Some((record, self.pages.resident.get(&record)?.clone()))
-    }
-
     /// Takes a run's page, or the news that it is lost. Returns its sender, and what has opened.
     pub(in crate::group) fn take_page(
         &mut self,
@@ -160,13 +157,8 @@ impl Delayed {
     }
 
     /// The value of a page for a batch, or `None` if it has been deleted.
-    pub(in crate::group) fn save_page(&mut self, record: u64, evicts: bool) -> Option<Vec<u8>> {
-        let resident = &mut self.pages.resident;
-        if evicts { resident.remove(&record) } else { resident.get(&record).cloned() }
-    }
-
-    pub(in crate::group) fn load_page(&mut self, record: u64, value: &[u8]) {
-        self.pages.resident.insert(record, value.to_vec());
+    pub(in crate::group) fn save_page(&mut self, record: u64) -> Option<Vec<u8>> {
+        self.pages.resident.remove(&record)
     }
 }
 
