@@ -139,6 +139,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 ### Devices
 
 - [The client is three crates, and its core is eleven layers](decisions/the-client-is-three-crates.md)
+- [A group is its owners, and no type in the client has over 20 fields](decisions/a-group-is-its-owners.md)
 - [One crate dials and listens: raced addresses, proxies, server names and reasons](decisions/dialling-and-listening.md)
 - [Typed text is folded: loosely to find, strictly to select](decisions/typed-text-is-folded.md)
 - [A list of people is read as CSV, and no column is guessed](decisions/lists-of-people.md)
