@@ -59,6 +59,7 @@ impl Device {
     /// out to have accepted it, or to have it as an ordinary group. This device forgets the request, which
     /// makes room for another, and the others show it as ended. What the device has from an earlier
     /// membership, which was not a request, is kept. Only a [block](Self::block) stops a repeat.
+    /// A direct conversation ends on all devices of both people, accepted or not.
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(group, now_ms, |_, _| Ok(()))?;
         self.withdraw_from(group);
@@ -101,7 +102,7 @@ impl Device {
         self.groups.keys().copied().filter(move |id| may_be_seated && self.is_declining(*id))
     }
 
-    fn withdraw_from(&mut self, id: GroupId) {
+    pub(super) fn withdraw_from(&mut self, id: GroupId) {
         let me = self.account();
         let Some((group, mut cx)) = self.stir(id) else { return };
         let since = group.consent.request().map(|_| group.place_since(me));
@@ -150,18 +151,25 @@ impl Device {
         // Otherwise the next connection's offer brings it about.
         if self.cx.connected {
             self.declines.due.insert(id, epoch);
-            if self.leaving_siblings(id).next().is_some() {
+            if self.needs_fresh_answers(id) {
                 self.blocks.refresh();
             }
         }
     }
 
-    /// The user's other devices, if they are to leave with this one. Some may have no seat.
-    fn leaving_siblings(&self, id: GroupId) -> impl Iterator<Item = DeviceId> {
-        let place = self.declines.open.get(&id);
-        let is_unwanted = place.is_some_and(|it| !self.blocks.list().keeps(id, it.since));
-        let devices = self.account.list().valid_devices().map(|it| it.id);
-        devices.filter(move |it| is_unwanted && *it != self.id())
+    /// Whether the user's other devices are to leave with this one, those that have yet to be seated too.
+    fn ends_place(&self, id: GroupId) -> bool {
+        self.declines.open.get(&id).is_some_and(|it| !self.blocks.list().keeps(id, it.since))
+    }
+
+    /// Whether one of those may have accepted the request, unknown to this one.
+    fn needs_fresh_answers(&self, id: GroupId) -> bool {
+        self.ends_place(id) && self.other_devices().next().is_some()
+    }
+
+    /// The user's other valid devices.
+    pub(super) fn other_devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.account.list().valid_devices().map(|it| it.id).filter(|it| *it != self.id())
     }
 
     /// Declines the requests that have been offered since [`Self::decline_from`], before they are fetched.
@@ -177,15 +185,21 @@ impl Device {
     /// Sends the Removals that are due, and ends the sweeps once a whole answer has shown nothing new.
     pub(super) fn advance_declines(&mut self) {
         for (group, seated) in std::mem::take(&mut self.declines.due) {
-            let mut targets = Vec::from_iter(self.leaving_siblings(group));
-            if !targets.is_empty() && !self.blocks.is_fresh() {
+            if self.needs_fresh_answers(group) && !self.blocks.is_fresh() {
                 self.declines.due.insert(group, seated);
             } else if self.is_declining(group) {
-                targets.push(self.id());
                 // The later epoch covers more seats, but a log that has been rolled back may lack it.
                 let latest = self.declines.open.get(&group).map(|it| it.epoch);
                 let epochs = latest.filter(|it| *it > seated).into_iter().chain([seated]);
-                let sign = |epoch| self.cx.identity.removal(group, epoch, targets.clone());
+                let (identity, mut targets, mut accounts) =
+                    (&self.cx.identity, vec![self.id()], Vec::new());
+                if group.is_direct() || self.ends_place(group) {
+                    targets.extend(self.other_devices());
+                    accounts.push(self.account());
+                }
+                let sign = |epoch| {
+                    identity.removal_of_people(group, epoch, targets.clone(), accounts.clone())
+                };
                 let removals = epochs.map(sign).collect();
                 self.cx.output.request(Ask { group, removals, ..Ask::default() }.into());
             }

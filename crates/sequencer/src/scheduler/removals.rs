@@ -234,7 +234,11 @@ fn in_order(mut warrants: Warrants, group: &Group, state: &State) -> Vec<Warrant
     let is_admin = |person: Option<AccountId>| person.is_some_and(|it| group.policy.is_admin(it));
     let Warrants { removals, revocations } = &mut warrants;
     removals.sort_by_key(|it| {
-        it.accounts.is_empty() && it.targets == [it.asker] && is_admin(state.person(it.asker))
+        let asker = state.person(it.asker);
+        let is_own = |device: &DeviceId| state.person(*device) == asker;
+        let names_only_own =
+            it.accounts.iter().all(|it| Some(*it) == asker) && it.targets.iter().all(is_own);
+        it.is_leave() && names_only_own && is_admin(asker)
     });
     let heirs = BTreeSet::from_iter(revocations.iter().flat_map(Revocation::successors));
     if heirs.is_empty() {
@@ -333,7 +337,8 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
     };
     let asker = person(removal.asker)?;
     let policy = super::succession::policy_for_removals(group);
-    if removal.accounts.iter().any(|it| *it == asker || !policy.may_remove(asker, *it)) {
+    let may_name = |it| if it == asker { removal.is_leave() } else { policy.may_remove(asker, it) };
+    if !removal.accounts.iter().copied().all(may_name) {
         return Err(super::succession::forbid_removal(group));
     }
     // A member that joined late cannot tell which targets came after the request, and checks all.
