@@ -39,6 +39,9 @@ use crate::latency::RecentWorst;
 
 /// The clocks are read at least this often, however slow the heartbeat is.
 const TICK: Duration = Duration::from_millis(250);
+/// How long this half may be silent if every other relay stalls with it, so that devices have nowhere
+/// better to go.
+const INDISPENSABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How old the view's round trips and delays may be. They are measured by heartbeats.
 const PEERS_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -253,10 +256,11 @@ impl Consensus {
     }
 
     fn review_alarm(&mut self) {
-        if !self.cluster.is_application_stuck() {
+        let has_hung = self.health.is_available && self.cluster.has_application_hung();
+        if !has_hung && !self.cluster.is_application_stuck() {
             self.alarm = Alarm::Off;
         } else if self.alarm == Alarm::Off
-            && matches!(self.health.stall, Some(Stall::Behind | Stall::CutOff))
+            && (has_hung || matches!(self.health.stall, Some(Stall::Behind | Stall::CutOff)))
         {
             tracing::warn!("the node's thread is stuck, so its devices are sent elsewhere");
             self.alarm = Alarm::Due;
@@ -282,6 +286,10 @@ impl Consensus {
             serial: self.serial,
             at: now,
             health: self.health,
+            hang_timeout: match cluster.is_dispensable() {
+                true => cluster.hang_timeout().max(3 * TICK),
+                false => cluster.hang_timeout().max(INDISPENSABLE_TIMEOUT),
+            },
             wall_time: cluster.wall_time(),
             shards: shards.collect(),
             links: links.collect(),
