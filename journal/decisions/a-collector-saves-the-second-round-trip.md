@@ -6,11 +6,30 @@ We had written that the round trip could not be saved without trusting a clock. 
 **The design.** The entry crosses the wide area beside the question. The voters of both regions witness to one node there, which passes the entry on once it has a quorum. [The guide](../../docs/consensus.md#in-one-round-trip) has the rules and the argument.
 
 **Who is told.** Both designs were built. These are from `cargo run --release -p hawser-cluster --example round_trips`: three leaders, an entry from each every 10 ms, and round trips of 70, 80 and 150 ms.
-The excess is from proposing to applying, over every node. The costs are the whole cluster's, for each pulse. Each figure is the worst of seeds 1 to 3.
+The excess is from proposing to applying, over every node. The costs are the whole cluster's, for each pulse. Each figure is the worst of seeds 1 to 3. The first design is the same build with no offers.
 
-TABLE
+| Nodes | Case | Design | Excess p50, ms | p99 | Frames | kB | Syncs |
+|---|---|---|---|---|---|---|---|
+| 9 | Quiet | Two round trips | 72.2 | 82.6 | 77 | 10 | 10 |
+| 9 | Quiet | Every writer | 2.6 | 3.8 | 119 | 12 | 18 |
+| 9 | Quiet | **Collector** | 2.6 | 3.9 | 103 | 11 | 18 |
+| 9 | Jitter | Two round trips | 99.3 | 113.3 | 90 | 11 | 12 |
+| 9 | Jitter | Every writer | 26.2 | 33.5 | 140 | 13 | 20 |
+| 9 | Jitter | **Collector** | 27.5 | 34.6 | 115 | 12 | 19 |
+| 9 | Thin | Two round trips | 77.5 | 88.5 | 78 | 18 | 10 |
+| 9 | Thin | Every writer | 7.8 | 10.0 | 122 | 19 | 18 |
+| 9 | Thin | **Collector** | 7.8 | 10.7 | 104 | 18 | 18 |
+| 40 | Quiet | Two round trips | 72.1 | 82.4 | 498 | 58 | 48 |
+| 40 | Quiet | Every writer | 2.7 | 3.7 | 1453 | 93 | 81 |
+| 40 | Quiet | **Collector** | 2.8 | 3.8 | 646 | 62 | 81 |
+| 40 | Jitter | Two round trips | 98.2 | 111.7 | 608 | 62 | 52 |
+| 40 | Jitter | Every writer | 27.4 | 32.6 | 1755 | 106 | 90 |
+| 40 | Jitter | **Collector** | 28.9 | 34.3 | 724 | 65 | 87 |
+| 40 | Thin | Two round trips | 75.8 | 86.6 | 499 | 92 | 48 |
+| 40 | Thin | Every writer | 6.5 | 8.9 | 1493 | 129 | 81 |
+| 40 | Thin | **Collector** | 6.7 | 10.3 | 656 | 97 | 81 |
 
-*Jitter* adds up to 8 ms to every frame. *Thin* gives each node an interface that its traffic about half fills. Telling every writer saves one local hop, and its frames grow with the square of a region.
+*Jitter* adds up to 8 ms to every frame. *Thin* gives each node a slow interface, of 1.5 MB/s among nine and 6.7 among forty. Telling every writer saves one local hop, and its frames grow with the square of a region.
 So the collector was kept. The other is the commit "Let distant voters log an entry as soon as they know of its quorum".
 
 The collector costs about 30% more frames and 70% more syncs than two round trips did. Both the leader's region and the nearest one now sync the moment that an entry comes, where one of them used to wait for company.
