@@ -23,6 +23,10 @@ use crate::wire::{Item, ShardItem};
 /// A collector has stalled if it answers this much later than is [allowed](patience), and than a quorum.
 const STALL_MARGIN: Duration = Duration::from_millis(3);
 
+/// A leader whose link is full, with this much uncommitted, makes no offers. Its commits would outrun
+/// the forwarders of the regions that it does not wait for. The size tells that from a passing stall.
+const BACKLOG_BYTES: usize = 32 << 10;
+
 /// An offer of one entry to one region.
 pub(super) struct Offered {
     pub(super) path: Path,
@@ -82,6 +86,9 @@ impl Replica {
         context: &mut Context,
     ) -> Vec<Offered> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
+        if context.egress.is_full(context.now) && self.uncommitted_bytes() >= BACKLOG_BYTES {
+            return Vec::new();
+        }
         let leader = Leader { id: self.id(), term: leadership.term() };
         let payload = Payload::new(PayloadId { leader, index: prefix.index }, entry);
         let (checksum, voters) = (prefix.checksum, self.membership.voters_checksum());

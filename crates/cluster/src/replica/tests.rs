@@ -153,7 +153,11 @@ fn a_leader_halts_if_a_voter_knows_of_a_proposal_that_it_has_not_made() {
         let entry = |is_own| Entry { data: vec![u8::from(is_own)].into(), ..Entry::default() };
         shard.reserve(entry(true), true, &mut context);
         let prefix = Prefix { index, ..Prefix::default().then(&entry(is_own)) };
-        shard.note_confirmation(envelope(), Answer { round: 1, prefix, logged }, &mut context);
+        shard.note_confirmation(
+            envelope(),
+            Answer { round: 1, prefix, logged, ..Answer::default() },
+            &mut context,
+        );
         assert_eq!((shard.end().index, context.failure), outcome);
     }
 }
