@@ -47,7 +47,7 @@ The collector costs about 30% more frames and 70% more syncs than two round trip
 **Two things that it broke.** A leader used to halt if a voter's log was longer than its own, which stopped some resumed leaders on odd lists. That is now usual, so the voter checks those entries against the question's checksums instead.
 And a node of a deaf leader's region hoped to win on the short logs of the deaf, who never vote. It kept its turn from the nodes that could win: with slow disks, 4 of 8 failovers took over 10 s, against 7. Deaf nodes' reports now count for nothing.
 
-**On full links it makes no offers.** With offers, `hawser-sim overload links 10 --seconds 5` carried 112 to 116% of its capacity, against about 111. But with 7 of 12 seeds some node stopped serving, for up to 20 s.
+**On full links it makes no offers.** With offers, `hawser-sim overload links 10 --seconds 5` carried 112 to 116% of its capacity, against about 111. But with 6 of 12 seeds some node stopped serving, for up to 20 s, and without offers with none of 5.
 In the one that was traced, that was the region which two of the three leaders do not wait for. We infer that its forwarders' queues, which no window sees, overflow at the higher rate. So a leader with a full link and 32 KiB uncommitted takes two round trips.
 Admission control that saw those queues would be the better fix.
 
