@@ -10,10 +10,9 @@ use raft::eraftpb::Entry;
 
 use super::Replica;
 use super::dissemination::{Path, recipients, send_payload};
-use super::leader::Leadership;
 use crate::context::Context;
 use crate::forwarders::{Region, forwarding_pays};
-use crate::ids::{NodeId, ShardId};
+use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::offer::{Offer, OfferId};
 use crate::payload::{Leader, Payload, PayloadId, Sources};
@@ -44,21 +43,23 @@ impl Offered {
     }
 }
 
-impl Leadership {
+impl Replica {
     fn has_confirmed(&self, node: NodeId, index: u64) -> bool {
-        self.followers.get(&node).is_some_and(|it| it.confirmations.index >= index)
+        let follower = self.leadership.as_ref().and_then(|it| it.followers.get(&node));
+        follower.is_some_and(|it| it.confirmations.index >= index)
     }
 
     /// Tells an entry's collectors that it has been logged, ahead of any append that refers to it.
-    pub(super) fn clear(
+    pub(super) fn clear_offers(
         &mut self,
-        shard: ShardId,
         (prefix, payload): (Prefix, &Payload),
         offers: &[Offered],
         context: &mut Context,
     ) {
-        let item =
-            Item::Replica(shard, ShardItem::Cleared(OfferId { leader: payload.id.leader, prefix }));
+        let item = Item::Replica(
+            self.shard,
+            ShardItem::Cleared(OfferId { leader: payload.id.leader, prefix }),
+        );
         let by = context.now + context.config.timing.heartbeat;
         for offer @ Offered { path, answer_due } in offers {
             if let Some(outbox) = context.outbox(offer.collector(), Lane::Log) {
@@ -67,17 +68,16 @@ impl Leadership {
             // A second copy would only add to this node's own queue.
             if !self.has_confirmed(offer.collector(), prefix.index)
                 && !context.egress.is_paced(context.now)
+                && let Some(leadership) = &mut self.leadership
             {
                 let mut payload = path.address(payload);
                 payload.forward_to.retain(|it| *it != path.sources.standby);
                 let due = context.now.max(*answer_due) + STALL_MARGIN;
-                self.unanswered.0.push((due, path.sources, payload));
+                leadership.unanswered.0.push((due, path.sources, payload));
             }
         }
     }
-}
 
-impl Replica {
     /// Offers the entry that ends this prefix.
     pub(super) fn offer(
         &self,
@@ -118,9 +118,9 @@ impl Replica {
     pub(crate) fn bypass_stalled_collectors(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
         let mut unanswered = std::mem::take(&mut leadership.unanswered.0);
-        unanswered
-            .retain(|(_, it, payload)| !leadership.has_confirmed(it.forwarder, payload.id.index));
+        unanswered.retain(|(_, it, payload)| !self.has_confirmed(it.forwarder, payload.id.index));
         let now = context.now;
+        let Some(leadership) = &mut self.leadership else { return };
         for (_, sources, mut payload) in unanswered.extract_if(.., |it| it.0 <= now) {
             payload.forward_to.retain(|node| leadership.feeds(*node, context));
             let standby = Some(sources.standby).filter(|node| leadership.feeds(*node, context));

@@ -151,7 +151,8 @@ impl Replica {
             let leader = Leader { id: self.node.id(), term: self.node.term() };
             let payload = Payload::new(PayloadId { leader, index: prefix.index }, &entry);
             assert_eq!(self.node.append(entry), prefix.index, "only reservations extend the log");
-            leadership.clear(self.shard, (prefix, &payload), &offers, context);
+            self.clear_offers((prefix, &payload), &offers, context);
+            let leadership = self.leadership.as_mut().expect("it leads");
             let offers = offers.into_iter().map(|it| it.path).collect();
             let mut sent = std::mem::take(&mut leadership.dissemination);
             let is_fed = |node, context: &Context| leadership.feeds(node, context);
