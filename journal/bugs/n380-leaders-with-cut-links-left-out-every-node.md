@@ -45,5 +45,8 @@ With twenty seeds, all the other nodes served within 5 s of a leader's losing it
 **What is left.** If no node is better connected than another, the shards gather only after 8 s. A node then served after 9.8 s. No shorter wait was built for that, and nothing is proved.
 The fourth fix's sign would not do: dead nodes are silent too, so an overload after a region's loss could then put every shard on one node.
 
+**Tried: tunnels.** A third node carries the frames of a cut link, under the lanes, and degrees and gathering go. In the cluster's simulator every node then served from 2 s after each of these cuts, also where each had lost half of its links.
+It is not merged. Five tests stage their scenes by cutting or narrowing one link, which it goes round, and one of [N470](n470-a-shards-catch-up-is-starved.md)'s seeds failed with the new trace.
+
 **Tests.** `scenarios::cut_links::`, where `some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links` is expected to fail.
 `two_regions_cut_from_each_other_leave_the_serving_to_the_third` demanded that those two stay out for eight seconds. It now demands that they do so while either leads a shard, and that all serve by the end.

@@ -47,7 +47,9 @@ The device keeps the Challenge, and sends its Hello only when it would have begu
 
 ## No second outage
 
-With a region out and a bare majority of ten left, a leader or every relay pauses for 0.4 s, or every round trip doubles. No shard elects and no device moves: `neither_a_short_pause_nor_round_trips_that_double_cause_a_second_outage`.
+With a region out and a bare majority of ten left, a leader or every relay pauses for 0.4 s, or every round trip doubles. No device moves, and no shard elects, but for one handover by a leader that the first fault brought in: `neither_a_short_pause_nor_round_trips_that_double_cause_a_second_outage`.
+
+The oracle at first allowed no such handover. It then failed a run in which one came 4 s after its election, as placement means it to.
 
 A voter that woke from a pause during such an election still had its old leader for a moment. The others took that for a shard that went on without them, and sent their devices away.
 The test of that passed only by its seed. Others must now have had a leader for a whole timeout, and the test runs sixty seeds.

@@ -112,7 +112,11 @@ impl Scene {
                 if let Some(sequel) = self.sequel {
                     let now = leaderships(world, witness);
                     needless_elections += elections(&before, &now, &victims);
-                    before = now;
+                    // Whoever won an election may yet hand the shard to the node that is meant to have it.
+                    let with_handover = |(old, new): (&Leadership, Leadership)| {
+                        (new.0, new.1 + u64::from(!is_spared(old, &victims)))
+                    };
+                    before = before.iter().zip(now).map(with_handover).collect();
                     victims.extend(self.follow_up(world, sequel, &survivors));
                 }
             }
@@ -237,7 +241,7 @@ fn is_spared(leadership: &Leadership, victims: &[usize]) -> bool {
 /// How many terms have begun in shards whose leaders were spared.
 fn elections(before: &[Leadership], after: &[Leadership], victims: &[usize]) -> u64 {
     let spared = before.iter().zip(after).filter(|(old, _)| is_spared(old, victims));
-    spared.map(|(old, new)| new.1 - old.1).sum()
+    spared.map(|(old, new)| new.1.saturating_sub(old.1)).sum()
 }
 
 /// Each shard's, as a running server sees them.
