@@ -63,7 +63,7 @@ impl Node {
         let cold_ms = self.cluster.last_cold_start(ShardId(0)).as_millis() as u64;
         let is_old =
             |ms: u64| now.wall_ms - ms >= RENEW_MS || (ms + 1..=now.wall_ms).contains(&cold_ms);
-        let is_leading = self.shards[0].leading;
+        let is_leading = self.shards[0].role.is_leading();
         let issued_ms = match latest {
             // A device takes no earlier count after this one, so its time must have come.
             Some(it) if it.issued_ms >= now.wall_ms => return,

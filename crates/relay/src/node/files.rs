@@ -65,7 +65,7 @@ impl Node {
 
     pub(super) fn forget_idle_transfers(&mut self) {
         let (now, shards) = (self.now.instant, &self.shards);
-        self.files.uploads.forget_idle(now, |shard| shards[usize::from(shard.0)].leading);
+        self.files.uploads.forget_idle(now, |shard| shards[usize::from(shard.0)].role.is_leading());
         self.files.stored.forget_rested(now);
         self.files.read.forget_rested(now);
     }

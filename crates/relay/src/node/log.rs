@@ -19,6 +19,7 @@ use super::batch_timer::Batch;
 use super::datagram::Datagram;
 use super::job::{Job, Work};
 use super::reads::archived;
+use super::role::Role;
 use super::service::Service;
 use super::{Node, NodeError};
 use crate::latency::Stage;
@@ -77,7 +78,7 @@ impl Node {
         entries: Option<Vec<&[u8]>>,
     ) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
-        if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
+        if let Some(at) = state.role.note_applied() {
             self.record_latency(Stage::Quorum, self.now.instant - at);
         }
         let entries =
@@ -222,39 +223,26 @@ impl Node {
 
     /// Keeps the sequencer's entry for the next pulse.
     fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
-        if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
+        if self.shards[usize::from(shard)].role.batched_bytes() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
-        let state = &mut self.shards[usize::from(shard)];
-        if state.leading {
-            if state.batch.is_empty() {
-                state.batched_at = Some(self.now.instant);
-            }
-            state.batch.push(SEQUENCER, entry);
-            state.fence = state.fence.max(fence);
-        }
+        self.shards[usize::from(shard)].role.push(SEQUENCER, entry, fence, self.now.instant);
     }
 
     /// When the entries that are being kept should be appended, if there are any.
     pub(super) fn next_append(&self) -> Option<Instant> {
-        self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.batch_timer.due())
+        self.shards.iter().any(|shard| shard.role.has_batch()).then(|| self.batch_timer.due())
     }
 
     /// Ends a shard's batch, and proposes it. The sequencer has gated later entries on it, so if it
     /// is refused, the leadership is interrupted.
     pub(super) fn append(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
-        if let Some(at) = state.batched_at.take().filter(|_| !state.batch.is_empty()) {
-            self.stats.latencies.record(Stage::Batch, self.now.instant - at);
-        }
-        if state.batch.is_empty() {
-            return;
-        }
-        state.appended_at.push_back(self.now.instant);
-        let (batch, fence) = (state.batch.take(), std::mem::take(&mut state.fence));
+        let Some((batch, fence, at)) = state.role.close_batch(self.now.instant) else { return };
+        self.stats.latencies.record(Stage::Batch, self.now.instant - at);
         if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fence) {
             tracing::info!(shard, %error, "a proposal was not taken");
-            (state.leading, state.interrupted) = (false, true);
+            state.role = Role::Resuming;
             self.sequencer.resign(shard);
         }
     }
@@ -262,7 +250,7 @@ impl Node {
     /// Puts some node's mark in a log, if this node leads there. One whose leadership is
     /// interrupted waits for its log to be idle, which a stream of marks would never let it be.
     pub(super) fn log_mark(&mut self, shard: u16, mark: u64) {
-        if self.shards.get(usize::from(shard)).is_some_and(|state| state.leading) {
+        if self.shards.get(usize::from(shard)).is_some_and(|state| state.role.is_leading()) {
             let entry = [&[MARK], &mark.to_be_bytes()[..]].concat();
             _ = self.cluster.propose(ShardId(shard), entry.into());
         }

@@ -21,6 +21,7 @@ mod reads;
 mod referrals;
 mod restores;
 mod retention;
+mod role;
 mod routing;
 mod service;
 mod settings;
@@ -43,7 +44,7 @@ use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 use self::admission::BaseDelay;
 use self::balance::Balance;
 pub use self::balance::Load;
-use self::batch_timer::{Batch, BatchTimer};
+use self::batch_timer::BatchTimer;
 pub use self::conditions::Faults;
 use self::datagram::Datagram;
 pub use self::deferred::Deferred;
@@ -56,12 +57,13 @@ use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
 use self::reads::Reads;
+use self::role::{Batches, Role};
 pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
 use crate::clock::LocalClock;
-use crate::consensus::{Fence, Handle};
+use crate::consensus::Handle;
 use crate::latency::{RecentWorst, Stage};
 use crate::link::{Command, Publication, Update};
 use crate::trusted_time::TrustedTime;
@@ -72,17 +74,7 @@ const TICK: Duration = Duration::from_millis(250);
 #[derive(Default)]
 struct Shard {
     leader: Option<NodeId>,
-    /// The sequencer leads here.
-    leading: bool,
-    /// This node leads, but the log refused an entry, the time was in doubt, or a snapshot was
-    /// being restored. A new leadership begins once all is applied and the time is known.
-    interrupted: bool,
-    /// Empty unless `leading`.
-    batch: Batch,
-    fence: Fence,
-    /// When the batch's first entry came, and when each batch that is yet to be applied was appended.
-    batched_at: Option<Instant>,
-    appended_at: VecDeque<Instant>,
+    role: Role,
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
     restore: Option<restores::Restore>,
@@ -406,11 +398,10 @@ impl Node {
                 self.begin_restore(shard.0, index, snapshot);
             }
             Event::Leading(ShardId(shard)) if self.may_lead() => self.lead(shard),
-            Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].interrupted = true,
+            Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].role = Role::Resuming,
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
-                let state = &mut self.shards[usize::from(shard)];
-                (state.leading, state.interrupted, state.batch, state.fence) = Default::default();
+                self.shards[usize::from(shard)].role = Role::Following;
                 self.sequencer.resign(shard);
                 self.name_coordinator(shard);
             }
@@ -446,8 +437,7 @@ impl Node {
     fn lead(&mut self, shard: u16) {
         tracing::info!(shard, "leading");
         let state = &mut self.shards[usize::from(shard)];
-        (state.leading, state.interrupted) = (true, false);
-        state.appended_at.clear();
+        state.role = Role::Leading(Batches::default());
         state.traffic.window.restart();
         self.sequencer.lead(self.now, shard);
         self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
@@ -462,7 +452,7 @@ impl Node {
     /// Tells the archive who leads, but that this node does only once the whole log is applied.
     fn name_coordinator(&mut self, shard: u16) {
         let (state, me) = (&self.shards[usize::from(shard)], self.cluster.id());
-        let leader = state.leader.filter(|node| *node != me || state.leading);
+        let leader = state.leader.filter(|node| *node != me || state.role.is_leading());
         self.archive.set_leader(hawser_archive::ShardId(shard), leader.map(archive_id));
     }
 
@@ -519,7 +509,7 @@ impl Node {
         for shard in 0..self.settings.layout.shards() {
             let state = &self.shards[usize::from(shard)];
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
-            if state.interrupted && applied && self.may_lead() {
+            if matches!(state.role, Role::Resuming) && applied && self.may_lead() {
                 self.lead(shard);
             }
             self.hasten_snapshot(shard);

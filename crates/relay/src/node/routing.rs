@@ -41,7 +41,7 @@ pub(super) struct Traffic {
 impl Shard {
     /// Whether node `me` has anywhere to take a request.
     fn is_led(&self, me: NodeId) -> bool {
-        self.leading || self.leader.is_some_and(|leader| leader != me)
+        self.role.is_leading() || self.leader.is_some_and(|leader| leader != me)
     }
 }
 
@@ -76,8 +76,10 @@ impl Node {
             state.traffic.in_transit.note_sent(now, origin, &request);
         }
         match state.leader {
-            _ if state.leading && is_post(&request) => self.offer_post(shard, origin, request),
-            _ if state.leading => self.admit(Some(shard), origin, request),
+            _ if state.role.is_leading() && is_post(&request) => {
+                self.offer_post(shard, origin, request)
+            }
+            _ if state.role.is_leading() => self.admit(Some(shard), origin, request),
             Some(leader) if leader != me && ours => self.forward(leader, origin, request),
             // Its own node will hear of the new leader too, and tell the device.
             Some(leader) if leader != me => {}
@@ -131,7 +133,7 @@ impl Node {
 
     /// Lets in the messages that a shard now has room for. It ends each round's admissions.
     pub(super) fn admit_queued(&mut self, shard: u16) {
-        if !self.shards[usize::from(shard)].leading {
+        if !self.shards[usize::from(shard)].role.is_leading() {
             if !self.traffic(shard).posts.is_empty() {
                 let senders = std::mem::take(&mut self.traffic(shard).posts).into_senders();
                 senders.into_iter().for_each(|sender| self.notify(sender, Retry {}.into()));
@@ -188,7 +190,7 @@ impl Node {
 
     fn has_room_for_post(&self, shard: u16) -> bool {
         let state = &self.shards[usize::from(shard)];
-        state.leading
+        state.role.is_leading()
             && state.traffic.window.has_room()
             && self.uncommitted(shard) <= self.settings.uncommitted_bytes
     }
@@ -212,7 +214,7 @@ impl Node {
 
     /// Returns whether the request was refused, as the disks have no room for it.
     fn refuse_for_space(&mut self, shard: u16, origin: Origin, request: &Request) -> bool {
-        let leading = self.shards[usize::from(shard)].leading;
+        let leading = self.shards[usize::from(shard)].role.is_leading();
         let Some(refusal) = self.refusal_for_space(request, leading) else { return false };
         self.stats.full_refusals += 1;
         self.notify(origin, refusal.into());
@@ -248,7 +250,7 @@ impl Node {
 
     fn uncommitted(&self, shard: u16) -> usize {
         let state = &self.shards[usize::from(shard)];
-        self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len()
+        self.cluster.uncommitted_bytes(ShardId(shard)) + state.role.batched_bytes()
     }
 
     /// Whether archiving has fallen so far behind that the log, which it trims, must stop growing.
