@@ -16,9 +16,11 @@ impl Client {
     /// one only if this person is in none of the device's groups.
     pub async fn open_direct(&self, handle: &str) -> Result<GroupId, Error> {
         let mut lookup = std::pin::pin!(self.lookup(handle, false));
-        let listing = match tokio::time::timeout(LOOKUP, &mut lookup).await {
-            Ok(listing) => listing?,
-            Err(_) => match self.open_known_direct(handle).await? {
+        // The bindings' callers have no runtime, so tokio's timers cannot be used here.
+        let listing = tokio::select! {
+            biased;
+            listing = &mut lookup => listing?,
+            () = super::handle::sleep(LOOKUP) => match self.open_known_direct(handle).await? {
                 Some(group) => return Ok(group),
                 None => lookup.await?,
             },
