@@ -123,10 +123,27 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         )}
         {list?.people.map(({ person, devices, admin }) => {
           const hint = `${person === me.person ? "You · " : ""}${devices ? count(devices, "device") : "No device yet"}`;
-          const tag = (
-            <>
-              {admin && <span className="tag">Admin</span>}
-              {person !== me.person && (
+          const tag = admin && <span className="tag">Admin</span>;
+          // The button stands beside the label, which would otherwise belong to it and not to the checkbox.
+          return (
+            <div key={person} className="beside">
+              {choosing ? (
+                <Person name={names.get(person)} {...{ person, hint }} {...picking}>
+                  {tag}
+                </Person>
+              ) : (
+                <div className="item">
+                  <Avatar name={person} />
+                  <span className="lines">
+                    <Name person={person} name={names.get(person)} />
+                    <small>{hint}</small>
+                  </span>
+                  {tag}
+                </div>
+              )}
+              {person === me.person ? (
+                <span className="icon" />
+              ) : (
                 <button
                   className="icon"
                   aria-label={`Write to ${person}`}
@@ -135,20 +152,6 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
                   <MessageCircle />
                 </button>
               )}
-            </>
-          );
-          return choosing ? (
-            <Person key={person} name={names.get(person)} {...{ person, hint }} {...picking}>
-              {tag}
-            </Person>
-          ) : (
-            <div key={person} className="item">
-              <Avatar name={person} />
-              <span className="lines">
-                <Name person={person} name={names.get(person)} />
-                <small>{hint}</small>
-              </span>
-              {tag}
             </div>
           );
         })}
