@@ -40,7 +40,7 @@ pub struct Round {
 pub(super) struct Rounds {
     begun: u64,
     asked: u64,
-    /// Nobody is asked before this time.
+    /// Nobody is asked before this time, unless about an offer.
     rest_until: Option<Instant>,
     /// `begun` at the last heartbeats, the latest first.
     at_beats: [u64; 2],
@@ -72,7 +72,8 @@ impl Replica {
     /// When next to call [`ask_if_due`](Self::ask_if_due).
     pub(crate) fn round_due(&self, context: &Context) -> Option<Instant> {
         let rounds = &self.leadership.as_ref()?.rounds;
-        (rounds.asked < rounds.begun).then(|| rounds.rest_until.unwrap_or(context.now))
+        let rest_until = rounds.rest_until.filter(|_| rounds.collectors.is_empty());
+        (rounds.asked < rounds.begun).then(|| rest_until.unwrap_or(context.now))
     }
 
     pub(crate) fn ask_if_due(&mut self, context: &mut Context) {

@@ -126,14 +126,16 @@ impl Replica {
     }
 
     /// When the oldest reservation may be logged, if it is confirmed. On a full link the answers come
-    /// in bursts, and if the entries left so too, the link would idle in between.
+    /// in bursts, and if the entries left so too, the link would idle in between. One that was
+    /// offered found no full link, and pacing it would only make a passing delay last.
     pub(crate) fn reservation_due(&self, context: &Context) -> Option<Instant> {
         let reservations = &self.leadership.as_ref()?.reservations;
-        let &Reservation { prefix, needs_quorum, came, .. } = reservations.waiting.front()?;
+        let &Reservation { prefix, needs_quorum, ref offers, came, .. } =
+            reservations.waiting.front()?;
         if needs_quorum && !self.is_entry_confirmed(prefix.index) {
             return None;
         }
-        let last = reservations.last.filter(|_| context.egress.is_paced(came));
+        let last = reservations.last.filter(|_| offers.is_empty() && context.egress.is_paced(came));
         Some(last.map_or(came, |(before, left)| left + LONGEST_GAP.min(came - before) * 19 / 20))
     }
 

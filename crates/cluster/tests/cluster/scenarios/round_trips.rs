@@ -121,3 +121,15 @@ fn an_heir_wins_though_a_distant_region_logs_first() {
         assert_eq!(world.leader(), NodeId(1 - old.0));
     }
 }
+
+/// For a moment every frame is late, which a leader cannot tell from a queue on its own link.
+#[test]
+fn a_passing_delay_holds_up_no_later_entry() {
+    let mut world = WideArea::serving(1, NINE, 3);
+    world.pulse = ms(5);
+    world.hardware.weather.jitter = ms(30);
+    world.run(ms(300));
+    world.hardware.weather.jitter = Duration::ZERO;
+    world.run(ms(300));
+    assert_one_round_trip(&mut world);
+}
