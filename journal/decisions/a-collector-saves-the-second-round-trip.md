@@ -47,6 +47,16 @@ The collector costs about 30% more frames and 70% more syncs than two round trip
 **Two things that it broke.** A leader used to halt if a voter's log was longer than its own, which stopped some resumed leaders on odd lists. That is now usual, so the voter checks those entries against the question's checksums instead.
 And a node of a deaf leader's region hoped to win on the short logs of the deaf, who never vote. It kept its turn from the nodes that could win: with slow disks, 4 of 8 failovers took over 10 s, against 7. Deaf nodes' reports now count for nothing.
 
+**On real relays.** These are three alternating runs of harbor-day over WebSocket, on 32 quiet cores, against release f1688e7b. The build had the day's other changes too.
+
+| | Excess p50, ms | p99 | Join p50, ms | Longest removal, ms | Relays' CPU, s | Frames, millions |
+|---|---|---|---|---|---|---|
+| Before | 86, 83, 82 | 110, 101, 101 | 900, 870, 864 | 423, 386, 595 | 393, 353, 344 | 1.14, 1.20, 1.20 |
+| Collectors | 12, 11, 11 | 29, 24, 34 | 725, 716, 726 | 343, 345, 341 | 401, 377, 393 | 1.37, 1.39, 1.39 |
+
+That missed 25 ms at p99 in two runs of three. One cause was then found in the simulator. A leader takes 4 ms of delay for a crowded link, and paced its entries for the next second, which kept the delay alive.
+After 300 ms of jitter, p99 in a later second was 47 ms. Offered entries are now neither paced nor asked about late, and the most is under 10 ms. That came after these runs.
+
 **On full links it makes no offers.** With offers, `hawser-sim overload links 10 --seconds 5` carried 112 to 116% of its capacity, against about 111. But with 6 of 12 seeds some node stopped serving, for up to 20 s, and without offers with none of 5.
 In the one that was traced, that was the region which two of the three leaders do not wait for. We infer that its forwarders' queues, which no window sees, overflow at the higher rate. So a leader with a full link and 32 KiB uncommitted takes two round trips.
 Admission control that saw those queues would be the better fix.
