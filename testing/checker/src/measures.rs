@@ -6,6 +6,7 @@ use hawser_workload::{GroupId, Time, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, Wait};
+use crate::laggards::Slowest;
 use crate::links::LinkWaits;
 
 /// Twice the goal for the slowest recovery, a cold start, so that only a stall that is no mere miss
@@ -30,6 +31,7 @@ pub(crate) struct Measures {
     pub(crate) counts: Counts,
     /// For each class of unnamed group, and then for each named group.
     pub(crate) deliveries: Vec<DeliveryWaits>,
+    pub(crate) slowest: Slowest,
     /// For each `[[link]]`. The other waits leave out what its devices sent, received or asked for.
     pub(crate) links: Vec<LinkWaits>,
     /// For each kind of change.
@@ -165,6 +167,7 @@ impl Measures {
     pub(crate) fn merge(&mut self, other: Self) {
         self.counts.merge(other.counts);
         self.deliveries.iter_mut().zip(&other.deliveries).for_each(|(a, b)| a.merge(b));
+        other.slowest.0.into_iter().for_each(|delivery| self.slowest.insert(delivery));
         self.changes.iter_mut().zip(&other.changes).for_each(|(a, b)| a.merge(b));
         self.links.iter_mut().zip(&other.links).for_each(|(a, b)| a.merge(b));
         self.catch_up.merge(&other.catch_up);

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::balance::Balance;
 use crate::error::Error;
 use crate::fingerprints::Fingerprints;
+use crate::laggards::{self, Laggard, Positions};
 use crate::measures::Measures;
 use crate::observations::Observations;
 use crate::overtime::Overtime;
@@ -26,6 +27,7 @@ pub struct Summary {
     pub(crate) findings: Findings,
     pub(crate) overtime: Overtime,
     pub(crate) observations: Observations,
+    pub(crate) laggards: Vec<Laggard>,
 }
 
 /// What a report needs to know of the workload. All parts of a run agree on it.
@@ -110,6 +112,14 @@ impl Summary {
         self.observations.relay_metrics = metrics;
     }
 
+    /// Names the devices that are behind, given where all of its own stood at the end. A part finds
+    /// only those that another of its devices has passed, or that know of it, so do this again
+    /// after a merge.
+    pub fn name_laggards(&mut self, positions: &Positions) {
+        self.laggards = positions.laggards(self.parts.len() == self.run.parts as usize);
+        positions.explain(&mut self.findings.measures.slowest);
+    }
+
     /// Merges the summaries of all the parts of a run.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Result<Self, Error> {
         let all = Self::merge_some(parts)?;
@@ -132,7 +142,9 @@ impl Summary {
             all.findings.merge(part.findings);
             all.overtime.merge(part.overtime);
             all.observations.merge(part.observations);
+            all.laggards.extend(part.laggards);
         }
+        laggards::keep_worst(&mut all.laggards);
         for index in 0..all.run.parts {
             let copies = all.parts.iter().filter(|&&part| part == index).count();
             if copies > 1 {

@@ -13,7 +13,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use hawser_adversary::{Attacker, Setup};
-use hawser_checker::Record;
+use hawser_checker::{Cursor, Positions, Record};
 use hawser_protocol::Trust;
 use hawser_protocol::wire::PushSubscription;
 use hawser_workload::{DeviceId, GroupId, Part, PastKind, Plan, Stamp, Time};
@@ -111,6 +111,7 @@ struct Crowd {
     seating: Seating,
     threads: Vec<JoinHandle<Vec<Phone>>>,
     stopped: Vec<Phone>,
+    positions: Positions,
     add_distance: bool,
     independent_devices: u64,
     /// Set-up's steps so far, to compare with those finished.
@@ -196,6 +197,10 @@ impl Crowd {
             begun: 0,
             deadline: casting.deadline.map(Instant::from),
             stopped: Vec::new(),
+            positions: Positions {
+                relays: keys.federation.relays.iter().map(|it| it.name.clone()).collect(),
+                devices: Vec::new(),
+            },
             add_distance: casting.add_distance,
             part,
             around,
@@ -358,7 +363,24 @@ impl Crowd {
         let joined = self.threads.drain(..).map(|thread| thread.join().expect("none panics"));
         self.stopped = joined.flatten().collect();
         self.record.finish(self.zero.0, ended)?;
+        self.note_positions();
         Ok(Answer::Done)
+    }
+
+    fn note_positions(&mut self) {
+        let (plan, devices) = (&self.around.plan, &mut self.positions.devices);
+        let span = [self.zero.0, Instant::now()];
+        devices.extend(self.stopped.iter().map(|phone| phone.position(span)));
+        devices.sort_unstable_by_key(|it| it.device);
+        for group in (0..plan.groups().len() as u32).map(GroupId) {
+            let seats = plan.seats(group).iter().filter(|seat| seat.until == Time::NEVER);
+            for seat in seats.filter(|seat| self.seating.devices.contains(&seat.device.0)) {
+                let place = (seat.device.0 - self.seating.devices.start) as usize;
+                if devices[place].cursors.iter().all(|it| it.group != group) {
+                    devices[place].cursors.push(Cursor { group, next: 0, members: 0 });
+                }
+            }
+        }
     }
 
     fn investigate(&mut self) -> Findings {
@@ -372,6 +394,7 @@ impl Crowd {
             down_bytes: self.around.down_bytes_by_link(),
             besieged: self.around.siege.as_ref().and_then(Siege::report),
             secrets: secrets.into_iter().collect(),
+            positions: std::mem::take(&mut self.positions),
             attacks: attack::mount(&spies, &self.around.names, &self.trust),
         }
     }

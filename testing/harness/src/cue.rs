@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use hawser_checker::{Attack, Besieged, Observations};
+use hawser_checker::{Attack, Besieged, Observations, Positions};
 use hawser_protocol::wire::PushSubscription;
 use hawser_workload::GroupId;
 use serde::de::DeserializeOwned;
@@ -115,6 +115,7 @@ pub(crate) struct Findings {
     pub(crate) attacks: Vec<Attack>,
     pub(crate) besieged: Option<Besieged>,
     pub(crate) secrets: Vec<Vec<u8>>,
+    pub(crate) positions: Positions,
 }
 
 impl Findings {
@@ -128,6 +129,7 @@ impl Findings {
         self.attacks.extend(other.attacks);
         self.besieged = self.besieged.or(other.besieged);
         self.secrets.extend(other.secrets);
+        self.positions.merge(other.positions);
     }
 
     pub(crate) fn observations(&self, name: String, cpu: Duration) -> Observations {

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use hawser_checker::{Observations, RelayMetrics, Report, Struck, Summary};
+use hawser_checker::{Observations, Positions, RelayMetrics, Report, Struck, Summary};
 use hawser_workload::{Fault, Part, Plan, Time};
 
 use crate::assault::Assault;
@@ -25,6 +25,8 @@ use crate::{past, performance};
 const REST: Duration = Duration::from_secs(3);
 /// Operations for seats that never came are given up this long before the limit, so that it counts.
 const LAST_CALL: Duration = Duration::from_millis(300);
+/// The file beside a part's summary with which a merge names every device that is behind.
+const POSITIONS: &str = "positions.bin";
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -166,7 +168,9 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         faults: plan.faults().iter().map(as_planned).collect(),
         ..findings.observations(options.script.name(), client_cpu)
     };
-    let summary = hawser_checker::check(&options.out, &plan, options.part, observations)?;
+    let mut summary = hawser_checker::check(&options.out, &plan, options.part, observations)?;
+    summary.name_laggards(&findings.positions);
+    findings.positions.save(&options.out.join(POSITIONS))?;
     Ok(summary.save(&options.out.join("summary.bin"))?)
 }
 
@@ -190,9 +194,17 @@ pub(crate) fn merge(
     out: &Path,
 ) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Summary::load(path).with_context(|| path.display().to_string());
+    let positions = Vec::from_iter(summaries.iter().map(|path| path.with_file_name(POSITIONS)));
     let summaries = summaries.iter().map(load).collect::<anyhow::Result<Vec<_>>>()?;
     let merge = if partial { Summary::merge_some } else { Summary::merge };
     let mut summary = merge(summaries)?;
+    if positions.iter().all(|path| path.exists()) {
+        let mut all = Positions::default();
+        for path in positions {
+            all.merge(Positions::load(&path)?);
+        }
+        summary.name_laggards(&all);
+    }
     if let Some(dir) = relay_metrics {
         summary.set_relay_metrics(read_metrics(dir).with_context(|| dir.display().to_string())?);
     }

@@ -185,7 +185,9 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     eprintln!("Peak memory: {:.1} GB of phones, {:.1} GB of relays", memory[0], memory[1]);
 
     let _phase = Phase::begin("Checking");
-    let mut report = Report::new(&hawser_checker::check(&out, &plan, Part::WHOLE, observations)?);
+    let mut summary = hawser_checker::check(&out, &plan, Part::WHOLE, observations)?;
+    summary.name_laggards(&findings.positions);
+    let mut report = Report::new(&summary);
     if let Some(service) = push {
         let pushes = service.finish(&plan, &keys, zero)?;
         report.add_pushes(hawser_checker::check_pushes(&out, &plan, &pushes)?);

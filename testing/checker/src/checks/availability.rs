@@ -3,44 +3,44 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_workload::{FaultKind, Time};
+use hawser_workload::{FaultKind, Plan, Time};
 
 use super::scope::Scope;
 use super::seat::Seat;
 use crate::histogram::Wait;
 use crate::observations::Struck;
 
-/// How long the relays kept a member waiting, from the first fault on, for what it was to do
-/// at `at`. That is nothing unless it stayed online, on a good link. A device that had no seat
-/// was waiting for another member.
-pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, at: Time, wait: Range<Time>) -> Wait {
+/// How long the relays kept a member waiting, from the first fault on. Only the time for which it
+/// was online and had a seat counts, as without one it was waiting for another member. A poor link,
+/// or a visit too brief to find a living relay in, is the device's own trouble.
+pub(super) fn stall(scope: &Scope<'_>, seat: &Seat<'_>, wait: Range<Time>) -> Wait {
     let (plan, faults) = (scope.plan, scope.setting.faults);
-    let Some(from) = faults.first().map(|first| first.at.max(wait.start)) else { return Wait(0) };
-    let is_judged = from < wait.end
-        && !seat.is_out(wait.start)
-        && scope.has_good_link(seat.device)
-        && plan.online(seat.device, at, wait.end.min(plan.limit()));
-    let nodes = plan.workload().cluster.nodes.iter().sum();
-    if !is_judged {
+    let Some(first) = faults.first().filter(|_| scope.has_good_link(seat.device)) else {
         return Wait(0);
-    }
-    let parts = seated_parts(seat, wait).map(|part| part.start.max(from)..part.end);
-    let waits =
-        parts.filter(|it| !it.is_empty()).map(|it| longest_with_majority(it, faults, nodes));
+    };
+    let nodes = plan.workload().cluster.nodes.iter().sum();
+    let visits = plan.sessions(seat.device).iter();
+    let visits = visits.filter(|it| it.until.since(it.from) >= Plan::STEADY);
+    let online = visits.map(|it| it.from.max(wait.start).max(first.at)..it.until.min(wait.end));
+    let parts = online.filter(|it| !it.is_empty()).flat_map(|it| seated_parts(seat, it));
+    let waits = parts.map(|it| longest_with_majority(it, faults, nodes));
     Wait(waits.fold(0, |sum, it| it.0.saturating_add(sum)))
 }
 
-/// The parts of a wait in which a device had a seat, given that it began with one.
-fn seated_parts(seat: &Seat<'_>, wait: Range<Time>) -> impl Iterator<Item = Range<Time>> {
-    let removals = seat.removals.iter().map(|&(removed, _)| removed);
-    let removals =
-        removals.filter(move |it| (wait.start..wait.end).contains(it) && seat.is_out(*it));
-    let returns = removals.clone().filter_map(|removed| {
-        seat.entries.iter().map(|&(entered, _)| entered).find(|entered| *entered > removed)
-    });
-    [wait.start].into_iter().chain(returns).map(move |start| {
-        start..removals.clone().find(|removed| *removed >= start).unwrap_or(wait.end)
-    })
+/// The parts of a span in which a device had a seat.
+fn seated_parts(seat: &Seat<'_>, span: Range<Time>) -> Vec<Range<Time>> {
+    let entries = seat.entries.iter().map(|&(entered, _)| (entered, false));
+    let removals = seat.removals.iter().map(|&(removed, _)| (removed, seat.is_out(removed)));
+    let changes = BTreeSet::from_iter(entries.chain(removals).filter(|(at, _)| span.contains(at)));
+    let (mut parts, mut since) = (Vec::new(), (!seat.is_out(span.start)).then_some(span.start));
+    for (at, is_out) in changes {
+        match is_out {
+            true => parts.extend(since.take().map(|since| since..at)),
+            false => _ = since.get_or_insert(at),
+        }
+    }
+    parts.extend(since.map(|since| since..span.end));
+    parts
 }
 
 /// The longest unbroken part of `wait` in which a majority of `nodes` was up. A node with a slow

@@ -16,6 +16,7 @@ use super::scope::Scope;
 use super::seat::Seat;
 use crate::event::Event;
 use crate::histogram::Wait;
+use crate::laggards::SlowDelivery;
 use crate::measures::{SIZE_CLASSES, SLOW, size_class};
 use crate::violation::Promise;
 
@@ -184,6 +185,19 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
         let (measures, wait) = (&mut scope.findings.measures, Wait::between(due, t));
         measures.deliveries[class].wait.record(wait);
         measures.deliveries[class].excess.record(Wait::between(due + floor, t));
+        if t != Time::NEVER && measures.slowest.has_room_for(wait.ms()) {
+            measures.slowest.insert(SlowDelivery {
+                wait_ms: wait.ms(),
+                device,
+                group: scope.id,
+                sender: message.sender,
+                n: message.stamp.n,
+                sent_s: at.as_secs(),
+                first_seen_s: message.first_seen.as_secs(),
+                read_s: t.as_secs(),
+                steps: Vec::new(),
+            });
+        }
         let slice = measures.slice(at, plan.end());
         slice.waits.record(wait);
         slice.slow += u64::from(t > due + floor + SLOW);

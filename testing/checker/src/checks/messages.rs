@@ -211,7 +211,7 @@ impl Message {
         if let Outcome::Acked(answered) = self.outcome
             && Wait::between(pressed, answered) > longest
         {
-            let wait = stall(scope, seat, self.stamp.at, pressed..answered);
+            let wait = stall(scope, seat, pressed..answered);
             scope.findings.measures.majority_stall = wait.max(longest);
         }
     }

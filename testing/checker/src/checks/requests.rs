@@ -143,7 +143,7 @@ impl Story<'_> {
     /// A leave waits for another member, and so is not judged.
     fn stall(&self, scope: &Scope<'_>, request: &Request) -> Wait {
         let ending = self.ending.filter(|_| request.change != Change::Leave);
-        ending.map_or(Wait(0), |(t, _)| stall(scope, self.seat, request.at, self.asked..t))
+        ending.map_or(Wait(0), |(t, _)| stall(scope, self.seat, self.asked..t))
     }
 
     fn took_effect(

@@ -70,7 +70,7 @@ pub fn check(
         later.transpose()?.unwrap_or_else(|| findings.clone());
     let overtime = Overtime { lasted, violations, balance, owed: measures.counts.owed };
     let (run, parts) = (Run::new(plan, part), vec![part.index]);
-    Ok(Summary { run, parts, findings, overtime, observations })
+    Ok(Summary { run, parts, findings, overtime, observations, laggards: Vec::new() })
 }
 
 fn shards(

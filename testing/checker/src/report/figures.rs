@@ -6,6 +6,7 @@ use super::days::{self, Day};
 use super::judgement::{ending, evidence, judge, owed_after_overtime};
 use super::units::grouped;
 use crate::histogram::Spread;
+use crate::laggards::{Laggard, SlowDelivery};
 use crate::links::LinkWaits;
 use crate::measures::{CommitCost, Counts, DeliveryWaits, SIZE_CLASSES, size_class};
 use crate::observations::{Observations, Struck};
@@ -26,6 +27,9 @@ pub(super) struct Figures {
     pub(super) ending: Option<&'static str>,
     /// How many seconds the parts went on past the limit, if they did, and what was owed then.
     pub(super) overtime: Option<(f64, u64)>,
+    /// Empty unless the run ended badly.
+    pub(super) laggards: Vec<Laggard>,
+    pub(super) slowest: Vec<SlowDelivery>,
     /// All groups; each size class; the unnamed groups; each named group.
     pub(super) deliveries: Vec<DeliveryRow>,
     pub(super) links: Vec<LinkWaits>,
@@ -110,6 +114,8 @@ impl Figures {
             ending,
             overtime: owed_after_overtime(summary)
                 .map(|(_, owed)| (summary.overtime.lasted.as_secs_f64(), owed)),
+            laggards: ending.map_or(Vec::new(), |_| summary.laggards.clone()),
+            slowest: measures.slowest.0.clone(),
             deliveries: delivery_rows(run, &measures.deliveries),
             links: measures.links.clone(),
             changes: ChangeKind::ALL.map(|k| (k.name(), measures.changes[k as usize].spread())),

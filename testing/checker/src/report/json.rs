@@ -75,6 +75,8 @@ pub(super) fn render(figures: &Figures) -> Value {
         "ending": figures.ending,
         "owed_at_end": figures.owed,
         "overtime": figures.overtime.map(|(lasted_s, owed)| json!({"lasted_s": lasted_s, "owed": owed})),
+        "behind": figures.laggards,
+        "slowest": figures.slowest,
         "sends": {"planned": counts.planned, "acknowledged": counts.acknowledged, "moot": counts.moot},
         "deliveries": {"live": counts.live, "catch_up": counts.catch_up},
         "wait_ms": object(deliveries.iter().map(|row| (&row.key, row.wait))),

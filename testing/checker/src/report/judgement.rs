@@ -10,7 +10,7 @@ use crate::violation::{Promise, Violations};
 
 /// Every violation of a run, and how much is owed at its end.
 pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
-    let Summary { run, parts, findings, overtime, observations } = summary;
+    let Summary { run, parts, findings, overtime, observations, .. } = summary;
     let mut violations = findings.violations.clone();
     let mut owed = findings.measures.counts.owed;
     let is_behind = observations.unsettled_devices > 0;

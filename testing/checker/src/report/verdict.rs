@@ -7,6 +7,11 @@ use super::units::{bytes, grouped, wait};
 use crate::histogram::Spread;
 use crate::measures::SIZE_CLASSES;
 
+/// The slowest delivery is shown if it took longer than this.
+const NOTABLE_MS: f64 = 5000.0;
+/// How many of the devices that are behind are shown. `report.json` has more.
+const LAGGARDS: usize = 8;
+
 pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     let Figures { counts, observed, .. } = figures;
     writeln!(f, "{}: {}\n", observed.name, figures.setting())?;
@@ -78,6 +83,10 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
             "overtime    {before} owed at the limit, and {after} after {lasted_s:.0} s more"
         )?;
     }
+    for delivery in figures.slowest.first().filter(|it| it.wait_ms > NOTABLE_MS).iter() {
+        writeln!(f, "slowest     {delivery}")?;
+    }
+    figures.laggards.iter().take(LAGGARDS).try_for_each(|it| writeln!(f, "behind      {it}"))?;
     if !figures.days.is_empty() {
         write!(f, "\n{}", super::days::table(&figures.days))?;
     }

@@ -208,6 +208,27 @@ fn a_long_wait_for_a_change_fails_a_run() {
     assert_eq!([fails(35.0), fails(50.0)], [[false; 2], [true; 2]]);
 }
 
+/// Bug SL1. Everybody is away for 30 s in the middle of the outage.
+#[test]
+fn an_absence_excuses_only_its_own_part_of_a_wait() {
+    let fails = |until_s| {
+        let report = after_an_outage(until_s, 200).whole();
+        report.violations().iter().any(|it| it.detail.contains("s with a majority up"))
+    };
+    assert_eq!([fails(65.0), fails(75.0)], [false, true]);
+}
+
+/// Bug SL1.
+#[test]
+fn a_change_that_is_asked_for_before_its_seat_has_come_is_judged_from_then() {
+    let mut run = after_an_outage(50.0, 1);
+    for line in run.lines.iter_mut().filter(|it| matches!(it.event, Event::Entered(_))) {
+        line.t = line.t.max(Time::from_secs(9.0));
+    }
+    run.lines.sort_by_key(|line| line.t);
+    assert!(run.whole().violations().iter().any(|it| it.detail.contains("s with a majority up")));
+}
+
 /// Bug LD1.
 #[test]
 fn a_change_by_a_device_that_never_got_its_seat_is_no_wait_for_the_relays() {

@@ -1,6 +1,7 @@
 //! The checker against a perfect messenger's record: as it is, and with each bug planted in it.
 
 mod figures;
+mod laggards;
 mod leaks;
 mod model;
 mod planted;

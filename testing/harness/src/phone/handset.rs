@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_checker::Recorder;
+use hawser_checker::{Position, Recorder, Step};
 use hawser_client::{Action, Device, Event, GroupEvent, IntentId, LinkId, Status};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Message, RelayFrame};
@@ -18,6 +18,7 @@ use super::input::{Input, Operation};
 use super::seat::{Notes, Seat};
 use super::shifts::Stage;
 use super::surroundings::Surroundings;
+use super::trail::Trail;
 use crate::attack::Espionage;
 use crate::cast::{Dealt, Role};
 use crate::census::Census;
@@ -50,6 +51,7 @@ pub(crate) struct Phone {
     visiting: bool,
     /// When it last dialled although it had caught up, as it does to move to a nearer relay.
     moved: Option<Instant>,
+    trail: Trail,
     notes: Notes,
     actions: Vec<(Instant, Action)>,
 }
@@ -76,6 +78,7 @@ impl Phone {
             stocked: false,
             visiting: false,
             moved: None,
+            trail: Trail::default(),
             notes: Notes::new(),
             actions: Vec::new(),
             around,
@@ -116,7 +119,10 @@ impl Phone {
                     self.receive(link, frame);
                 }
                 Input::Activity(link) => self.device.handle_activity(link, now),
-                Input::Closed(link) => self.device.handle_closed(link, now),
+                Input::Closed(link) => {
+                    self.trail.note(Step::Broken);
+                    self.device.handle_closed(link, now);
+                }
                 Input::RemoveAttacker => self.remove_attacker(),
                 Input::Timeout => self.device.handle_timeout(now),
             }
@@ -145,8 +151,9 @@ impl Phone {
         match (std::mem::replace(&mut self.online, online), online) {
             (false, true) => self.device.go_online(self.around.clock.now_ms()),
             (true, false) => self.device.go_offline(),
-            _ => {}
+            _ => return,
         }
+        self.trail.note(if online { Step::Online } else { Step::Offline });
     }
 
     fn receive(&mut self, link: LinkId, frame: Bytes) {
@@ -168,6 +175,7 @@ impl Phone {
     fn listen(&mut self) {
         while let Some(event) = self.device.poll_event() {
             self.around.counters.note(&event);
+            self.trail.note_event(&event);
             match event {
                 // Its user accepts being added again by a stranger. A rejoin must need no user.
                 Event::Group(id, GroupEvent::Unconfirmed(unverified_rejoin))
@@ -202,6 +210,7 @@ impl Phone {
                 _ => {}
             }
         }
+        self.trail.note_progress(&self.device);
         // A stand-in must publish no key package, as the device itself would lack its secret.
         if self.around.stand_in && self.device.relay().is_some() {
             while self.device.poll_action().is_some() {}
@@ -230,8 +239,9 @@ impl Phone {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");
                 capture.write_all(frame).expect("the capture can be written");
             }
-            if matches!(action, Action::Dial { .. }) && self.device.is_settled() {
-                self.moved = Some(Instant::now());
+            if let Action::Dial { relay, .. } = action {
+                self.trail.note(Step::Dialled(relay as u16));
+                self.moved = self.device.is_settled().then(Instant::now).or(self.moved);
             }
             self.actions.push((Instant::now(), action));
         }
@@ -317,6 +327,11 @@ impl Phone {
                 view.member_count() - self.around.siege.as_ref().map_or(0, |it| it.count_in(view)),
             );
         }
+    }
+
+    /// Where it stands, given time 0 and the end of the run.
+    pub(crate) fn position(&self, span: [Instant; 2]) -> Position {
+        self.trail.position((self.number, &self.device), self.online, &self.around, span)
     }
 
     /// Whether it had caught up when it dialled just now, and has given its device nothing to do.

@@ -14,6 +14,7 @@ mod siege;
 mod socket;
 mod surroundings;
 mod switchboard;
+mod trail;
 
 pub(crate) use attacker::drive_attacker;
 pub(crate) use handset::Phone;

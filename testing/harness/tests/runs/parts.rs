@@ -91,6 +91,8 @@ fn a_device_whose_shift_never_comes_is_still_owed_its_messages() {
         --set cluster.rtt_ms=[0,0,0] --set churn.online_s=10";
     let merged = play_in_parts("workloads/machines/random-faults.toml", options, "").exited_with(1);
     assert!(merged.said().contains("P12 (behind)") && merged.figure("/owed_at_end") > 0.0);
+    assert!(merged.figure("/behind/0/lacks/0/furthest") > merged.figure("/behind/0/lacks/0/next"));
+    assert!(merged.said().contains("behind      device "), "{}", merged.said());
 }
 
 #[test]
