@@ -5,8 +5,8 @@ use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::{fs, io, thread};
 
 use hawser_net::quic::{Client, Dialer, is_refusal};
-use hawser_protocol::ALPN;
 use hawser_protocol::wire::{DeviceFrame, Message, Reason, RelayFrame, notice::Kind};
+use hawser_protocol::{ALPN, Identity};
 
 use crate::fleet::{Fleet, eventually};
 use crate::line::{Line, hello, tls};
@@ -31,9 +31,13 @@ fn next(client: &mut Client) -> io::Result<Kind> {
 }
 
 fn greeted(fleet: &Fleet, person: &str) -> Client {
-    let (who, mut client) = (identity(&fleet.invite(&[person])), dial(fleet));
+    greeted_as(fleet, &identity(&fleet.invite(&[person])))
+}
+
+fn greeted_as(fleet: &Fleet, who: &Identity) -> Client {
+    let mut client = dial(fleet);
     let Ok(Kind::Challenge(challenge)) = next(&mut client) else { panic!("no Challenge") };
-    client.send(&DeviceFrame { requests: vec![hello(&who, &challenge).into()] }.encode_to_vec());
+    client.send(&DeviceFrame { requests: vec![hello(who, &challenge).into()] }.encode_to_vec());
     assert!(matches!(next(&mut client), Ok(Kind::Ready(_))));
     client
 }
@@ -215,4 +219,16 @@ fn a_relay_is_full_only_when_all_its_gateways_together_are() {
     let _devices = Vec::from_iter((0..8).map(|it| greeted(&fleet, &format!("docker {it}"))));
     let refusal = next(&mut dial(&fleet));
     assert!(matches!(refusal, Ok(Kind::Refusal(it)) if it.reason() == Reason::Overloaded));
+}
+
+/// Bug SL2. With so few descriptors, a relay has 32 for devices.
+#[test]
+fn connections_over_quic_take_none_of_a_relays_descriptors() {
+    let mut fleet = Fleet::init(1, "[limits]\nconnections_per_device = 99");
+    fleet.launch_after(0, "ulimit -n 256");
+    fleet.await_ready(0);
+    let who = identity(&fleet.invite(&["ada"]));
+    let _devices = Vec::from_iter((0..80).map(|_| greeted_as(&fleet, &who)));
+    Line::dial(&fleet, 0).unwrap().greet(&who, Vec::new()).unwrap();
+    assert_eq!(fleet.metric(0, "evictions_total"), 0);
 }

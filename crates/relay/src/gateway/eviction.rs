@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::RETURN_MS;
 
-use super::session::Sessions;
+use super::capacity::Resource;
+use super::session::{Session, Sessions};
 use crate::link::SessionId;
 
 /// A session keeps its place for at least this long.
@@ -21,8 +22,10 @@ const PACE: (Duration, usize) = (Duration::from_secs(1), 32);
 const TURNOVER: Duration = Duration::from_secs(200);
 const WAIT: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_millis(RETURN_MS);
 
+/// Evicts only sessions that take one resource.
 #[derive(Debug)]
 pub(super) struct Evictor {
+    resource: Resource,
     /// The sessions that may go in this period, the least recently used last.
     victims: Vec<SessionId>,
     period_ends: Instant,
@@ -31,15 +34,15 @@ pub(super) struct Evictor {
 }
 
 impl Evictor {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { victims: Vec::new(), period_ends: now, last_return: now }
+    pub(super) fn new(now: Instant, resource: Resource) -> Self {
+        Self { resource, victims: Vec::new(), period_ends: now, last_return: now }
     }
 
     /// How many sessions could be evicted now.
     pub(super) fn available(&mut self, now: Instant, sessions: &mut Sessions) -> usize {
         if self.period_ends <= now {
             self.period_ends = now + PACE.0;
-            self.victims = least_recently_used(now, sessions);
+            self.victims = least_recently_used(now, self.resource, sessions);
         }
         self.victims.retain(|id| sessions.get(*id).is_some_and(|it| it.is_open()));
         self.victims.len()
@@ -62,10 +65,15 @@ impl Evictor {
 }
 
 /// One period's victims. A device that is catching up is left to finish.
-fn least_recently_used(now: Instant, sessions: &mut Sessions) -> Vec<SessionId> {
+fn least_recently_used(
+    now: Instant,
+    resource: Resource,
+    sessions: &mut Sessions,
+) -> Vec<SessionId> {
     let count = sessions.len().div_ceil(PACE.1);
-    let eligible =
-        sessions.iter_mut().filter(|it| it.is_settled() && it.usage.greeted + TENURE <= now);
+    let frees = |session: &Session| Resource::taken(session.has_socket).any(|it| it == resource);
+    let eligible = sessions.iter_mut().filter(|it| frees(it) && it.is_settled());
+    let eligible = eligible.filter(|it| it.usage.greeted + TENURE <= now);
     let mut all = Vec::from_iter(eligible.map(|it| (it.usage.last(now), it.usage.greeted, it.id)));
     all.sort_unstable();
     all.into_iter().take(count).rev().map(|(.., id)| id).collect()

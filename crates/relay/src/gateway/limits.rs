@@ -9,7 +9,7 @@ use serde::Deserialize;
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Connections to one node.
+    /// Connections to one node. Those over TCP are limited by its descriptors too.
     pub connections: usize,
     /// Those of them that have not been greeted. One address gets half of what the others leave.
     pub handshakes: usize,

@@ -1,5 +1,6 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
+mod capacity;
 mod chunks;
 mod eviction;
 mod feed;
@@ -33,6 +34,8 @@ use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
+use self::capacity::Capacity;
+pub use self::capacity::{Occupancy, Resource};
 use self::eviction::Evictor;
 use self::feed::Feed;
 pub(crate) use self::followed::FollowedGroups;
@@ -42,7 +45,6 @@ pub use self::limits::Limits;
 use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::referrer::Referrer;
-pub use self::service::Occupancy;
 use self::service::{Service, StaleShards};
 use self::session::{Phase, Sessions};
 use self::session_memory::{Holder, SessionMemory};
@@ -110,9 +112,7 @@ pub struct Gateway {
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
-    /// How many sessions those are.
-    proven: usize,
-    others: Occupancy,
+    capacity: Capacity,
     /// Each device's sessions that were open and are now closing, oldest first.
     lingering: HashMap<DeviceId, VecDeque<SessionId>>,
     /// Sessions that it has given up on since the last tick.
@@ -126,7 +126,8 @@ pub struct Gateway {
     /// The same for the cursors in its Hellos.
     hello_limiters: HashMap<DeviceId, RequestLimiter>,
     referrer: Referrer,
-    evictor: Evictor,
+    /// By [`Resource`].
+    evictors: [Evictor; 2],
     /// When a leader last told one of its devices to hold messages back.
     held_back_at: Option<Instant>,
     feed: Feed,
@@ -155,8 +156,7 @@ impl Gateway {
             push_hosts: Vec::new(),
             sessions: Sessions::default(),
             devices: HashMap::default(),
-            proven: 0,
-            others: Occupancy::default(),
+            capacity: Capacity::new(settings.connections),
             lingering: HashMap::default(),
             abandoned: Vec::new(),
             session_memory: SessionMemory::default(),
@@ -164,7 +164,7 @@ impl Gateway {
             limiters: HashMap::default(),
             file_limiters: HashMap::default(),
             hello_limiters: HashMap::default(),
-            evictor: Evictor::new(now.instant),
+            evictors: Resource::ALL.map(|resource| Evictor::new(now.instant, resource)),
             held_back_at: None,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
@@ -186,12 +186,20 @@ impl Gateway {
         self.feed.followed.clone()
     }
 
-    /// Starts a session, and challenges it.
+    /// Starts a session that has a socket of its own, and challenges it.
     pub fn open(&mut self, now: Now) -> SessionId {
+        self.open_with(now, true)
+    }
+
+    /// The same for one that may share a socket.
+    pub fn open_with(&mut self, now: Now, has_socket: bool) -> SessionId {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
-        let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
+        let session = self.sessions.insert(self.settings.index, now.instant, nonce.clone());
+        session.has_socket = has_socket;
+        let id = session.id;
+        self.capacity.count(has_socket, |it| it.sessions += 1);
         // A device gives up the link that it has at a Challenge, so it must not get one in vain.
-        match self.objection(now) {
+        match self.objection(now, id) {
             Some((denial, referral)) => self.turn_away(now, id, denial, referral),
             None => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
         }
@@ -213,6 +221,7 @@ impl Gateway {
         self.detach(id);
         let Some(session) = self.sessions.get(id) else { return };
         session.uncount(&mut self.session_memory);
+        self.capacity.count(session.has_socket, |it| it.sessions -= 1);
         if let Some(device) = session.lingers_for
             && let Some(lingering) = self.lingering.get_mut(&device)
         {
@@ -378,8 +387,8 @@ impl Gateway {
 
     /// Holds a session to its time limits, and returns it if it should be closed.
     fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
-        let crowded = self.sessions.len() + self.others.sessions > self.settings.connections;
         let session = self.sessions.at(slot)?;
+        let crowded = self.capacity.is_crowded(session.has_socket);
         let (id, waited) = (session.id, now.instant.saturating_duration_since(session.since));
         let exceeds = |limit_s: u32| waited.as_secs() >= limit_s.into();
         let Limits { handshake_s, idle_s, .. } = self.settings.limits;
@@ -510,7 +519,7 @@ impl Gateway {
         if let Some(device) = session.device.take()
             && let Some(sessions) = self.devices.get_mut(&device)
         {
-            self.proven -= 1;
+            self.capacity.count(session.has_socket, |it| it.proven -= 1);
             sessions.retain(|other| *other != id);
             if sessions.is_empty() {
                 self.devices.remove(&device);

@@ -194,7 +194,7 @@ impl Gateway {
             let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
             return Err(Reason::UnsupportedVersion.because(detail));
         }
-        if !self.has_place(now) {
+        if !self.has_place(now, id) {
             return Err(full());
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;
@@ -221,7 +221,7 @@ impl Gateway {
         session.holder = Holder::Claimant(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello.clone()));
         self.devices.entry(device).or_default().push(id);
-        self.proven += 1;
+        self.capacity.count(session.has_socket, |it| it.proven += 1);
         self.greet(id);
         Ok(())
     }

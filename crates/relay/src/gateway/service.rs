@@ -16,9 +16,6 @@ use hawser_sequencer::{Layout, Now};
 use super::Gateway;
 use crate::link::{ALL_STALLED, SessionId};
 
-/// While no relay has room, each keeps one part in this many of its connections free for handshakes.
-const SPARE: usize = 64;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Service {
     /// It takes no new devices, though it may still have some.
@@ -56,58 +53,16 @@ pub(super) fn is_answered_locally(request: &Kind) -> bool {
     )
 }
 
-/// How much of a node's limit on connections some of its gateways are using.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Occupancy {
-    /// All their sessions.
-    pub sessions: usize,
-    /// Those on which a device has proved itself.
-    pub proven: usize,
-}
-
 impl Gateway {
-    /// What it is using.
-    pub fn occupancy(&self) -> Occupancy {
-        Occupancy { sessions: self.sessions.len(), proven: self.proven }
-    }
-
-    /// Says what the node's other gateways are using. They share one limit, as the kernel divides
-    /// QUIC connections among them at random.
-    pub fn set_others(&mut self, others: Occupancy) {
-        self.others = others;
-    }
-
-    /// Whether one more device can be taken, if need be in place of another.
-    pub(super) fn has_place(&mut self, now: Now) -> bool {
-        (self.proven + self.others.proven).checked_sub(self.settings.connections).is_none_or(
-            |over| {
-                !self.referrer.sends_elsewhere(now.instant)
-                    && over < self.evictor.available(now.instant, &mut self.sessions)
-            },
-        )
-    }
-
-    /// Evicts an idle session for one that has just been greeted, if there is no other room.
-    pub(super) fn make_room(&mut self, now: Now) {
-        let limit = self.settings.connections;
-        let spare = if self.referrer.has_room_elsewhere() { 0 } else { limit / SPARE };
-        if self.proven + self.others.proven > limit - spare
-            && let Some((id, wait)) = self.evictor.pop(now.instant, &mut self.sessions)
-        {
-            self.stats.evictions += 1;
-            self.sessions.get(id).into_iter().for_each(|session| session.hasten());
-            let why = Reason::Unavailable.because("every node is full, so idle devices take turns");
-            let mut refusal = About::subject(Subject::Connection).refusal(why);
-            refusal.retry_after_ms = wait.as_millis() as u32;
-            self.dismiss(now, id, refusal);
-        }
-    }
-
     /// Why a newcomer is not taken, if it is not, and where it should go instead.
-    pub(super) fn objection(&mut self, now: Now) -> Option<(Denial, Option<Referral>)> {
+    pub(super) fn objection(
+        &mut self,
+        now: Now,
+        id: SessionId,
+    ) -> Option<(Denial, Option<Referral>)> {
         if self.service != Service::Open {
             Some((unavailable(), self.referrer.alternative()))
-        } else if !self.has_place(now) {
+        } else if !self.has_place(now, id) {
             Some((full(), self.referrer.alternative()))
         } else {
             let referral = self.referrer.redirect()?;

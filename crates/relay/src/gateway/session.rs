@@ -98,6 +98,8 @@ pub(super) struct Session {
     pub(super) candidate: Candidate,
     pub(super) usage: Usage,
     pub(super) outbox: Outbox,
+    /// Its connection takes a descriptor.
+    pub(super) has_socket: bool,
     /// Its handshake has not been admitted yet.
     pub(super) is_queued: bool,
     /// The node has answered its Hello with "not now".
@@ -151,6 +153,7 @@ impl Session {
             candidate: Candidate::new(now),
             usage: Usage::new(now),
             outbox: Outbox::default(),
+            has_socket: true,
             is_queued: false,
             is_put_off: false,
             owes_sleep: false,

@@ -278,7 +278,7 @@ impl Gateway {
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };
         }
         self.tell(now, caller.session, ready);
-        self.make_room(now);
+        self.make_room(now, caller.session);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {
             self.tell(now, caller.session, self.relays.0.clone().into());
         }

@@ -58,6 +58,8 @@ pub trait Machine {
 pub struct GatewayLoad {
     /// Their open connections.
     pub connections: usize,
+    /// How many more they may have. `None` unless devices are balanced with other nodes'.
+    pub room: Option<usize>,
     /// All that their budgets have ever spent.
     pub spent: u64,
     /// How long the slowest has lately taken to write a record out.
@@ -69,18 +71,13 @@ pub struct GatewayLoad {
 }
 
 /// The state that a node's rounds share.
+#[derive(Default)]
 pub struct Round {
     backlog: Backlog,
     controller: Controller,
-    balanced: Option<usize>,
 }
 
 impl Round {
-    /// If the node's devices are `balanced` with other nodes', that is the most that it may have.
-    pub fn new(balanced: Option<usize>) -> Self {
-        Self { backlog: Backlog::default(), controller: Controller::default(), balanced }
-    }
-
     /// Runs a round. First collect the mail, then give the node the cluster's report, and then read
     /// the clock. Afterwards, drain the node's commands, updates, jobs and pushes.
     pub fn run(
@@ -139,7 +136,7 @@ impl Round {
         &mut self,
         now: Instant,
         node: &mut Node,
-        GatewayLoad { connections, spent, worst_lag, is_any_stuck, .. }: GatewayLoad,
+        GatewayLoad { connections, room, spent, worst_lag, is_any_stuck, .. }: GatewayLoad,
         backpressure: &Backpressure,
         machine: &mut impl Machine,
     ) {
@@ -157,9 +154,9 @@ impl Round {
         };
         let limit = self.controller.review(now, signals, || machine.packet_counters());
         backpressure.set_write_limit(limit);
-        if let Some(limit) = self.balanced {
+        if let Some(room) = room {
             let delay = node.cluster().log_lag() + worst_lag + egress_delay;
-            let limit = if is_any_stuck { 0 } else { limit };
+            let limit = if is_any_stuck { 0 } else { connections + room };
             node.handle_load(Load { devices: connections, limit, delay });
         }
     }

@@ -14,6 +14,7 @@ use super::shared::{ConsensusMail, GatewayMail, NodeMail, Shared, now};
 use crate::admin::is_indispensable;
 use crate::consensus::Consensus;
 use crate::founding::Permit;
+use crate::gateway::Resource;
 use crate::link::Update;
 use crate::node::{NodeError, PARTING};
 
@@ -86,7 +87,7 @@ fn warn_if_indispensable(cluster: &Cluster, shared: &Shared) {
 fn has_left(cluster: &Cluster, shared: &Shared, since: Instant) -> bool {
     let alone =
         cluster.members().all(|other| other.id == cluster.id() || !cluster.is_live(other.id));
-    let has_devices = shared.gateways.iter().any(|it| it.connections.load(Relaxed) > 0);
+    let has_devices = shared.gateways.iter().any(|it| it.taken(Resource::Connections) > 0);
     since.elapsed()
         >= match (alone, cluster.has_handed_over(), has_devices) {
             (true, ..) | (_, true, false) => LEAVING[0],

@@ -96,14 +96,14 @@ impl Relay {
         })
     }
 
-    fn open(mut config: Config) -> Result<Self, RelayError> {
+    fn open(config: Config) -> Result<Self, RelayError> {
         let certificate = Certificate::load(&config)?;
         let directory_key = config.directory_key()?;
         let vapid_key = config.push_key()?;
         let push_key = vapid_key.as_ref().map(VapidKey::public_key).unwrap_or_default();
         let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
         let app = Arc::new(devices::Site::load(&config.file.web)?);
-        let sockets = devices::make_room(&mut config.file.limits.connections);
+        let places = Arc::new(devices::Places::new(&config.file.limits));
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
         let devices = Listener::bind("devices", listen.devices)?;
         let idle = Duration::from_secs(config.file.limits.idle_s.into());
@@ -139,7 +139,6 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
-        let places = Arc::new(devices::Places::new(sockets, config.file.limits.handshakes));
         let (mut servers, mut posts) = (Vec::new(), Vec::new());
         for index in 0..config.gateways() {
             let (poll, mailbox) = devices::poll()?;
@@ -183,7 +182,7 @@ impl Relay {
         let orders = history::start(history, links, &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
-        let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
+        let balanced = config.file.cluster.balance.then(|| places.clone());
         let permit = config.permit.clone();
         threads.spawn("consensus", |shared| consensus::run(consensus, driver, permit, shared))?;
         threads.spawn("node", move |shared| {

@@ -1,5 +1,6 @@
 //! The thread that runs the node: the log, the sequencer and the archive's bookkeeping.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -7,6 +8,7 @@ use crossbeam_channel::Sender;
 use hawser_sequencer::Push;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::devices::Places;
 use super::error::RelayError;
 use super::history::Watchdog;
 use super::kernel::{Drops, packet_counters, suspended};
@@ -19,7 +21,7 @@ use crate::history::Input;
 use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::{Faults, Node};
-use crate::round::{Machine, Round};
+use crate::round::{GatewayLoad, Machine, Round};
 
 /// The real clock and kernel.
 #[derive(Default)]
@@ -36,7 +38,7 @@ impl Machine for Host {
 }
 
 /// Runs the node until the relay stops, or the node fails.
-/// If its devices are `balanced` with other nodes', that is the most that it may have.
+/// If its devices are `balanced` with other nodes', that is its room for them.
 ///
 /// Rounds begin a [`Rest`] apart, of at most `longest_rest`, unless the node itself has something due.
 pub(super) fn run(
@@ -44,10 +46,10 @@ pub(super) fn run(
     mut sleeper: Sleeper,
     (workers, pushes, history): (Workers, UnboundedSender<Push>, Sender<Input>),
     longest_rest: Duration,
-    balanced: Option<usize>,
+    balanced: Option<Arc<Places>>,
     shared: &Shared,
 ) -> Result<(), RelayError> {
-    let (mut mail, mut round) = (Vec::new(), Round::new(balanced));
+    let (mut mail, mut round) = (Vec::new(), Round::default());
     let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut began, mut host) = (Instant::now(), Host::default());
     let mut watchdog = Watchdog::default();
@@ -67,7 +69,8 @@ pub(super) fn run(
         if let Some(report) = shared.reports.take() {
             node.cluster_mut().handle_report(report);
         }
-        let (now, load) = (now(), shared.take_load());
+        let room = balanced.as_ref().map(|places| places.room(shared));
+        let (now, load) = (now(), GatewayLoad { room, ..shared.take_load() });
         let passed = now.instant.saturating_duration_since(began);
         let history_stuck = watchdog.finds_stuck(shared.history_rounds.load(Relaxed), passed);
         shared.is_history_stuck.store(history_stuck, Relaxed);

@@ -11,7 +11,7 @@ use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::{Mailbox, Slot};
 use crate::consensus::{Commands, Consensus, Report};
 use crate::flow::Class;
-use crate::gateway::FollowedGroups;
+use crate::gateway::{FollowedGroups, Resource};
 use crate::latency::Latencies;
 use crate::link::{Command, Update};
 use crate::queue_quota::Charge;
@@ -70,10 +70,10 @@ pub(super) enum GatewayMail {
 pub(super) struct GatewayPost {
     pub(super) mailbox: Mailbox<GatewayMail>,
     pub(super) followed: FollowedGroups,
-    /// Sockets given to it and not yet closed.
-    pub(super) connections: AtomicUsize,
+    /// By [`Resource`], the connections given to it and not yet closed.
+    pub(super) open: [AtomicUsize; 2],
     /// Those on which a device has proved itself.
-    pub(super) proven: AtomicUsize,
+    pub(super) proven: [AtomicUsize; 2],
     /// All that it has spent of its budget.
     pub(super) spent: AtomicU64,
     /// Whether it is holding devices' backlogs back.
@@ -111,8 +111,8 @@ impl Shared {
         let post = |(mailbox, followed)| GatewayPost {
             mailbox,
             followed,
-            connections: 0.into(),
-            proven: 0.into(),
+            open: Default::default(),
+            proven: Default::default(),
             spent: 0.into(),
             overloaded: false.into(),
             lag_us: 0.into(),
@@ -153,11 +153,13 @@ impl Shared {
     }
 
     /// What all the gateways but this one are using.
-    pub(super) fn occupancy_without(&self, gateway: usize) -> gateway::Occupancy {
-        let mut others = gateway::Occupancy::default();
+    pub(super) fn occupancy_without(&self, gateway: usize) -> [gateway::Occupancy; 2] {
+        let mut others = <[gateway::Occupancy; 2]>::default();
         for (_, post) in self.gateways.iter().enumerate().filter(|(index, _)| *index != gateway) {
-            others.sessions += post.connections.load(Ordering::Relaxed);
-            others.proven += post.proven.load(Ordering::Relaxed);
+            for (resource, others) in others.iter_mut().enumerate() {
+                others.sessions += post.open[resource].load(Ordering::Relaxed);
+                others.proven += post.proven[resource].load(Ordering::Relaxed);
+            }
         }
         others
     }
@@ -168,7 +170,7 @@ impl Shared {
         for post in &self.gateways {
             let usual_lag = Duration::from_micros(post.lag_us.load(Ordering::Relaxed));
             let worst_lag = Duration::from_micros(post.worst_lag_us.swap(0, Ordering::Relaxed));
-            load.connections += post.connections.load(Ordering::Relaxed);
+            load.connections += post.taken(Resource::Connections);
             load.spent += post.spent.load(Ordering::Relaxed);
             load.usual_lag = load.usual_lag.max(usual_lag);
             let silence = post.silence();
@@ -245,6 +247,16 @@ impl Shared {
 }
 
 impl GatewayPost {
+    pub(super) fn taken(&self, resource: Resource) -> usize {
+        self.open[resource as usize].load(Ordering::Relaxed)
+    }
+
+    pub(super) fn note_opened(&self, has_socket: bool) {
+        for resource in Resource::taken(has_socket) {
+            self.open[resource as usize].fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
     pub(super) fn note_round(&self, began: Instant) {
         *self.round_began.lock().unwrap_or_else(PoisonError::into_inner) = Some(began);
     }

@@ -101,3 +101,26 @@ fn another_relays_room_counts_only_while_devices_arrive_there() {
     greeted(&mut rig);
     assert_eq!(rig.refusals(idle), [(Subject::Connection, Reason::Unavailable)]);
 }
+
+/// Bug SL2.
+#[test]
+fn only_a_session_with_a_socket_gives_way_for_a_socket() {
+    let mut rig = limited_to(10);
+    rig.gateway.limit_sockets(1);
+    let over_quic = |rig: &mut Rig| {
+        rig.has_sockets = false;
+        let id = greeted(rig);
+        rig.has_sockets = true;
+        id
+    };
+    let oldest = over_quic(&mut rig);
+    rig.wait(Duration::from_secs(1));
+    let over_tcp = greeted(&mut rig);
+    assert_has_no_place(&mut rig);
+    rig.wait(TENURE + Duration::from_secs(1));
+    over_quic(&mut rig);
+    assert_eq!(rig.gateway.stats().evictions, 0);
+    greeted(&mut rig);
+    assert_eq!(rig.refusals(over_tcp), [(Subject::Connection, Reason::Unavailable)]);
+    assert!(rig.gateway.is_open(oldest));
+}

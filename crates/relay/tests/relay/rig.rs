@@ -55,6 +55,8 @@ pub(crate) struct Rig {
     pub(crate) authority: Authority,
     /// Whose devices commit the additions that are published.
     pub(crate) adder: AccountId,
+    /// Whether the sessions that it opens have sockets of their own.
+    pub(crate) has_sockets: bool,
     phones: BTreeMap<SessionId, Phone>,
 }
 
@@ -81,6 +83,7 @@ impl Rig {
             ended,
             authority,
             adder,
+            has_sockets: true,
             phones,
         }
     }
@@ -98,7 +101,7 @@ impl Rig {
     }
 
     pub(crate) fn open(&mut self) -> (SessionId, Challenge) {
-        let id = self.gateway.open(self.now);
+        let id = self.gateway.open_with(self.now, self.has_sockets);
         self.write(Lane::Greeting, usize::MAX);
         match self.take(id).remove(0).kind {
             Some(Kind::Challenge(challenge)) => (id, challenge),

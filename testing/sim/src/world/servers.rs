@@ -255,7 +255,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::new(Some(self.shape.connections));
+        let round = Round::default();
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
@@ -509,6 +509,7 @@ impl World {
         let (now, latest_ms) = (self.clock(server), self.latest_ms());
         let (true_now, &Server { request_time, record_time, round_time, .. }) =
             (self.now(), &self.servers[server]);
+        let limit = self.shape.connections;
         let Process { report, node, porters, backpressure, round, mail, busy_until, .. } =
             self.process(server);
         if let Some(report) = report.take() {
@@ -520,6 +521,7 @@ impl World {
             load.spent += porter.writes;
             load.worst_lag = load.worst_lag.max(std::mem::take(&mut porter.worst_lag));
         }
+        load.room = Some(limit.saturating_sub(load.connections));
         let mut clock = RequestClock { last: None, began: now.instant, request_time };
         let records = node.stats().records;
         match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {

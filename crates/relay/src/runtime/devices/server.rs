@@ -26,7 +26,7 @@ use super::site::Site;
 use super::tcp::Tcp;
 use super::unread::{Intake, Unread};
 use crate::flow::{Budget, Class, LIMITED_BOUND_MS, Lag};
-use crate::gateway::{Gateway, Lane};
+use crate::gateway::{Gateway, Lane, Resource};
 use crate::latency::Stage;
 use crate::link::{Command, SessionId};
 use crate::queue_quota::Charge;
@@ -86,7 +86,8 @@ pub(in crate::runtime) struct Server {
     /// How many of the last of those have not been told that they must wait.
     untold: usize,
     partial_bytes: [usize; 2],
-    closed: usize,
+    /// By [`Resource`], what has been freed in this round.
+    closed: [usize; 2],
     mail: Vec<GatewayMail>,
     commands: Vec<(Command, Option<Charge>)>,
     input: Vec<u8>,
@@ -97,7 +98,7 @@ pub(in crate::runtime) struct Server {
 impl Server {
     pub(in crate::runtime) fn new(
         index: u8,
-        gateway: Gateway,
+        mut gateway: Gateway,
         poll: Poll,
         tls: Arc<ServerConfig>,
         site: Arc<Site>,
@@ -105,6 +106,7 @@ impl Server {
         places: Arc<Places>,
     ) -> io::Result<Self> {
         poll.registry().register(&mut SourceFd(&udp.as_raw_fd()), UDP, Interest::READABLE)?;
+        gateway.limit_sockets(places.sockets());
         let (slots, unread, partial_bytes, closed, commands, output, figures) = Default::default();
         let (index, input) = (index.into(), vec![0; READ_BYTES]);
         Ok(Self {
@@ -222,7 +224,9 @@ impl Server {
         }
         self.send_commands(now, shared);
         self.udp.flush();
-        post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
+        for (open, closed) in post.open.iter().zip(std::mem::take(&mut self.closed)) {
+            open.fetch_sub(closed, Relaxed);
+        }
     }
 
     /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
@@ -258,7 +262,10 @@ impl Server {
     }
 
     fn send_commands(&mut self, now: Now, shared: &Shared) {
-        shared.gateways[self.index].proven.store(self.gateway.occupancy().proven, Relaxed);
+        for (proven, own) in shared.gateways[self.index].proven.iter().zip(self.gateway.occupancy())
+        {
+            proven.store(own.proven, Relaxed);
+        }
         self.commands.extend(std::iter::from_fn(|| self.gateway.poll_charged(now)));
         let congested = shared.command(now.instant, &mut self.commands);
         self.gateway.set_congested(congested);
@@ -268,24 +275,22 @@ impl Server {
     fn open(&mut self, now: Now, socket: std::net::TcpStream, place: Place) {
         let (id, mut socket) = (self.gateway.open(now), mio::net::TcpStream::from_std(socket));
         if self.is_unwelcome(id) {
-            self.closed += 1;
-            return self.gateway.close(id);
+            return self.close_session(id, true);
         }
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registered = self.poll.registry().register(&mut socket, Token(id.slot()), interest);
         let (Ok(()), Ok(tls)) = (registered, ServerConnection::new(self.tls.clone())) else {
-            self.closed += 1;
-            return self.gateway.close(id);
+            return self.close_session(id, true);
         };
         self.insert(id, Transport::Tcp(Tcp::new(id, socket, tls).into()), place);
     }
 
     fn open_quic(&mut self, now: Now, incoming: Incoming, shared: &Shared) {
-        let Some(place) = self.places.enter(incoming.address().ip(), shared) else {
+        let Some(place) = self.places.enter(incoming.address().ip(), false, shared) else {
             return self.udp.refuse(incoming);
         };
-        shared.gateways[self.index].connections.fetch_add(1, Relaxed);
-        let id = self.gateway.open(now);
+        shared.gateways[self.index].note_opened(false);
+        let id = self.gateway.open_with(now, false);
         self.insert(id, Transport::Quic(Quic::new(incoming)), place);
         if self.is_unwelcome(id) { self.close(id.slot()) } else { self.queue_arrival(now, id) }
     }
@@ -320,10 +325,14 @@ impl Server {
     fn close(&mut self, slot: usize) {
         if let Some(Slot { connection, counted, .. }) = self.slots[slot].take().map(|it| *it) {
             self.partial_bytes[usize::from(counted.0)] -= counted.1;
-            self.gateway.close(connection.id);
+            self.close_session(connection.id, !connection.is_quic());
             connection.close(&mut self.udp);
-            self.closed += 1;
         }
+    }
+
+    fn close_session(&mut self, id: SessionId, has_socket: bool) {
+        self.gateway.close(id);
+        Resource::taken(has_socket).for_each(|it| self.closed[it as usize] += 1);
     }
 
     fn handle_event(&mut self, now: Now, event: &mio::event::Event) {

@@ -51,7 +51,7 @@ impl Bench {
         let (poll, mailbox) = poll().unwrap();
         let mailbox = (mailbox, gateway.followed_groups());
         let udp = Listener::bind(([127, 0, 0, 1], 0).into(), tls.clone(), b"secret").unwrap();
-        let places = Places::new(1000, 1000).into();
+        let places = Places::new(&Limits::default()).into();
         let server = Server::new(0, gateway, poll, tls.into(), site.into(), udp, places).unwrap();
         let shared = Shared::new(Mailbox::new(|| ()), Mailbox::new(|| ()), vec![mailbox]);
         let timeout = now.instant + Duration::from_secs(600);
