@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use hawser_net::quic::PACKET_BYTES;
+
 /// What a class may save up, and so its largest burst; and how far it may be overdrawn.
 const SAVED: Duration = Duration::from_millis(8);
 const OWED: Duration = Duration::from_millis(50);
@@ -90,8 +92,14 @@ impl Budget {
     }
 
     /// Pays for a write over QUIC, where nothing joins its packets into larger ones on the way.
-    pub fn spend_on_packets(&mut self, class: Class, packets: usize) {
-        self.spend(class, packets as u64);
+    ///
+    /// Live records pay as they do over TCP. They are held only to fill packets, and a limit on
+    /// full ones would make their wait grow for as long as they kept coming.
+    pub fn spend_on_packets(&mut self, class: Class, bytes: usize) {
+        match class {
+            Class::Live => self.spend_on_write(class, bytes),
+            _ => self.spend(class, bytes.div_ceil(PACKET_BYTES) as u64),
+        }
     }
 
     /// Pays for a new connection.
@@ -132,6 +140,35 @@ mod tests {
             }
         }
         got.map(|it: u64| (it as f64 * 2.0 / limit).round() as u64)
+    }
+
+    /// A quarter of a relay at the peak, held to the floor while others catch up. Each device gets
+    /// five records of 250 bytes a second. Returns the writes a second and the wait, after a minute.
+    fn at_the_floor(round_ms: usize) -> (u64, Duration) {
+        let (mut budget, start) = (Budget::default(), Instant::now());
+        let mut written = std::collections::VecDeque::from(vec![start; 3750]);
+        let (mut writes, mut wait) = (0, Duration::ZERO);
+        for ms in (0..=60_000).step_by(round_ms) {
+            let now = start + Duration::from_millis(ms);
+            budget.refill(now, Some(2500.0));
+            while budget.allows(Live) {
+                wait = now - written.pop_front().unwrap();
+                budget.spend_on_packets(Live, 250 + (1250.0 * wait.as_secs_f64()) as usize);
+                written.push_back(now);
+                writes += u64::from(ms > 50_000);
+            }
+            while budget.allows(History) {
+                budget.spend_on_packets(History, 16 << 10);
+            }
+        }
+        (writes / 10, wait)
+    }
+
+    /// Bug SL3.
+    #[test]
+    fn at_the_floor_the_wait_of_live_records_does_not_grow_without_end() {
+        let (writes, wait) = at_the_floor(1);
+        assert!(wait < Duration::from_secs(3), "{wait:?}, with {writes} writes a second");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hawser_net::quic::{Event, Incoming, Listener, PACKET_BYTES};
+use hawser_net::quic::{Event, Incoming, Listener};
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::Reason;
 use hawser_sequencer::Now;
@@ -499,9 +499,7 @@ impl Server {
                         self.figures.written_bytes[class as usize] += bytes as u64;
                         match class {
                             Class::Handshake => {}
-                            _ if connection.is_quic() => {
-                                self.budget.spend_on_packets(class, bytes.div_ceil(PACKET_BYTES))
-                            }
+                            _ if connection.is_quic() => self.budget.spend_on_packets(class, bytes),
                             _ => self.budget.spend_on_write(class, bytes),
                         }
                     }
