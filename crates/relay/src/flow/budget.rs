@@ -10,6 +10,8 @@ use hawser_net::quic::PACKET_BYTES;
 /// What a class may save up, and so its largest burst; and how far it may be overdrawn.
 const SAVED: Duration = Duration::from_millis(8);
 const OWED: Duration = Duration::from_millis(50);
+/// A gateway that was kept from running may still spend this many tokens of what it earned meanwhile.
+const MISSED: f64 = 128.0;
 /// This many bytes load a link about as much as a packet and its acknowledgement do.
 const BYTES: usize = 8 << 10;
 /// A connection takes about 16 packets, from its SYN until it is told where its groups stand.
@@ -62,7 +64,8 @@ impl Budget {
         // However low the limit, the dearest write must be paid for in full.
         let least = -worth(OWED).max(2.0 * HANDSHAKE_COST as f64);
         self.tokens.iter_mut().for_each(|tokens| *tokens = tokens.max(least));
-        let (full, mut income) = (worth(SAVED), worth(now - then));
+        let mut income = worth(now - then);
+        let full = worth(SAVED).max(income.min(MISSED));
         // What overflows one bucket is shared out again.
         for _ in Class::ALL {
             let has_room = Class::ALL.map(|class| self.tokens[class as usize] < full);
@@ -169,6 +172,13 @@ mod tests {
     fn at_the_floor_the_wait_of_live_records_does_not_grow_without_end() {
         let (writes, wait) = at_the_floor(1);
         assert!(wait < Duration::from_secs(3), "{wait:?}, with {writes} writes a second");
+    }
+
+    /// Bug SL3.
+    #[test]
+    fn a_gateway_that_runs_only_now_and_then_makes_as_many_writes() {
+        let [(often, _), (seldom, _)] = [1, 50].map(at_the_floor);
+        assert!(seldom > often * 9 / 10, "{seldom}, against {often}");
     }
 
     #[test]
