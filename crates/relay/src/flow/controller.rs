@@ -4,7 +4,8 @@
 //! stands. From then on the limit grows while the delay is below a target, and shrinks in proportion
 //! to any excess. So the *mean* delay settles at the target, and one late heartbeat costs little.
 //!
-//! A starved processor or a longer route delays heartbeats too. So the limit falls below a floor
+//! A starved processor or a longer route delays heartbeats too. So once records wait long, only the
+//! delay that several heartbeats in a row share counts, and the limit falls below a floor
 //! only if the queue also loses packets. Packets that the machine itself drops cut the limit at once,
 //! and set a [`Ceiling`] on it. journal/decisions/the-write-limit.md has the measurements.
 
@@ -23,6 +24,8 @@ const FLOOR: (f64, f64) = (0.5, 10_000.0);
 const OVERFLOW_FLOOR: (f64, f64) = (0.25, 300.0);
 /// A queue is standing once this many reviews in a row have found it.
 const STANDING: u32 = 3;
+/// Records that wait longer than this lose more by a cut than a queue that comes and goes costs them.
+const LONG_WAIT: Duration = Duration::from_millis(200);
 /// A standing queue is overflowing if this share of segments is retransmitted, and at least so many.
 const LOSS: (f64, u64) = (0.05, 10);
 /// The growth in a review that finds no delay.
@@ -87,6 +90,8 @@ pub struct Controller {
     before_queue: f64,
     /// How many in a row have found a queue.
     queued: u32,
+    /// The latest delays, as multiples of their target.
+    delays: [f64; STANDING as usize],
     /// Those at the last review, if it read them.
     counters: Option<PacketCounters>,
     ceiling: Ceiling,
@@ -143,12 +148,19 @@ impl Controller {
         let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
 
         let demand = self.rate.max(floor(FLOOR));
-        let ceiling = self.ceiling.review(demand, dropped + resent, std::mem::take(&mut self.lag));
+        let lag = std::mem::take(&mut self.lag);
+        let ceiling = self.ceiling.review(demand, dropped + resent, lag);
+        self.delays.rotate_right(1);
+        self.delays[0] = delay;
+        // This is LEDBAT's minimum filter.
+        let delay =
+            if lag > LONG_WAIT { self.delays.into_iter().fold(delay, f64::min) } else { delay };
         // Retransmissions go on for a while after the drops that the ceiling has already answered.
         let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor(FLOOR);
         let loss = if is_recovering { 0.0 } else { loss };
         let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
+            true if lag > LONG_WAIT => self.limit.unwrap_or(demand),
             // To cut a limit that does not bind would change nothing.
             true => self.limit.map_or(demand, |limit| limit.min(1.25 * demand)),
             false if dropped + resent > 0 => self.limit.unwrap_or(ceiling).min(ceiling),
@@ -250,6 +262,31 @@ mod tests {
     fn a_starved_machine_is_limited_only_by_a_queue_that_stands() {
         let jitter = |review| [0, 9, 1, 40, 6][review as usize % 5];
         assert_eq!(least(&limits(jitter, |_| 0.0)), f64::INFINITY);
+    }
+
+    /// Bug SL3. The host keeps the machine from running for a third of the time.
+    #[test]
+    fn heartbeats_that_are_often_late_by_chance_do_not_take_the_limit_to_the_floor() {
+        let mut rng = <rand::rngs::ChaCha12Rng as rand::SeedableRng>::seed_from_u64(1);
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let (mut limit, mut spent) = (75_000.0, 0);
+        let mut limits = Vec::from_iter((0..1200).map(|review| {
+            spent += limit as u64 / 10;
+            let late_ms = rand::RngExt::random_range(&mut rng, -80..40i64).max(1);
+            let signals = Signals {
+                egress_delay: Duration::from_millis(late_ms as u64),
+                lag: Duration::from_secs_f64(15_000.0 / limit),
+                spent,
+                connections: 15_000,
+                ..Signals::default()
+            };
+            let found = controller.review(start + REVIEW * review, signals, <_>::default);
+            limit = found.unwrap_or(f64::INFINITY).min(75_000.0);
+            limit
+        }));
+        limits.sort_by(f64::total_cmp);
+        println!("{:.0} and {:.0}", limits[120], limits[600]);
+        assert!(limits[120] > 40_000.0, "a tenth of the time, under {:.0}", limits[120]);
     }
 
     #[test]
