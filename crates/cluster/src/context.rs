@@ -286,7 +286,7 @@ impl Context {
     pub(crate) fn is_reluctant(&self) -> bool {
         let is_slow =
             self.disk_is_slow || self.sync_times.own() > self.config.timing.election_timeout;
-        let is_slow = is_slow || self.slowness.is_slow();
+        let is_slow = is_slow || self.slowness.shuns_work();
         self.cannot_lead() || ((is_slow || self.is_application_slow()) && !self.is_starved())
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Slowness {
     /// Rises at each heartbeat at which this node stands out, and falls at the others.
     score: u32,
     is_slow: bool,
+    /// The application's word, from [`Cluster::set_late`](crate::Cluster::set_late).
+    pub(crate) is_late: bool,
     relapses: u32,
     /// When the score was last at its highest, on the waking clock.
     slow_at: Duration,
@@ -62,6 +64,11 @@ impl Slowness {
 
     pub(crate) fn is_slow(&self) -> bool {
         self.is_slow
+    }
+
+    /// Whether shards and other nodes' fetches should go elsewhere if they can.
+    pub(crate) fn shuns_work(&self) -> bool {
+        self.is_slow || self.is_late
     }
 
     pub(crate) fn link_delay(&self) -> Duration {

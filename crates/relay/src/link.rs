@@ -183,6 +183,8 @@ pub struct Advice {
     pub delay_ms: u32,
     /// Whether that is clearly worse than at other relays.
     pub is_slow: bool,
+    /// Whether it is so much worse that the node should take next to no newcomers.
+    pub is_late: bool,
     /// Whether another relay that is not slow has room beyond its reserve.
     pub has_room_elsewhere: bool,
     /// How many devices such relays have. A rise shows that devices can reach them.

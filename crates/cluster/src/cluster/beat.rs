@@ -356,7 +356,7 @@ impl Cluster {
             degree: context.connectivity.degree(),
             link_delay: context.slowness.link_delay(),
             lag: context.slowness.lag(),
-            slow: context.slowness.is_slow(),
+            slow: context.slowness.shuns_work(),
             catching_up: self.is_catching_up,
             slow_reads: context.read_times.is_slow(context.awake),
         };

@@ -326,6 +326,12 @@ impl Cluster {
         self.context.storage_is_slow = slow;
     }
 
+    /// Says whether the application is far later with its own work than other nodes' are. The node
+    /// keeps the shards that it has, but is the last to be given any.
+    pub fn set_late(&mut self, is_late: bool) {
+        self.context.slowness.is_late = is_late;
+    }
+
     /// For an application on another thread: says how long the oldest event that it has not acted on
     /// has waited. After two election timeouts the node hands over what it leads, unless most others
     /// are no better off.

@@ -221,6 +221,7 @@ pub(super) struct Progress {
     pub(super) time_limit: Option<Duration>,
     pub(super) completeness: Completeness,
     pub(super) is_storage_slow: bool,
+    pub(super) is_late: bool,
 }
 
 impl Progress {
@@ -235,6 +236,7 @@ impl Progress {
             time_limit: None,
             completeness: Completeness::Unknown,
             is_storage_slow: false,
+            is_late: false,
         }
     }
 }

@@ -252,6 +252,11 @@ impl Handle {
         self.progress.is_storage_slow = is_slow;
     }
 
+    /// See [`hawser_cluster::Cluster::set_late`].
+    pub fn set_late(&mut self, is_late: bool) {
+        self.progress.is_late = is_late;
+    }
+
     /// Changes the votes, unless the list of nodes has changed since the events that were polled.
     pub fn complete_changes(&mut self) {
         self.commands.push(Command::CompleteChanges(self.node_lists));

@@ -46,6 +46,8 @@ pub(super) struct Referrer {
     returns: Vec<Returns>,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
+    /// Whether a late relay has let a newcomer in since that advice.
+    has_admitted: bool,
     /// When a newcomer was first left to find room elsewhere, since a device last arrived there.
     unheeded_since: Option<Instant>,
 }
@@ -68,6 +70,7 @@ impl Referrer {
             referrals,
             returns,
             redirects,
+            has_admitted: false,
             unheeded_since: None,
         }
     }
@@ -76,7 +79,7 @@ impl Referrer {
     /// as a sweep takes to find its devices. While those wait to return, no others are sent there.
     pub(super) fn follow(&mut self, advice: Arc<Advice>) {
         self.unheeded_since.take_if(|_| advice.devices_elsewhere > self.advice.devices_elsewhere);
-        self.advice = advice;
+        (self.advice, self.has_admitted) = (advice, false);
         let earlier = std::mem::take(&mut self.returns);
         let reserved = |to: &Destination| {
             let is_awaited = earlier.iter().any(|it| it.region == to.region && it.has_run_out);
@@ -129,10 +132,18 @@ impl Referrer {
         Some(referral(&self.advice.destinations[index]))
     }
 
-    /// Where a newcomer should go instead, if this relay is too slow to take it.
+    /// Where a newcomer should go instead, if this relay is too slow to take it. A late one goes
+    /// by no quota, as a newcomer that it took would cost another relay a handshake all the same.
     pub(super) fn redirect(&mut self) -> Option<Referral> {
-        let index = self.redirects.pop().filter(|_| self.rng.random_bool(TURNED_AWAY))?;
-        Some(referral(&self.advice.destinations[index]))
+        let Advice { is_late, delay_ms, ref destinations, .. } = *self.advice;
+        let quota = self.redirects.pop();
+        let is_lucky = (is_late || quota.is_some()) && !self.rng.random_bool(TURNED_AWAY);
+        if is_lucky && !(is_late && std::mem::replace(&mut self.has_admitted, true)) {
+            return None;
+        }
+        let weight = |to: &Destination| if to.gain_ms > delay_ms / 2 { to.weight } else { 0.0 };
+        let better = || destinations.choose_weighted(&mut self.rng, weight).ok();
+        quota.map(|index| &destinations[index]).or(is_late.then(better).flatten()).map(referral)
     }
 
     pub(super) fn has_room_elsewhere(&self) -> bool {

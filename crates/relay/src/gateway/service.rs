@@ -129,6 +129,8 @@ impl Gateway {
         let (is_settled, device) = (session.is_settled(), &mut session.candidate);
         if let Some(referral) = self.referrer.refer(now.instant, device, is_settled) {
             self.stats.referrals += 1;
+            // Or it would wait for as long as the records that it is about.
+            session.hasten();
             self.tell(now, id, referral.into());
         }
     }

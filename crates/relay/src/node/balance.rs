@@ -7,6 +7,9 @@
 //! - if it is nearly full, or much fuller than a neighbour, to those with about the usual delay;
 //! - if they are from another region, to those at home that are no worse after the distance.
 //!
+//! A relay that is *late*, with four times the usual delay and half a second, also turns newcomers
+//! away, and is given no shards for a while.
+//!
 //! So nobody moves when all relays are equally late. The giver's pace grows with the difference,
 //! and its own region comes first. Each taker [sets a pace](gauge) too, which its givers share.
 //! journal/decisions/relays-compare-delays.md has the reasons for the figures.
@@ -26,6 +29,12 @@ use crate::link::{Advice, Destination};
 const NEGLIGIBLE_MS: u32 = 30;
 /// One delay is clearly worse than another if it is this many times as long.
 const WORSE: u32 = 2;
+/// A relay is late with this many times the usual delay, if that is at least so long.
+const LATE: (u32, u32) = (4, 500);
+/// It counts as recovered once it has not been late for this long.
+const RECOVERY: Duration = Duration::from_secs(10);
+/// A giver may send a taker up to this many times its intake, in proportion to what devices gain.
+const MOST_URGENCY: f64 = 4.0;
 /// At each review, a slow relay gives up this share of its devices for each multiple of the usual
 /// delay by which it is late.
 const GAIN: f64 = 0.015;
@@ -64,6 +73,10 @@ impl Report {
 
     fn is_slow(self, usual_ms: u32) -> bool {
         self.delay() > WORSE * usual_ms
+    }
+
+    fn is_late(self, usual_ms: u32) -> bool {
+        self.delay() > (LATE.0 * usual_ms).max(LATE.1)
     }
 
     fn reserve(self) -> u32 {
@@ -108,6 +121,7 @@ pub(super) struct Site {
 pub(super) struct Balance {
     gauge: Gauge,
     own: Report,
+    late_at: Option<Instant>,
     others: BTreeMap<NodeId, (Instant, Report)>,
 }
 
@@ -128,7 +142,15 @@ impl Balance {
         let report = self.gauge.review(now, mean, self.usual_ms(now))?;
         let report = if is_serving { report } else { Report { room: 0, intake: 0, ..report } };
         self.own = self.gauge.as_judged(report);
+        if self.own.is_late(self.usual_ms(now)) {
+            self.late_at = Some(now);
+        }
         Some(report)
+    }
+
+    /// Whether this node is late, or has yet to recover from that.
+    pub(super) fn is_recovering(&self, now: Instant) -> bool {
+        self.late_at.is_some_and(|at| now < at + RECOVERY)
     }
 
     /// How long the others would take to absorb all this node's devices without being delayed.
@@ -150,7 +172,10 @@ impl Balance {
             for (&(site, taker), to) in relays.iter().zip(&mut destinations) {
                 let excess = own.excess_over(taker, site.distance_ms, usual_ms) - given;
                 if site.distance_ms.is_none() == is_near && excess > 0.0 && taker.intake > 0 {
-                    takers.push((to, excess, share_of_intake((site, taker), &relays, usual_ms)));
+                    let there_ms = WORSE * taker.delay() + site.distance_ms.unwrap_or(0);
+                    let urgency = f64::from(own.delay()) / f64::from(there_ms);
+                    let pace = gauge::hurried(taker, urgency.clamp(1.0, MOST_URGENCY));
+                    takers.push((to, excess, pace * share((site, taker), &relays, usual_ms)));
                 }
             }
             let offered: f64 = takers.iter().map(|(_, _, share)| share).sum();
@@ -171,6 +196,7 @@ impl Balance {
         Advice {
             delay_ms: own.delay_ms,
             is_slow: own.is_slow(usual_ms),
+            is_late: own.is_late(usual_ms),
             has_room_elsewhere: with_room.clone().next().is_some(),
             devices_elsewhere: with_room.map(|(_, it)| u64::from(it.devices)).sum(),
             destinations,
@@ -233,9 +259,9 @@ fn usual_ms(reports: impl Iterator<Item = Report>) -> u32 {
     delays.get(delays.len().saturating_sub(1) / 3).copied().unwrap_or(NEGLIGIBLE_MS)
 }
 
-/// How many devices this node may send to a taker at one review. The others that have a reason to
-/// send it any get as many, except that its own region comes first.
-fn share_of_intake((to, taker): (&Site, Report), relays: &[(&Site, Report)], usual_ms: u32) -> f64 {
+/// This node's share of a taker's intake. The others that have a reason to
+/// send it any devices get as much, except that its own region comes first.
+fn share((to, taker): (&Site, Report), relays: &[(&Site, Report)], usual_ms: u32) -> f64 {
     let weight = |is_near| if is_near { 1.0 } else { 0.25 };
     let rival = |&(site, giver): &(&Site, Report)| {
         let is_near = site.region == to.region;
@@ -243,7 +269,7 @@ fn share_of_intake((to, taker): (&Site, Report), relays: &[(&Site, Report)], usu
         (giver.excess_over(taker, distance_ms, usual_ms) > 0.0).then(|| weight(is_near))
     };
     let own = weight(to.distance_ms.is_none());
-    gauge::per_review(taker.intake) * own / (own + relays.iter().filter_map(rival).sum::<f64>())
+    own / (own + relays.iter().filter_map(rival).sum::<f64>())
 }
 
 #[cfg(test)]

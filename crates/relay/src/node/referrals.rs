@@ -18,6 +18,7 @@ impl Node {
     pub(super) fn review_balance(&mut self) {
         let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
         self.stats.delivery_lag_ms = own.delay_ms.into();
+        self.cluster.set_late(self.balance.is_recovering(self.now.instant));
         let sites = self.sites(true);
         for site in &sites {
             _ = self.send(site.node, Datagram::Report(own));

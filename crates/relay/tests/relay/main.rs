@@ -7,5 +7,6 @@ mod delivery;
 mod evictions;
 mod files;
 mod hoards;
+mod referrals;
 mod rig;
 mod sessions;

@@ -148,6 +148,22 @@ fn a_much_slower_leaders_shards_go_to_nodes_that_lead_none_and_return_later_each
     assert!(first < secs(10) && second > 3 * first, "{first:?}, {second:?}");
 }
 
+/// Bug SL4.
+#[test]
+fn a_late_node_keeps_its_shards_but_has_none_back_until_it_has_recovered() {
+    let mut world = few_leaders();
+    world.cluster(NodeId(0)).set_late(true);
+    world.run(secs(5));
+    assert_eq!(shards_led(&world)[0], 3);
+    world.cluster(NodeId(0)).set_application_lag(ms(300));
+    world.run(secs(3));
+    world.cluster(NodeId(0)).set_application_lag(Duration::ZERO);
+    world.run(secs(30));
+    assert_eq!(shards_led(&world)[0], 0);
+    world.cluster(NodeId(0)).set_late(false);
+    world.run_until("they return", secs(10), |it| shards_led(it)[0] == 3);
+}
+
 #[test]
 fn no_shard_moves_for_a_short_stall_or_when_every_leader_is_slow() {
     let mut world = few_leaders();

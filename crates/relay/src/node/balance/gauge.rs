@@ -68,9 +68,7 @@ impl Gauge {
         let is_slow = devices > 0 && self.as_judged(report).is_slow(usual_ms);
         let confidence = self.confidence(now, is_slow);
         let per_s = confidence * INTAKE * mean.max(FEW.into()) * 1000.0 / f64::from(report.delay());
-        // It stops well short of being nearly full, and devices take a while to show in its count.
-        let spare_per_s = f64::from(room.saturating_sub(2 * report.reserve())) / 3.0;
-        Some(Report { intake: (60.0 * per_s.min(spare_per_s).min(MOST_INTAKE)) as u32, ..report })
+        Some(Report { intake: (60.0 * per_s.min(most_per_s(report))) as u32, ..report })
     }
 
     /// The latest report, with the delay that may be compared with others'.
@@ -102,4 +100,14 @@ impl Gauge {
 /// A [`Report::intake`], for one review.
 pub(super) fn per_review(intake: u32) -> f64 {
     f64::from(intake) / REVIEWS_A_MINUTE
+}
+
+/// So many times a taker's intake, as far as it has room, for one review.
+pub(super) fn hurried(taker: Report, urgency: f64) -> f64 {
+    (per_review(taker.intake) * urgency).min(most_per_s(taker) * 60.0 / REVIEWS_A_MINUTE)
+}
+
+/// A relay stops well short of being nearly full, and devices take a while to show in its count.
+fn most_per_s(report: Report) -> f64 {
+    MOST_INTAKE.min(f64::from(report.room.saturating_sub(2 * report.reserve())) / 3.0)
 }

@@ -116,6 +116,33 @@ fn at_the_peak_relays_with_a_quarter_of_the_writes_give_up_only_what_evens_thing
     assert!(model.p99_ms() < 1000.0 && moved / 60 / 40 < 15, "{} ms, {moved}", model.p99_ms());
 }
 
+/// Bug SL4. All three are in the fullest region, and every other relay's delay grows with the
+/// square of its devices.
+#[test]
+fn at_the_peak_three_relays_that_are_seconds_late_shed_their_devices_and_topple_no_other() {
+    let mut model = Model { limit: 50_000, ..peak() };
+    let healthy = |_, devices: f64| 250.0 * (devices / 15_000.0).powi(2);
+    model.play(5, healthy);
+    let delay_ms = |relay, devices| if relay < 3 { devices / 4.0 } else { healthy(relay, devices) };
+    let course = Vec::from_iter((0..30).map(|_| {
+        model.play(1, delay_ms);
+        (model.p99_ms() as u32, model.delays_ms[3..].iter().copied().fold(0.0, f64::max) as u32)
+    }));
+    println!("{course:?}");
+    assert!(course[8..].iter().all(|(p99_ms, _)| *p99_ms < 1000), "{course:?}");
+    assert!(course.iter().all(|(_, others_ms)| *others_ms < 600), "{course:?}");
+}
+
+#[test]
+fn a_late_relay_has_recovered_only_ten_seconds_after_it_last_was() {
+    let mut model = Model::new(&[&[4000; 3]], 10_000);
+    let states = [(3, 400.0), (3, 900.0), (9, 10.0), (3, 10.0)].map(|(seconds, delay_ms)| {
+        model.play(seconds, |relay, _| if relay == 0 { delay_ms } else { 10.0 });
+        model.nodes[0].is_recovering(model.now)
+    });
+    assert_eq!(states, [false, true, true, false]);
+}
+
 #[test]
 fn nobody_moves_when_all_are_equally_late_or_differ_by_chance() {
     assert_eq!(Model { noise: 1.0, ..peak() }.play(60, |_, devices| devices / 10.0), 0);
@@ -153,7 +180,6 @@ fn among_relays_that_are_all_late_devices_move_one_way_and_then_no_more() {
 
 /// Bug N612.
 #[test]
-#[should_panic(expected = "devices still move")]
 fn among_relays_that_are_all_late_none_moves_after_twenty_seconds() {
     let course = course(&[9000, 4000, 3000], &[1e3; 3]);
     assert_eq!(course[20], course[299], "devices still move");
