@@ -33,8 +33,6 @@ const WORSE: u32 = 2;
 const LATE: (u32, u32) = (4, 500);
 /// It counts as recovered once it has not been late for this long.
 const RECOVERY: Duration = Duration::from_secs(10);
-/// A giver may send a taker up to this many times its intake, in proportion to what devices gain.
-const MOST_URGENCY: f64 = 4.0;
 /// At each review, a slow relay gives up this share of its devices for each multiple of the usual
 /// delay by which it is late.
 const GAIN: f64 = 0.015;
@@ -172,9 +170,7 @@ impl Balance {
             for (&(site, taker), to) in relays.iter().zip(&mut destinations) {
                 let excess = own.excess_over(taker, site.distance_ms, usual_ms) - given;
                 if site.distance_ms.is_none() == is_near && excess > 0.0 && taker.intake > 0 {
-                    let there_ms = WORSE * taker.delay() + site.distance_ms.unwrap_or(0);
-                    let urgency = f64::from(own.delay()) / f64::from(there_ms);
-                    let pace = gauge::hurried(taker, urgency.clamp(1.0, MOST_URGENCY));
+                    let pace = gauge::hurried(taker, to.gain_ms);
                     takers.push((to, excess, pace * share((site, taker), &relays, usual_ms)));
                 }
             }

@@ -197,6 +197,24 @@ fn a_planned_absence_is_no_wait_for_what_no_relay_had_before_it() {
     assert!((9000.0..11_000.0).contains(&report["wait_ms"]["hall"]["max"].as_f64().unwrap()));
 }
 
+/// Bug SL1. Everybody reads something at this time in an outage, and is away from 9 s to 39 s.
+#[test]
+fn a_sender_that_leaves_just_as_it_reads_again_has_not_been_heard() {
+    let longest_ms = |read_s| {
+        let mut run = after_an_outage(40.0, 200);
+        let mut last = std::collections::BTreeMap::new();
+        for (index, line) in run.lines.iter().enumerate().filter(|(_, it)| it.t.as_secs() < 1.0) {
+            if matches!(line.event, Event::Decrypted { stamp, .. } if stamp.at == Time::PAST) {
+                last.insert((line.device, line.group), index);
+            }
+        }
+        last.into_values().for_each(|index| run.lines[index].t = Time::from_secs(read_s));
+        run.lines.sort_by_key(|line| line.t);
+        run.whole().json()["wait_ms"]["all"]["max"].as_f64().unwrap()
+    };
+    assert!(longest_ms(8.5) < 10_000.0 && longest_ms(6.0) > 35_000.0);
+}
+
 #[test]
 fn a_long_wait_for_a_change_fails_a_run() {
     let fails = |until_s| {

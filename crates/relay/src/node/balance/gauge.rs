@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use super::{FEW, Report};
+use super::{FEW, NEGLIGIBLE_MS, Report};
 
 const REVIEWS_A_MINUTE: f64 = 240.0;
 /// The delay is the median of the worst in each of this many reviews, so one pause does not count.
@@ -15,6 +15,8 @@ const NEWS_REVIEWS: usize = 3;
 /// The share of the mean number of devices that a relay takes in the span of its own delay. A full
 /// link writes to each device once in that time, so handshakes then have about 4% of it.
 const INTAKE: f64 = 0.005;
+/// That is multiplied by how many times this many milliseconds a move gains, up to the second figure.
+const URGENCY: (f64, f64) = (300.0, 4.0);
 /// However quick it is, it takes no more a second than this. Its link may be just short of full.
 const MOST_INTAKE: f64 = 1000.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
@@ -102,8 +104,11 @@ pub(super) fn per_review(intake: u32) -> f64 {
     f64::from(intake) / REVIEWS_A_MINUTE
 }
 
-/// So many times a taker's intake, as far as it has room, for one review.
-pub(super) fn hurried(taker: Report, urgency: f64) -> f64 {
+/// A taker's intake for one review, of devices that would each gain so much. It is never more than
+/// if the taker had no delay.
+pub(super) fn hurried(taker: Report, gain_ms: u32) -> f64 {
+    let most = URGENCY.1.min(f64::from(taker.delay()) / f64::from(NEGLIGIBLE_MS));
+    let urgency = (f64::from(gain_ms) / URGENCY.0).clamp(1.0, most);
     (per_review(taker.intake) * urgency).min(most_per_s(taker) * 60.0 / REVIEWS_A_MINUTE)
 }
 
