@@ -356,6 +356,7 @@ impl Group {
             {
                 self.set_aside(Trouble::Refused(denial.detail), cx);
             }
+            (Subject::Follow, _) => self.feed.put_off(refusal, cx),
             _ => cx.device.put_off(refusal, &mut self.feed.repeat),
         }
     }

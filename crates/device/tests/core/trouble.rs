@@ -227,6 +227,18 @@ fn endless_refusals_and_silence_are_reported_and_cost_the_other_groups_nothing()
     }
 }
 
+/// Bug SL5. A late relay's Head for an earlier Follow comes just before it refuses the latest.
+#[test]
+fn a_follow_that_is_put_off_is_repeated_although_a_head_has_come() {
+    let (mut world, group) = World::with_group(2);
+    world.requests.clear();
+    let about = hawser_protocol::About { subject: Subject::Follow, group, number: 0 };
+    world.tell(1, about.refuse(Reason::Unavailable.because("this node is out of touch")));
+    world.run(5000);
+    assert!(world.requests.iter().any(|(_, it)| it.about() == about));
+    assert!(world.view(1, group).is_caught_up());
+}
+
 #[test]
 fn a_user_need_not_wait_out_the_backoff() {
     let mut scene = Scene::new();

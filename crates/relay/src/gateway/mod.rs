@@ -357,6 +357,7 @@ impl Gateway {
         self.next_tick = now.instant + TICK;
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
+        self.refer_stranded(now);
         self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.queue_quota.forget_idle();

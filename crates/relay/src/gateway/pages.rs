@@ -28,6 +28,8 @@ const AHEAD_BYTES: usize = 2 << 20;
 const LEAST_PAGES: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Those who wait for a read that has kept failing for this long may do better on another relay.
+const HOPELESS: Duration = Duration::from_secs(5);
 const PAGE_LIFETIME: Duration = Duration::from_secs(20);
 
 /// What a session could use, from the record that it wants on.
@@ -69,6 +71,8 @@ pub(super) struct Pages {
     /// Reads under way, and when each is to be given up.
     reading: BTreeMap<Place, (Instant, Demand)>,
     reading_bytes: usize,
+    /// When each read that is being repeated first failed.
+    failing: BTreeMap<Place, Instant>,
 }
 
 impl Pages {
@@ -84,6 +88,7 @@ impl Pages {
             turn: 0,
             reading,
             reading_bytes: 0,
+            failing: BTreeMap::new(),
         }
     }
 
@@ -157,8 +162,16 @@ impl Pages {
         for (place, (_, demand)) in Vec::from_iter(overdue) {
             self.reading_bytes -= demand.page_bytes();
             self.enqueue(place, demand);
+            self.failing.entry(place).or_insert(now);
         }
+        self.failing.retain(|place, _| self.waiters.contains_key(place));
         self.evict(now);
+    }
+
+    /// The sessions that wait for a record which this node seems unable to read.
+    pub(super) fn stranded(&self, now: Instant) -> impl Iterator<Item = SessionId> {
+        let hopeless = self.failing.iter().filter(move |(_, since)| **since + HOPELESS <= now);
+        hopeless.filter_map(|(place, _)| self.waiters.get(place)).flatten().copied()
     }
 
     pub(super) fn cached_bytes(&self) -> usize {

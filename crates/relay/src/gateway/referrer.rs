@@ -35,6 +35,11 @@ impl Candidate {
     pub(super) fn new(now: Instant) -> Self {
         Self { home: None, askable_at: now, times_asked: 0 }
     }
+
+    fn note_asked(&mut self, now: Instant) {
+        self.askable_at = now + ASK_AGAIN.0 * (1 << self.times_asked);
+        self.times_asked = ASK_AGAIN.1.min(self.times_asked + 1);
+    }
 }
 
 /// The latest advice, and what is left of its quotas. Those are indices of its destinations.
@@ -127,9 +132,15 @@ impl Referrer {
             home.quota.pop()
         });
         let index = homeward.or_else(|| self.referrals.pop())?;
-        device.askable_at = now + ASK_AGAIN.0 * (1 << device.times_asked);
-        device.times_asked = ASK_AGAIN.1.min(device.times_asked + 1);
+        device.note_asked(now);
         Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// Where a device should move whose history this relay cannot read. Any other is worth a try.
+    pub(super) fn rescue(&mut self, now: Instant, device: &mut Candidate) -> Option<Referral> {
+        let referral = (device.askable_at <= now).then(|| self.alternative())??;
+        device.note_asked(now);
+        Some(Referral { gain_ms: u32::MAX, ..referral })
     }
 
     /// Where a newcomer should go instead, if this relay is too slow to take it. A late one goes

@@ -16,6 +16,9 @@ use hawser_sequencer::{Layout, Now};
 use super::Gateway;
 use crate::link::{ALL_STALLED, SessionId};
 
+/// It bounds the handshakes if no relay can read that history.
+const RESCUES_A_TICK: usize = 4;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Service {
     /// It takes no new devices, though it may still have some.
@@ -128,11 +131,26 @@ impl Gateway {
         let Some(session) = self.sessions.get(id) else { return };
         let (is_settled, device) = (session.is_settled(), &mut session.candidate);
         if let Some(referral) = self.referrer.refer(now.instant, device, is_settled) {
-            self.stats.referrals += 1;
-            // Or it would wait for as long as the records that it is about.
-            session.hasten();
-            self.tell(now, id, referral.into());
+            self.refer(now, id, referral);
         }
+    }
+
+    /// Refers some of the sessions whose history this node cannot read. It answers their pings, so
+    /// their devices would wait for as long as they stayed connected.
+    pub(super) fn refer_stranded(&mut self, now: Now) {
+        let stranded = self.feed.pages.stranded(now.instant).filter_map(|id| {
+            Some((id, self.referrer.rescue(now.instant, &mut self.sessions.get(id)?.candidate)?))
+        });
+        for (id, referral) in Vec::from_iter(stranded.take(RESCUES_A_TICK)) {
+            self.refer(now, id, referral);
+        }
+    }
+
+    /// A referral is not held, or it would wait for as long as the records that it is about.
+    fn refer(&mut self, now: Now, id: SessionId, referral: Referral) {
+        self.stats.referrals += 1;
+        self.sessions.get(id).into_iter().for_each(|session| session.hasten());
+        self.tell(now, id, referral.into());
     }
 
     /// Every session, and whether it is open.

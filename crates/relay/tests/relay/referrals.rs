@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::notice::Kind;
+use hawser_protocol::wire::{Credit, notice::Kind};
 use hawser_relay::gateway::{Lane, Limits};
-use hawser_relay::link::{Advice, Destination, SessionId, Update};
+use hawser_relay::link::{Advice, Content, Destination, Page, SessionId, Update};
 
 use crate::rig::{GROUP, PLENTY, Rig};
 
@@ -50,4 +50,26 @@ fn a_late_relay_lets_in_one_of_a_crowd_for_each_piece_of_advice() {
         ids.into_iter().filter(|id| !rig.gateway.is_refused(*id)).count()
     });
     assert_eq!(admitted, [100, 1, 1]);
+}
+
+/// Bug SL5.
+#[test]
+fn a_device_whose_history_cannot_be_read_here_is_sent_elsewhere() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    rig.publish(GROUP, 10, &[ana.device()], &[]);
+    let id = rig.follow(&ana, 0, 0);
+    advise(&mut rig, false, 0.0);
+    rig.send(id, Credit { bytes: 1 << 20, ..Credit::default() });
+    let referred_s = (0..20).position(|_| {
+        Lane::ALL.into_iter().for_each(|lane| drop(rig.write(lane, usize::MAX)));
+        rig.serve();
+        for (group, from) in std::mem::take(&mut rig.reads) {
+            let page = Page { group, from, content: Content::Unavailable };
+            rig.gateway.handle_update(rig.now, Update::Page(0, page));
+        }
+        rig.wait(Duration::from_secs(1));
+        is_referred(&mut rig, id)
+    });
+    assert_eq!(referred_s, Some(6));
 }

@@ -1,6 +1,6 @@
 //! Following one group's log on the current connection.
 
-use hawser_protocol::wire::{Follow, Head, Record, Stamp, Unfollow};
+use hawser_protocol::wire::{Follow, Head, Record, Refusal, Stamp, Unfollow};
 
 use crate::base::event::{GroupEvent, RelayMisbehaviour};
 use crate::base::retry_timer::RetryTimer;
@@ -170,6 +170,15 @@ impl Feed {
         } else {
             self.repeat.reset();
         }
+    }
+
+    /// The relay has put off a Follow. A Head that came before may be for an earlier one, which has
+    /// ended since, so the cursor must be sent again all the same.
+    pub(in crate::group) fn put_off(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if self.following && self.head.take().is_some() {
+            cx.device.arm(&mut self.repeat);
+        }
+        cx.device.put_off(refusal, &mut self.repeat);
     }
 
     /// The relay says that the log has lost the last record. It is asked again on the next connection.
