@@ -475,7 +475,7 @@ impl Device {
             let has_backlog = || unsettled.any(|it| it.may_have_backlog());
             let full_bytes = self.cx.config.credit_bytes;
             let bytes = self.window.take_credit(full_bytes, self.awaits_commits, has_backlog);
-            if let Some(credit) = self.window.announce(bytes, is_awaited) {
+            if let Some(credit) = self.window.announce(bytes, is_awaited, self.push.is_asleep()) {
                 self.cx.output.request(credit.into());
             }
         }

@@ -32,6 +32,8 @@ pub(crate) struct Measures {
     /// For each class of unnamed group, and then for each named group.
     pub(crate) deliveries: Vec<DeliveryWaits>,
     pub(crate) slowest: Slowest,
+    /// The excess of deliveries to devices that nobody is watching, which the others leave out.
+    pub(crate) unwatched: Histogram,
     /// For each `[[link]]`. The other waits leave out what its devices sent, received or asked for.
     pub(crate) links: Vec<LinkWaits>,
     /// For each kind of change.
@@ -170,6 +172,7 @@ impl Measures {
         other.slowest.0.into_iter().for_each(|delivery| self.slowest.insert(delivery));
         self.changes.iter_mut().zip(&other.changes).for_each(|(a, b)| a.merge(b));
         self.links.iter_mut().zip(&other.links).for_each(|(a, b)| a.merge(b));
+        self.unwatched.merge(&other.unwatched);
         self.catch_up.merge(&other.catch_up);
         self.returning.merge(&other.returning);
         self.newest.merge(&other.newest);
@@ -202,7 +205,7 @@ impl Measures {
         deliveries
             .chain(&mut self.changes)
             .chain(rest)
-            .chain([&mut self.newest])
+            .chain([&mut self.newest, &mut self.unwatched])
             .chain(offline)
             .chain(self.links.iter_mut().flat_map(LinkWaits::histograms_mut))
             .for_each(|waits| waits.coarsen(7));

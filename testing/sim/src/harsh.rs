@@ -19,6 +19,7 @@
 //! | `churn`, `people`, `phones` | More changes of members; removals of people; more faults of phones |
 //! | `behind` | Every phone fetches commits first, and a third of them read no record until many have expired |
 //! | `stalls` | Without `--hostile`, half of all connections bring no record, and end within seconds |
+//! | `unwatched` | Every other phone says that nobody is looking at it |
 //! | `backups` | Phones are put back from backups |
 //! | `strict` | Nothing may be logged that a device could read after its revocation was confirmed |
 //! | `poison` | With `--hostile`: a member keeps spoiling commits |

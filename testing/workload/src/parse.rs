@@ -30,8 +30,7 @@ const RESERVED: [&str; 5] = ["all", "upto_100", "upto_1000", "over_1000", "unnam
 const TOP: &str =
     "seed warmup_s duration_s days drain_s cluster population group link traffic churn event fault";
 const CLUSTER: &str = "nodes rtt_ms client_rtt_ms";
-const POPULATION: &str =
-    "devices groups size_median size_sigma size_max region_share locality device_sigma online push";
+const POPULATION: &str = "devices groups size_median size_sigma size_max region_share locality device_sigma online push unwatched";
 const GROUP: &str = "name size home locality rate tree past_epochs past_messages past_days";
 const TRAFFIC: &str =
     "rate size_exponent group_sigma sender_sigma turn_mean turn_gap_ms bytes_median bytes_sigma";
@@ -126,6 +125,7 @@ fn population(mut s: Section) -> Result<Population, Error> {
         device_sigma: s.number("device_sigma", Some(1.0), SIGMA)?,
         online: s.number("online", Some(0.4), SHARE)?,
         push: s.number("push", Some(0.0), SHARE)?,
+        unwatched: s.number("unwatched", Some(0.0), SHARE)?,
     })
 }
 

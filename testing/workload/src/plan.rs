@@ -104,6 +104,12 @@ impl Plan {
         Random::new(seed, Stream::Push).unit() < self.workload.population.push
     }
 
+    /// Whether `device` says that nobody is looking at it. No other draw depends on it.
+    pub fn is_unwatched(&self, device: DeviceId) -> bool {
+        let (seed, share) = (mix(self.workload.seed), self.workload.population.unwatched);
+        share > 0.0 && Random::new(seed ^ u64::from(device.0), Stream::Unwatched).unit() < share
+    }
+
     /// Every group, by [`GroupId`].
     pub fn groups(&self) -> &[Group] {
         &self.groups

@@ -23,6 +23,7 @@ pub(crate) enum Stream {
     Push,
     Links,
     Outages,
+    Unwatched,
 }
 
 /// SplitMix64's finaliser: a permutation in which every bit affects every other.

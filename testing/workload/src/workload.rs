@@ -112,6 +112,8 @@ pub struct Population {
     pub online: f64,
     /// The chance that a device registers for push.
     pub push: f64,
+    /// The chance that a device says that nobody is looking at it.
+    pub unwatched: f64,
 }
 
 /// A group that events, faults and the report can name.

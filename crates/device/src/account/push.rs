@@ -108,6 +108,10 @@ impl PushReporter {
         }
     }
 
+    pub(crate) fn is_asleep(&self) -> bool {
+        self.is_asleep
+    }
+
     pub(crate) fn set_awake(&mut self, is_awake: bool) {
         if std::mem::replace(&mut self.is_asleep, !is_awake) == is_awake {
             self.report_now();

@@ -69,6 +69,7 @@ impl Device {
 
     /// Says whether the app will itself tell its user of messages, as it is taken to at first. Say
     /// `false` when it may be suspended, so that pushes leave at once though its socket stays open.
+    /// Others' messages may then come up to a second late, in fewer packets.
     pub fn set_awake(&mut self, awake: bool, now_ms: u64) {
         self.set_time(now_ms);
         // It has pinged so seldom that its link may be long dead.

@@ -29,6 +29,7 @@ pub(super) struct ReceiveWindow {
     sample_ms: u64,
     /// As the relay was last told.
     is_awaited: bool,
+    is_unwatched: bool,
 }
 
 impl ReceiveWindow {
@@ -79,10 +80,16 @@ impl ReceiveWindow {
         Some(bytes)
     }
 
-    /// What to tell the relay, if there is credit to give or a message has begun or ceased to wait.
-    pub(super) fn announce(&mut self, bytes: Option<u64>, is_awaited: bool) -> Option<Credit> {
-        let has_changed = std::mem::replace(&mut self.is_awaited, is_awaited) != is_awaited;
-        bytes.or(has_changed.then_some(0)).map(|bytes| Credit { bytes, is_awaited })
+    /// What to tell the relay, if there is credit to give or anything else in a Credit has changed.
+    pub(super) fn announce(
+        &mut self,
+        bytes: Option<u64>,
+        is_awaited: bool,
+        is_unwatched: bool,
+    ) -> Option<Credit> {
+        let has_changed = (self.is_awaited, self.is_unwatched) != (is_awaited, is_unwatched);
+        (self.is_awaited, self.is_unwatched) = (is_awaited, is_unwatched);
+        bytes.or(has_changed.then_some(0)).map(|bytes| Credit { bytes, is_awaited, is_unwatched })
     }
 
     /// Credit leaves once the disk is done. A wait for that says nothing of the link's speed.

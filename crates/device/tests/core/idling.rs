@@ -77,3 +77,19 @@ fn on_waking_it_leaves_a_relay_that_died_while_it_slept() {
         assert!(world.phones[0].device.relay().is_some_and(|other| other != node));
     }
 }
+
+#[test]
+fn each_relay_is_told_once_that_nobody_is_watching_and_again_when_somebody_is() {
+    let mut world = idle(false, false);
+    world.run(60_000);
+    world.go_offline(0);
+    world.go_online(0);
+    world.run(60_000);
+    set_awake(&mut world, true);
+    world.run(1000);
+    let said = world.requests.iter().filter_map(|(_, it)| match it.kind {
+        Some(request::Kind::Credit(credit)) => Some(credit.is_unwatched),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(said.skip_while(|it| !it)), [true, true, false]);
+}

@@ -324,6 +324,7 @@ pub(super) fn offer(
     session: &mut Session,
     follower: &mut Follower,
     publication: &Publication,
+    gather: impl FnOnce() -> Instant,
     stats: &mut Stats,
 ) -> Outcome {
     let takes_live = session.takes_live();
@@ -336,7 +337,7 @@ pub(super) fn offer(
             let subscription = follower.subscription(session, publication.group);
             subscription.next += 1;
             let (ended, alias) = (subscription.next == subscription.end, subscription.alias);
-            session.push_live(&publication.record, alias);
+            session.push_live(&publication.record, alias, gather);
             stats.live_deliveries += 1;
             return if ended { Outcome::Ended } else { Outcome::Continues };
         }

@@ -6,6 +6,7 @@ mod eviction;
 mod feed;
 mod followed;
 mod frame;
+mod gathering;
 mod lanes;
 mod limits;
 mod outbox;
@@ -39,6 +40,7 @@ pub use self::capacity::{Occupancy, Resource};
 use self::eviction::Evictor;
 use self::feed::Feed;
 pub(crate) use self::followed::FollowedGroups;
+use self::gathering::Gatherings;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
 pub use self::limits::Limits;
@@ -132,6 +134,7 @@ pub struct Gateway {
     held_back_at: Option<Instant>,
     feed: Feed,
     lanes: Lanes,
+    gatherings: Gatherings,
     commands: VecDeque<(Command, Option<Charge>)>,
     next_tick: Instant,
     ticks: usize,
@@ -168,6 +171,7 @@ impl Gateway {
             held_back_at: None,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
+            gatherings: Gatherings::default(),
             commands: VecDeque::new(),
             next_tick: now.instant + TICK,
             ticks: 0,
@@ -345,12 +349,13 @@ impl Gateway {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn deadline(&self) -> Instant {
-        self.next_tick
+        self.gatherings.deadline().map_or(self.next_tick, |ends| ends.min(self.next_tick))
     }
 
     /// Gives the time. Returns the sessions that it has given up on.
     #[must_use]
     pub fn handle_timeout(&mut self, now: Now) -> Vec<SessionId> {
+        self.end_gatherings(now.instant);
         if now.instant < self.next_tick {
             return Vec::new();
         }

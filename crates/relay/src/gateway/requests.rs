@@ -100,6 +100,7 @@ impl Gateway {
                 match kind {
                     Kind::Credit(credit) => {
                         session.is_awaited = credit.is_awaited;
+                        session.set_unwatched(credit.is_unwatched);
                         session.grant(credit.bytes);
                     }
                     Kind::ChunkCredit(credit) => session.outbox.chunker.grant(credit.bytes),

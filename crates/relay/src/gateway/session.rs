@@ -134,6 +134,10 @@ pub(super) struct Session {
     is_urgent: bool,
     /// Whether the device has said that a message waits for its backlog.
     pub(super) is_awaited: bool,
+    /// Whether the device has said that nobody is looking at it.
+    is_unwatched: bool,
+    /// Set while the outbox has only messages that [may wait](super::gathering).
+    pub(super) gathers_until: Option<Instant>,
     /// It has not been lent out since it was open, with every cursor located.
     new: bool,
 }
@@ -171,6 +175,8 @@ impl Session {
             gathered: 0,
             is_urgent: false,
             is_awaited: false,
+            is_unwatched: false,
+            gathers_until: None,
             new: true,
         }
     }
@@ -262,7 +268,7 @@ impl Session {
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
-        self.fresh = true;
+        (self.fresh, self.gathers_until) = (true, None);
         let notice = notice.into();
         self.is_urgent |= matches!(notice.kind, Some(notice::Kind::Turn(_)));
         self.credit -= self.outbox.push_notice(notice) as i64;
@@ -327,7 +333,25 @@ impl Session {
         Some(ended)
     }
 
-    pub(super) fn push_live(&mut self, record: &Bytes, alias: u16) {
+    pub(super) fn set_unwatched(&mut self, is_unwatched: bool) {
+        self.is_unwatched = is_unwatched;
+        self.gathers_until.take_if(|_| !is_unwatched);
+    }
+
+    /// `gather` is called if the record may wait and is the first to, and says until when.
+    pub(super) fn push_live(
+        &mut self,
+        record: &Bytes,
+        alias: u16,
+        gather: impl FnOnce() -> Instant,
+    ) {
+        let may_wait = self.is_unwatched
+            && self.outbox.weight() + record.len() < LIVE_BYTES
+            && MessageView::parse(record).is_some_and(|it| Some(it.sender) != self.device);
+        self.gathers_until = match may_wait {
+            true if self.outbox.is_empty() => Some(gather()),
+            _ => self.gathers_until.filter(|_| may_wait),
+        };
         self.fresh = true;
         self.usage.mark();
         let before = self.outbox.weight();
@@ -339,6 +363,7 @@ impl Session {
 
     pub(super) fn push_history(&mut self, record: &Bytes, alias: u16) {
         self.fresh &= !self.outbox.is_empty();
+        self.gathers_until = None;
         self.usage.mark();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
     }
@@ -365,6 +390,7 @@ impl Session {
         let locating = |it: &Subscription| it.progress == Progress::Locating;
         self.new = self.new && (!self.is_open() || self.subscriptions.iter().any(locating));
         (self.held, self.gathered, self.is_urgent) = (true, 0, false);
+        self.gathers_until = None;
     }
 
     /// The lane in which the session should next be served, if it needs to be.
@@ -376,10 +402,15 @@ impl Session {
             }
             (_, true, _) => self.wants_history().then_some(Lane::Backlog),
             (_, _, false) => Some(Lane::Backlog),
+            _ if self.gathers_until.is_some() && !self.has_more_to_queue() => None,
             _ if self.outbox.weight() > LIVE_BYTES + self.gathered => Some(Lane::Bulk),
             _ if self.new || self.is_urgent => Some(Lane::Greeting),
             _ => Some(Lane::Live),
         }
+    }
+
+    fn has_more_to_queue(&self) -> bool {
+        self.wants_history() || self.outbox.chunker.has_chunk()
     }
 
     /// Must follow whatever could change [`Session::lane`].

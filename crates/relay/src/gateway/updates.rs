@@ -145,9 +145,11 @@ impl Gateway {
         let mut changed = Vec::new();
         for follower in self.feed.publish(publication) {
             let session = self.sessions.at(follower.slot as usize).expect("followers are open");
-            match offer(session, follower, publication, &mut self.stats) {
+            let id = session.id;
+            let gather = || self.gatherings.begin(now.instant, id);
+            match offer(session, follower, publication, gather, &mut self.stats) {
                 Outcome::Continues => {}
-                outcome => changed.push((session.id, outcome)),
+                outcome => changed.push((id, outcome)),
             }
             session.schedule(&mut self.lanes);
         }

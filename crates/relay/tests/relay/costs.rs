@@ -67,7 +67,7 @@ fn costliest(
     match kind {
         Kind::Hello(_) => ("Hello", 0, Ping {}.into()),
         Kind::Ping(_) => ("Ping", 19_000, Ping {}.into()),
-        Kind::Credit(_) => ("Credit", MANY, Credit { bytes: u64::MAX, is_awaited: false }.into()),
+        Kind::Credit(_) => ("Credit", MANY, Credit { bytes: u64::MAX, ..Credit::default() }.into()),
         Kind::ChunkCredit(_) => ("ChunkCredit", MANY, ChunkCredit { bytes: u32::MAX }.into()),
         Kind::Resume(_) => ("Resume", MANY, Resume { group, digest, ..Resume::default() }.into()),
         Kind::Unfollow(_) => ("Unfollow", MANY, Unfollow { group }.into()),

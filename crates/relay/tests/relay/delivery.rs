@@ -32,7 +32,7 @@ fn a_returning_device_is_told_the_head_and_then_reads_on_into_live_records() {
         rig.take(id).last(),
         Some(&Head { group: GROUP, next: 200, epoch: Some(0), ..Head::default() }.into())
     );
-    rig.send(id, Credit { bytes: PLENTY, is_awaited: false });
+    rig.send(id, Credit { bytes: PLENTY, ..Credit::default() });
     rig.settle();
     rig.chatter(10, 100);
     rig.settle();
@@ -106,7 +106,7 @@ fn records_wait_for_credit_and_only_the_last_overdraws_it() {
     rig.chatter(20, 1000);
     rig.settle();
     assert_eq!(rig.numbers(id), [1, 2, 3]);
-    rig.send(id, Credit { bytes: 2000, is_awaited: false });
+    rig.send(id, Credit { bytes: 2000, ..Credit::default() });
     rig.settle();
     assert_eq!(rig.numbers(id), [4, 5]);
 }
@@ -135,7 +135,7 @@ fn a_removed_device_gets_its_removal_and_nothing_after() {
     rig.publish(GROUP, 10, &[], &members.iter().map(Identity::device).collect::<Vec<_>>());
     rig.chatter(9, 10);
     rig.settle();
-    rig.send(lagging, Credit { bytes: PLENTY, is_awaited: false });
+    rig.send(lagging, Credit { bytes: PLENTY, ..Credit::default() });
     let offline = rig.follow(&members[2], 1, PLENTY);
     for id in [live, lagging, offline] {
         assert_eq!(rig.numbers(id), Vec::from_iter(1..=10));
@@ -153,7 +153,7 @@ fn history_from_beyond_the_published_head_is_held_back() {
     let id = rig.follow(&members[0], 1, 0);
     rig.publish(GROUP, 10, &[], &[members[0].device()]);
     rig.chatter(4, 10);
-    rig.send(id, Credit { bytes: PLENTY, is_awaited: false });
+    rig.send(id, Credit { bytes: PLENTY, ..Credit::default() });
     rig.write(Lane::Backlog, 1);
     rig.serve();
     let read = rig.reads.remove(0);
@@ -269,7 +269,7 @@ fn small_live_records_do_not_wait_behind_large_ones_or_history() {
         rig.dial(&reader, vec![Follow { group: other, next: 1, ..Follow::default() }], PLENTY);
     let large: Vec<_> = members[..10].iter().map(|who| rig.follow(who, 51, PLENTY)).collect();
     let behind: Vec<_> = members[10..].iter().map(|who| rig.follow(who, 1, 0)).collect();
-    behind.iter().for_each(|id| rig.send(*id, Credit { bytes: PLENTY, is_awaited: false }));
+    behind.iter().for_each(|id| rig.send(*id, Credit { bytes: PLENTY, ..Credit::default() }));
     rig.chatter(1, 300_000);
     rig.publish(other, 100, &[], &[]);
     rig.deliver(2);
@@ -397,7 +397,7 @@ fn shuffle(seed: u64) {
         // Starved of credit, readers live on history. Later they are let catch up now and then.
         if step >= 4000 && step % 250 == 0 {
             let credit =
-                Credit { bytes: if step == 4000 { 2 << 20 } else { 10_000 }, is_awaited: false };
+                Credit { bytes: if step == 4000 { 2 << 20 } else { 10_000 }, ..Credit::default() };
             readers.iter().for_each(|reader| rig.send(reader.session, credit));
             rig.settle();
             readers.iter_mut().for_each(|reader| reader.read(&mut rig));
@@ -416,7 +416,7 @@ fn shuffle(seed: u64) {
             10..12 => rig.publish(group, 40_000, &[], &[]),
             12..60 => rig.publish(group, few * 100, &[], &[]),
             60..70 => {
-                rig.send(reader.session, Credit { bytes: few as u64 * 6000, is_awaited: false })
+                rig.send(reader.session, Credit { bytes: few as u64 * 6000, ..Credit::default() })
             }
             70..90 if !rig.reads.is_empty() => {
                 let (group, from) = rig.reads.swap_remove(few % rig.reads.len());
@@ -436,7 +436,7 @@ fn shuffle(seed: u64) {
     stalled.into_iter().for_each(|id| rig.write_and_release(id));
     readers
         .iter()
-        .for_each(|reader| rig.send(reader.session, Credit { bytes: PLENTY, is_awaited: false }));
+        .for_each(|reader| rig.send(reader.session, Credit { bytes: PLENTY, ..Credit::default() }));
     rig.settle();
     rig.wait(Duration::from_secs(11));
     rig.settle();

@@ -490,7 +490,7 @@ fn unread_records_of_history_keep_no_whole_page_alive() {
 
         let deaf = rig.dial(&who, from(1).collect(), 1);
         rig.settle();
-        rig.send(deaf, Credit { bytes: 1 << 20, is_awaited: false });
+        rig.send(deaf, Credit { bytes: 1 << 20, ..Credit::default() });
         assert_eq!(rig.gateway.poll_session(Lane::Backlog), Some(deaf));
         rig.wait(std::time::Duration::from_secs(21));
         assert!(rig.gateway.is_open(deaf));

@@ -6,6 +6,7 @@ mod costs;
 mod delivery;
 mod evictions;
 mod files;
+mod gathering;
 mod hoards;
 mod referrals;
 mod rig;

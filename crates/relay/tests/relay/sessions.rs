@@ -310,7 +310,7 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
     let withheld = [Subject::Lookup, Subject::Enter, Subject::Follow, Subject::Fetch]
         .map(|it| (it, Unavailable));
     assert_eq!((rig.refusals(live), rig.passed_on.len()), (withheld.into(), 1));
-    rig.send(behind, Credit { bytes: PLENTY, is_awaited: false });
+    rig.send(behind, Credit { bytes: PLENTY, ..Credit::default() });
     rig.chatter(1, 10);
     rig.settle();
     assert_eq!((rig.numbers(live), rig.numbers(behind)), (vec![1], vec![]));
@@ -337,7 +337,7 @@ fn a_stale_shard_holds_up_its_own_devices_and_no_others() {
     assert_eq!(rig.refusals(stale), [(Subject::Lookup, Unavailable)]);
     [stale, fresh]
         .into_iter()
-        .for_each(|id| rig.send(id, Credit { bytes: PLENTY, is_awaited: false }));
+        .for_each(|id| rig.send(id, Credit { bytes: PLENTY, ..Credit::default() }));
     rig.settle();
     assert_eq!([rig.take(stale), rig.take(greeting)], [[], []]);
     assert_eq!(rig.numbers(fresh), [0]);
@@ -369,7 +369,7 @@ fn a_stall_that_goes_unmentioned_costs_no_write_and_still_resumes_history() {
     let behind = rig.follow(&ana, 0, 0);
     rig.updates.push_back(Update::Stalled(None));
     rig.settle();
-    rig.send(behind, Credit { bytes: PLENTY, is_awaited: false });
+    rig.send(behind, Credit { bytes: PLENTY, ..Credit::default() });
     rig.settle();
     assert!(rig.numbers(behind).is_empty());
     rig.updates.push_back(Update::Resumed);

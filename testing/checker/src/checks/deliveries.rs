@@ -178,6 +178,9 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
             let (_, excess) = &mut scope.findings.measures.links[link].excess[class];
             return excess.record(Wait::between(due + floor, t));
         }
+        if plan.is_unwatched(device) {
+            return scope.findings.measures.unwatched.record(Wait::between(due + floor, t));
+        }
         let class = named(scope).map_or_else(
             || size_class(scope.group.founders.len()),
             |named| SIZE_CLASSES.len() + named,

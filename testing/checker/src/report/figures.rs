@@ -32,6 +32,7 @@ pub(super) struct Figures {
     pub(super) slowest: Vec<SlowDelivery>,
     /// All groups; each size class; the unnamed groups; each named group.
     pub(super) deliveries: Vec<DeliveryRow>,
+    pub(super) unwatched: Spread,
     pub(super) links: Vec<LinkWaits>,
     pub(super) changes: [(&'static str, Spread); 4],
     pub(super) catch_up: [(&'static str, Spread); 3],
@@ -117,6 +118,7 @@ impl Figures {
             laggards: ending.map_or(Vec::new(), |_| summary.laggards.clone()),
             slowest: measures.slowest.0.clone(),
             deliveries: delivery_rows(run, &measures.deliveries),
+            unwatched: measures.unwatched.spread(),
             links: measures.links.clone(),
             changes: ChangeKind::ALL.map(|k| (k.name(), measures.changes[k as usize].spread())),
             catch_up: [

@@ -81,6 +81,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "deliveries": {"live": counts.live, "catch_up": counts.catch_up},
         "wait_ms": object(deliveries.iter().map(|row| (&row.key, row.wait))),
         "excess_ms": object(deliveries.iter().map(|row| (&row.key, row.excess))),
+        "unwatched_excess_ms": figures.unwatched,
         "change_wait_ms": object(figures.changes),
         "catch_up_wait_ms": object(figures.catch_up),
         "offline_ms": object(figures.offline),

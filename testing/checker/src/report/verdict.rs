@@ -29,6 +29,7 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     for class in &figures.deliveries[..=SIZE_CLASSES.len()] {
         row("excess,", &class.key, class.excess)?;
     }
+    row("excess,", "unwatched", figures.unwatched)?;
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
     figures.push.iter().try_for_each(|push| row("push", "wait", push.wait_ms))?;

@@ -110,6 +110,16 @@ fn is_about(figure: &Value, expected_ms: f64) {
 }
 
 #[test]
+fn deliveries_to_devices_that_nobody_watches_are_measured_apart() {
+    let [all, some] = ["0.0", "0.5"].map(|share| {
+        let report = Run::sound(&[&format!("population.unwatched={share}")]).in_parts().json();
+        [&report["excess_ms"]["all"], &report["unwatched_excess_ms"]].map(|it| it["n"].as_u64())
+    });
+    assert!(all[1] == Some(0) && some[1] > Some(0));
+    assert_eq!(all[0], some[0].zip(some[1]).map(|(watched, not)| watched + not));
+}
+
+#[test]
 fn the_newest_message_is_shown_with_the_backlog() {
     let run = Run::sound(&FAR);
     let newest = |run: &Run| run.whole().json()["catch_up_wait_ms"]["newest"].clone();

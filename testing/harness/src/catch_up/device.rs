@@ -102,7 +102,7 @@ impl Device {
         }
         if self.ungranted_bytes > WINDOW_BYTES / 4 {
             self.outbox.push(
-                Credit { bytes: std::mem::take(&mut self.ungranted_bytes), is_awaited: false }
+                Credit { bytes: std::mem::take(&mut self.ungranted_bytes), ..Credit::default() }
                     .into(),
             );
         }

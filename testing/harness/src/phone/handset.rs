@@ -149,7 +149,13 @@ impl Phone {
 
     fn set_online(&mut self, online: bool) {
         match (std::mem::replace(&mut self.online, online), online) {
-            (false, true) => self.device.go_online(self.around.clock.now_ms()),
+            (false, true) => {
+                let now = self.around.clock.now_ms();
+                self.device.go_online(now);
+                if self.around.plan.is_unwatched(self.number) {
+                    self.device.set_awake(false, now);
+                }
+            }
             (true, false) => self.device.go_offline(),
             _ => return,
         }

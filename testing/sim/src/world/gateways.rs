@@ -49,6 +49,13 @@ impl World {
         totals
     }
 
+    /// How many writes the running gateways have made.
+    #[cfg(test)]
+    pub(crate) fn writes(&self) -> u64 {
+        let processes = self.servers.iter().filter_map(|it| it.process.as_ref());
+        processes.flat_map(|it| &it.porters).map(|it| it.writes).sum()
+    }
+
     #[cfg(test)]
     pub(crate) fn connections(&mut self, server: usize) -> usize {
         self.process(server).porters.iter().map(|porter| porter.sockets.len()).sum()

@@ -156,8 +156,12 @@ impl World {
     }
 
     pub(crate) fn set_online(&mut self, phone: usize, online: bool) {
+        let is_unwatched = phone % 2 == 1 && crate::harsh::on("unwatched");
         self.with_device(phone, |phone, now_ms| {
             phone.online = online;
+            if is_unwatched {
+                phone.device.set_awake(false, now_ms);
+            }
             if online { phone.device.go_online(now_ms) } else { phone.device.go_offline() }
         });
     }

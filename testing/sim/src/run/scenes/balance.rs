@@ -86,6 +86,29 @@ fn no_relay_has_much_over_its_share_thirty_seconds_after_a_rolling_reboot() {
 }
 
 #[test]
+fn phones_that_nobody_watches_take_fewer_writes_and_lose_nothing_in_a_rolling_reboot() {
+    let mut port = Port::new(3, 3, 1000);
+    let [watched, unwatched] = [true, false].map(|is_awake| {
+        for phone in 0..port.world.phones.len() {
+            port.world.with_device(phone, |it, now_ms| it.device.set_awake(is_awake, now_ms));
+        }
+        port.talk(5000);
+        let before = port.world.writes();
+        port.talk(10_000);
+        port.world.writes() - before
+    });
+    println!("{watched} writes, and then {unwatched}");
+    assert!(3 * unwatched < watched, "{watched} writes, and then {unwatched}");
+    for server in 0..3 {
+        port.world.stop(server, End::PowerCut);
+        port.talk(5000);
+        port.world.start(server);
+        port.talk(10_000);
+    }
+    port.finish();
+}
+
+#[test]
 fn a_full_relay_names_one_with_room() {
     let mut port = Port::new(1, 5, 25);
     let (before, lost) = (port.world.dials(), port.devices()[4] as u64);
