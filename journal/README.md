@@ -119,6 +119,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
+- [One slow machine must not make the tail](decisions/one-slow-machine.md)
+- [Messages gather for a device that nobody is watching](decisions/unwatched-messages-gather.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
 - [One frame a peer a tick, on two connections](decisions/one-frame-a-tick.md)
@@ -241,6 +243,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The peak's failure is reproduced on one machine, at a tenth of a relay's load](decisions/the-peak-on-one-machine.md)
 - [Waits leave out only time in which nobody could have acted](decisions/waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](decisions/overtime-and-lost-parts.md)
+- [A report names who is behind](decisions/reports-name-who-is-behind.md)
 - [Phones run on event loops, and are lent out for long work](decisions/phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](decisions/throngs-wait.md)
 - [Find flaky tests by starving them, and run the suites side by side](decisions/starve-the-tests.md)
@@ -335,7 +338,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
-- [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
@@ -860,6 +862,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N580: QR codes of one size did not scan](bugs/n580-codes-of-one-size-did-not-scan.md)
 - [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
 - [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
+- [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md)
 - [N613: Overload missed its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md)
 - [N630: A large download began again each time that another process took over the device](bugs/n630-a-large-download-begins-again-each-time.md)
 - [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
@@ -954,6 +957,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SE6: A restore of `414cbc76`'s backups let a revoked laptop back in](bugs/se6-b1-remained-for-earlier-backups.md)
 - [SE7: A roster joined two groups' names, and erased the clerk's notes](bugs/se7-a-roster-joined-names-and-erased-notes.md)
 - [SE8: Some statements of the operator's guides were untrue](bugs/se8-small-untrue-statements.md)
+- [SL1: The checker excused a long change, and charged a sender's absence](bugs/sl1-the-checker-misjudged-absences.md)
+- [SL2: Descriptors limited connections that take none](bugs/sl2-descriptors-limited-quic.md)
+- [SL3: At the floor of the write limit, records waited ever longer](bugs/sl3-records-waited-ever-longer-at-the-floor.md)
+- [SL4: A slow relay kept its devices, and got its shards back](bugs/sl4-a-slow-relay-kept-its-devices.md)
+- [SL5: A device could wait for records that its relay would never send](bugs/sl5-a-device-could-wait-for-good.md)
 - [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
 - [ST1: A device in over 4,096 groups never read the rest](bugs/st1-a-device-in-many-groups-lost-messages.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)

@@ -173,6 +173,7 @@ impl Cluster {
 
     pub(super) fn adapt_timeout(&mut self, woke_late: Duration) {
         let context = &mut self.context;
+        context.slowness.note_wake(woke_late);
         let since = context.now.checked_sub(context.config.timing.touch_timeout());
         let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
         let mut echoes: Vec<_> = heard.map(Peer::echo_time).chain([Duration::ZERO]).collect();

@@ -74,7 +74,8 @@ impl Cluster {
     pub fn log_lag(&self) -> Duration {
         let is_in_touch = self.shards[0].has_quorum_on(|node| self.context.is_live(node));
         let lags = self.shards.iter().filter(|_| is_in_touch).map(|shard| shard.lag(&self.context));
-        lags.sum::<Duration>() / self.shards.len() as u32 + self.context.application_lag
+        let own = self.context.application_lag + self.context.slowness.starvation();
+        lags.sum::<Duration>() / self.shards.len() as u32 + own
     }
 
     /// The least of the recent round trips to a peer.
