@@ -21,9 +21,9 @@ Three things acted on one another. Each one's figure is from a unit test, with t
 
 | | Cause | Change | Before | After |
 |---|---|---|---|---|
-| 1 | QUIC's live writes were charged by the packet. Holding records saves packets only until they are full, and a peak relay fills over 12,000 a second. At the floor the wait grew for as long as the load lasted. | **That charge is gone.** A live write costs what it does over TCP. | @A@ | @B@ |
-| 2 | A bucket held 8 ms of tokens, so a gateway that ran every 50 ms lost most of its limit. The controller then cut the limit to that "demand". | It may spend up to 128 tokens that it missed. | @C@ | @D@ |
-| 3 | The limit followed the *mean* delay of heartbeats, which a host's pauses raise whatever is written. | While records wait over 200 ms, it follows the least of three, and is not cut to the rate. | @E@ | A median of 75,000, which is all that was wanted |
+| 1 | QUIC's live writes were charged by the packet. Holding records saves packets only until they are full, and a peak relay fills over 12,000 a second. At the floor the wait grew for as long as the load lasted. | **That charge is gone.** A live write costs what it does over TCP. | A wait of 56 s after a minute, and growing | 2.5 s, with 15,000 devices and others catching up |
+| 2 | A bucket held 8 ms of tokens, so a gateway that ran every 50 ms lost most of its limit. The controller then cut the limit to that "demand". | It may spend up to 128 tokens that it missed. | 70 writes a second | 1,500, as if it ran all the time |
+| 3 | The limit followed the *mean* delay of heartbeats, which a host's pauses raise whatever is written. | While records wait over 200 ms, it follows the least of three, and is not cut to the rate. | With 28, 37 and 41% of them late, a median limit of 75,000, 35,000 and 12,000 | 75,000 in each, which is all that was wanted |
 
 The first is what the runs above show, as their waits never got long enough for the third.
 
@@ -42,7 +42,7 @@ A relay is *late* with four times the usual delay, if that is over 500 ms.
 | A late relay turns newcomers away by no quota, but for one a gateway in each review | The drain refilled one to 13,500 while it was 16 s late. A newcomer must shake hands somewhere anyway. |
 | It is last in line for shards until 10 s after it was last late, and keeps those that it has | One had its shards back within 20 s. [Taking shards from every congested relay](../runs/the-peak-after-the-redesigns.md#c-and-d-two-cures-that-did-harm) did harm. |
 | A taker's intake is multiplied by a move's gain over 300 ms, up to four times, and never beyond an idle relay's | A move costs the same whenever it is made. This ends [N612](../bugs/n612-late-relays-even-out-slowly.md). |
-| A node's delay includes four times the median lateness of its timer | A stopped process starts its clocks only once it runs. |
+| A node's delay includes eight times the median lateness of its timer | A stopped process starts its clocks only once it runs. |
 
 In the model of the peak, three relays of one region become 4 s late. The p99 of devices' delays is under 0.55 s from the fourth second on, and no other relay goes over 0.39 s, from 0.33.
 With a fifth of all relays slow, that p99 is 0.78 s after 30 s, where it was 1.2 s, for 90,000 moves against 76,000. The model does not charge for handshakes.
@@ -54,4 +54,5 @@ With a fifth of all relays slow, that p99 is 0.78 s after 30 s, where it was 1.2
 
 - **That the missing writes were unspent tokens.** They were spent, up to twenty to a write.
 - **That intake should grow with the ratio of the delays.** That did nothing for N612's last thousand devices, and emptied a mildly slow relay, which then filled again.
+- **That a starved leader should give up its shards by that measure too.** In a scene of the failover test it did so in the middle of another's failover, with a bare majority, which that test counts as a needless election. So it keeps them unless its log is late too, and all messages of those shards wait for it.
 - **A gain over 250 ms** moved 90,259 devices in that model, whose test allows 90,000. So the 300 is fitted, and 89,825 move.

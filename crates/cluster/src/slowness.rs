@@ -1,7 +1,7 @@
 //! Whether this node is much slower than those around it.
 //!
 //! Each node tells its peers how long its link delays what it exchanges with its neighbours, and how
-//! far behind it is with applying the logs, counting its threads' waits for a processor. A node counts as slow only if it stands out from the median
+//! far behind it is with applying the logs. A node counts as slow only if it stands out from the median
 //! of its neighbours, and of the other leaders. When all are congested there is no room to move work
 //! into, and when leading is what overloads a node, its successor would be no better off.
 
@@ -19,8 +19,9 @@ const LASTING_BEATS: u32 = 20;
 const HOLD: Duration = Duration::from_secs(2);
 const MAX_RELAPSES: u32 = 3;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
-/// A record waits for this many of a node's threads in turn: to be received, synced, applied and written.
-const THREADS: u32 = 4;
+/// A message waits for a node's threads about this many times: four on its way to the leader and the
+/// log, and four more as a record on its way to a device.
+const THREADS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Slowness {
@@ -46,7 +47,7 @@ impl Slowness {
     }
 
     /// What a record loses to a host that keeps this process from running. No thread can time that,
-    /// as its clock starts only once it runs, but timers show it.
+    /// as its clock starts only once it runs, but timers show it. It is no reason to give up shards.
     pub(crate) fn starvation(&self) -> Duration {
         let mut wakes = self.wakes;
         THREADS * *wakes.select_nth_unstable(self.wakes.len() / 2).1
@@ -60,7 +61,6 @@ impl Slowness {
         leads: bool,
         awake: Duration,
     ) {
-        let lag = lag + self.starvation();
         (self.link_delay, self.lag) = (link_delay, lag);
         self.usual_link_delay = median(neighbours, |it| it.link_delay).unwrap_or_default();
         let delay = |it: &NodeHeartbeat| it.link_delay + it.lag;

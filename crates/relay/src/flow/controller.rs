@@ -264,7 +264,7 @@ mod tests {
         assert_eq!(least(&limits(jitter, |_| 0.0)), f64::INFINITY);
     }
 
-    /// Bug SL3. The host keeps the machine from running for a third of the time.
+    /// Bug SL3. The host pauses the machine so often that two heartbeats in five are late.
     #[test]
     fn heartbeats_that_are_often_late_by_chance_do_not_take_the_limit_to_the_floor() {
         let mut rng = <rand::rngs::ChaCha12Rng as rand::SeedableRng>::seed_from_u64(1);
@@ -272,7 +272,7 @@ mod tests {
         let (mut limit, mut spent) = (75_000.0, 0);
         let mut limits = Vec::from_iter((0..1200).map(|review| {
             spent += limit as u64 / 10;
-            let late_ms = rand::RngExt::random_range(&mut rng, -80..40i64).max(1);
+            let late_ms = rand::RngExt::random_range(&mut rng, -40..40i64).max(1);
             let signals = Signals {
                 egress_delay: Duration::from_millis(late_ms as u64),
                 lag: Duration::from_secs_f64(15_000.0 / limit),
