@@ -8,6 +8,7 @@ mod chunks;
 mod commands;
 mod cursors;
 mod declines;
+mod direct;
 mod downloads;
 mod files;
 mod frame_queue;
@@ -67,7 +68,7 @@ const SILENCES: u8 = 4;
 /// 1. If [`poll_batch`](Self::poll_batch) yields a batch, save it in one transaction and call
 ///    [`handle_saved`](Self::handle_saved). Other calls may be made meanwhile, and their changes
 ///    go into the next batch. If saving fails, drop the device and [load](Self::load) it again.
-///    With [`Config::reads_pages`], then answer [`poll_read`](Self::poll_read), and begin again.
+///    Then answer [`poll_read`](Self::poll_read), and begin again.
 /// 2. Carry out every [`poll_action`](Self::poll_action), and take every
 ///    [`poll_event`](Self::poll_event). Neither yields what depends on unsaved changes.
 /// 3. Arrange to call [`handle_timeout`](Self::handle_timeout) at
@@ -176,6 +177,7 @@ impl Device {
                 skew: Default::default(),
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
+                directs: Default::default(),
                 checked: None,
             },
             federation,
@@ -362,6 +364,9 @@ impl Device {
 
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
+        if let Some((link, challenge)) = self.connection.take_standby(self.cx.now_ms) {
+            self.handle_challenge(link, &challenge);
+        }
         self.notice_disconnection();
         self.notice_silence();
         for (device, denial) in self.account.take_refused() {
@@ -447,8 +452,12 @@ impl Device {
 
     fn advance_group(&mut self, id: GroupId) {
         self.apply_answers(id);
+        self.prepare_direct(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
+        if group.review_direct(&mut self.cx.scope(id)) {
+            return self.withdraw_from(id);
+        }
         self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
         self.work.note(id, group.is_settled(), group.has_operations() && !group.is_paused());
         self.inbox.note(id, &group.consent);

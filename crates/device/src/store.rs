@@ -89,6 +89,8 @@ pub(crate) enum Key {
     Left(GroupId),
     /// The declined requests that the relays have yet to confirm.
     Declines,
+    /// The other person in a direct conversation.
+    DirectPeer(GroupId),
 }
 
 /// Names one of a group's pages. It is stored as one number, whose low half is the variant's own.
@@ -173,8 +175,8 @@ pub(crate) enum Part {
     Skipped,
 }
 
-/// The first byte of every key that a driver which [reads pages](crate::Config::reads_pages) may
-/// leave out when it loads a device, and of no other.
+/// The first byte of every key that a driver may
+/// leave out when it loads a device, and of no other. The device [asks](crate::Device::poll_read) for those.
 pub fn page_key_prefix() -> u8 {
     encode(&Key::Page(GroupId::default(), PageId::Commits(0)))[0]
 }

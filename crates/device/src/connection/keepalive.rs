@@ -17,6 +17,8 @@ use super::idle_interval::IdleInterval;
 const PING_AFTER_MS: u64 = 400;
 /// The least time that a ping is given.
 const PONG_MS: u64 = 500;
+/// The least time after which it is late enough to dial a standby.
+const HEDGE_MS: u64 = 150;
 /// The least time that it is given behind a backlog or a tree, for which no user is waiting.
 const DOWNLOAD_MS: u64 = 4000;
 /// The least time that a Hello is given. It may have to wait for the log.
@@ -56,6 +58,8 @@ pub(super) struct Keepalive {
     probed_ms: Option<u64>,
     /// Whether that probe has run out of time.
     overdue: bool,
+    /// When a late pong last caused a dial.
+    hedged_ms: Option<u64>,
     round_trip_ms: u64,
     /// The same by the latest ping, if there has been one.
     latest_round_trip_ms: u64,
@@ -140,6 +144,24 @@ impl Keepalive {
         self.probed_ms.is_some()
     }
 
+    /// When the pong that a waiting user needs is late. A relay that is busy, or has lately been slow,
+    /// is spared the dials.
+    pub(super) fn hedge_ms(&self) -> Option<u64> {
+        let probed_ms = self.probed_ms.filter(|_| self.is_urgent() && self.busy_ms == 0)?;
+        let is_calm = self.doublings_at(probed_ms) == 0
+            && self.hedged_ms.is_none_or(|at_ms| at_ms + FORGIVE_MS <= probed_ms);
+        is_calm.then(|| probed_ms + HEDGE_MS.max(self.round_trip_ms * 3 / 2))
+    }
+
+    pub(super) fn hedge(&mut self, now_ms: u64) {
+        self.hedged_ms = Some(now_ms);
+    }
+
+    /// Whether the unanswered ping is late, but has time left.
+    pub(super) fn is_hedging(&self) -> bool {
+        !self.overdue && self.probed_ms.is_some() && self.probed_ms < self.hedged_ms
+    }
+
     pub(super) fn is_overdue(&self) -> bool {
         self.overdue
     }
@@ -202,11 +224,11 @@ impl Keepalive {
             };
             let timeout_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
             let timeout_ms = (timeout_ms << self.doublings_at(probed_ms)).min(MOST_TIMEOUT_MS);
-            return probed_ms + timeout_ms + self.busy_ms;
+            return probed_ms + self.stretched(timeout_ms);
         }
         let quiet_ms =
             self.chatter_ms.map_or(u64::MAX, |at_ms| self.heard_ms.saturating_sub(at_ms));
-        let lull_ms = quiet_ms.max(LULL_MS + 4 * self.busy_ms);
+        let lull_ms = quiet_ms.max(LULL_MS).max(4 * self.busy_ms);
         let idle_ms = self.heard_ms.saturating_add(match self.relies_on_push {
             true => self.idle_interval.next_ms(self.heard_ms).max(self.idle_ping_ms),
             false => lull_ms.min(self.idle_ping_ms),
@@ -214,8 +236,13 @@ impl Keepalive {
         // The longer a live relay has kept us waiting, the less its silence means.
         self.awaited_ms.map_or(idle_ms, |since_ms| {
             let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);
-            idle_ms.min(self.heard_ms.max(since_ms) + gap_ms + self.busy_ms)
+            idle_ms.min(self.heard_ms.max(since_ms) + self.stretched(gap_ms))
         })
+    }
+
+    /// Allows for a busy relay. What that announces is a bound, and about twice its actual delay.
+    fn stretched(&self, usual_ms: u64) -> u64 {
+        (usual_ms + self.busy_ms / 2).max(self.busy_ms)
     }
 
     fn doublings_at(&self, now_ms: u64) -> u32 {

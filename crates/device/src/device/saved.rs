@@ -68,6 +68,7 @@ impl Device {
                 Key::Waiting => device.inbox.waiting = decode(value)?,
                 Key::Left(_) => return Err(LoadError::Damaged),
                 Key::Declines => device.declines = decode(value)?,
+                Key::DirectPeer(id) => drop(device.cx.directs.peers.insert(id, decode(value)?)),
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
@@ -86,12 +87,6 @@ impl Device {
             device.inbox.provisional.extend(group.consent.request().map(|_| id));
             device.groups.insert(id, group);
             device.work.stir(id);
-        }
-        for (key, value) in &values {
-            if let (Key::Page(id, page), false) = (key, device.cx.config.reads_pages) {
-                let group = device.groups.get_mut(id).ok_or(LoadError::Damaged)?;
-                group.load_page(*page, value);
-            }
         }
         Ok(device)
     }
@@ -133,7 +128,7 @@ impl Device {
         self.settle();
     }
 
-    /// The key of a stored value that the device is waiting for, if it [reads pages](Config::reads_pages).
+    /// The key of a stored value that the device is waiting for.
     /// This yields the same key until it is [answered](Self::handle_read).
     pub fn poll_read(&self) -> Option<Vec<u8>> {
         let wanted = |id: &GroupId| Some(Key::Page(*id, self.groups.get(id)?.wanted_page()?));
@@ -179,12 +174,11 @@ impl Device {
             Key::Waiting => Some(encode(&self.inbox.waiting)),
             Key::Left(_) => None,
             Key::Declines => Some(encode(&self.declines)),
+            Key::DirectPeer(id) => self.cx.directs.peers.get(id).map(encode),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
-            Key::Page(id, page) => {
-                self.groups.get_mut(id)?.save_page(*page, self.cx.config.reads_pages)
-            }
+            Key::Page(id, page) => self.groups.get_mut(id)?.save_page(*page),
             &Key::FilePart(group, message, index) => {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))
             }

@@ -198,6 +198,7 @@ impl Seatings {
                 self.unfit.insert(key, entry.clone());
                 stale.push(key);
             } else if (may_add || seating.ground == Ground::Due)
+                && !self.yields(key, seating)
                 && last.replace((account, serial)) != Some((account, serial))
                 && !is_striking(account)
                 && room.reserve(std::slice::from_ref(&seating.add))
@@ -208,6 +209,13 @@ impl Seatings {
         stale.iter().for_each(|key| _ = self.due.remove(key));
         self.handed |= !chosen.is_empty();
         chosen
+    }
+
+    /// A group seats one device for each serial. A linked device must not shut out its sponsor, which is due.
+    fn yields(&self, (account, serial, _): (AccountId, u64, DeviceId), seating: &Seating) -> bool {
+        let onward = self.due.range((account, serial, DeviceId::default())..);
+        let mut same = onward.take_while(|(key, _)| (key.0, key.1) == (account, serial));
+        seating.ground != Ground::Due && same.any(|(_, (_, it))| it.ground == Ground::Due)
     }
 
     /// Drops these devices, which are in order, as a commit has added them.

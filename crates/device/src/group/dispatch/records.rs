@@ -60,6 +60,9 @@ impl Group {
                 }
             },
             Some(Body::Departure(warrants)) => self.take_departure(record, warrants, cx),
+            Some(Body::Creation(it)) if self.is_of_other_keys(it) => {
+                return self.yield_to_seat(0, it.epoch, cx);
+            }
             Some(Body::Creation(_)) => self.take_creation(record, cx),
             Some(Body::GapNote(note)) => self.recovering().take_gap_note(note, record.time_ms, cx),
             Some(Body::Message(_)) | None => {}

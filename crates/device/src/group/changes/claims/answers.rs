@@ -123,6 +123,12 @@ impl Answers<'_> {
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
         }
+        if self
+            .roster
+            .is_some_and(|it| it.is_direct() && !it.policy().is_admin(certificate.account()))
+        {
+            return Err(Denial::third_in_direct());
+        }
         let allowed = |roster: &Roster| {
             roster.policy().may_add(cx.device.identity.account(), certificate.account())
         };
