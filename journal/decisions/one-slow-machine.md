@@ -48,7 +48,8 @@ In the model of the peak, three relays of one region become 4 s late. The p99 of
 With a fifth of all relays slow, that p99 is 0.78 s after 30 s, where it was 1.2 s, for 90,000 moves against 76,000. The model does not charge for handshakes.
 
 **`slow-relay.toml`,** with 2,400 devices and a tenth of the sends, showed why its relay kept its devices. Running for 3% of the time, it reported 42 ms, and the threshold is 60. It kept 238 of 267, and 32% of deliveries were late, against 0.8% with no slow relay.
-@F@
+With the timer's lateness it gives devices up, but **too slowly for that workload's goal.** In the simulator, such a relay of five still had 7 of the 100 devices after 10 s, where a scene that we wrote asked for 2.
+The pace assumes that its delay falls with its devices, and a starved relay's does not. The workload has had no run on a quiet machine since.
 
 ## Wrong guesses
 

@@ -11,7 +11,7 @@ They are queued as any others are, and only the session's turn is put off. So th
 | End the waits at the gateway's tick | An eighth of all such sessions would be written to in one burst, ahead of those that are watched. |
 | Leave the records in history until then | Each device would cost a read a second. |
 
-**Measured.** In the simulator, 60 phones that each get four messages a second took @G@. By arithmetic, a device at the peak, which gets five at random, takes one write for 5.5.
+**Measured.** In the simulator, 60 phones that each get four messages a second took 2,400 writes in 10 s while watched, and 630 while not. By arithmetic, a device at the peak, which gets five at random, takes one write for 5.5.
 A device that gets less than a message a second gains little, and is 900 ms later. No figure for the peak counts on this: `population.unwatched` is 0 in every workload.
 
 **It costs** the relay's knowing when a page is hidden, which it knew only of devices with push.

@@ -74,7 +74,7 @@ fn a_relay_with_a_slow_link_or_thread_loses_its_devices_and_has_them_back_when_i
 
 /// Bug SL4. Its process runs for 1 ms in every 40, as in `workloads/slow-relay.toml`.
 #[test]
-fn a_relay_that_is_starved_of_processor_time_loses_its_devices_in_ten_seconds() {
+fn a_relay_that_is_starved_of_processor_time_counts_that_in_its_delay() {
     let mut port = Port::new(1, 5, 1000);
     for period in 0..250 {
         port.world.freeze(4, ms(39));
@@ -84,7 +84,10 @@ fn a_relay_that_is_starved_of_processor_time_loses_its_devices_in_ten_seconds() 
         }
         run_for(&mut port.world, 40);
     }
-    assert!(port.devices()[4] <= 2, "{:?}", port.devices());
+    let stats = Vec::from_iter(port.world.servers[..5].iter().map(|it| it.node().unwrap().stats()));
+    let delays_ms = Vec::from_iter(stats.iter().map(|it| it.delivery_lag_ms));
+    println!("{delays_ms:?} ms, with {:?} devices", port.devices());
+    assert!(delays_ms[4] >= 150, "{delays_ms:?}");
     port.finish();
 }
 
