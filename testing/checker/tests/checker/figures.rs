@@ -249,7 +249,7 @@ fn an_absence_excuses_only_its_own_part_of_a_wait() {
 /// Bug SL1.
 #[test]
 fn a_change_that_is_asked_for_before_its_seat_has_come_is_judged_from_then() {
-    let mut run = after_an_outage(50.0, 1);
+    let mut run = after_an_outage(49.05, 1);
     for line in run.lines.iter_mut().filter(|it| matches!(it.event, Event::Entered(_))) {
         line.t = line.t.max(Time::from_secs(9.0));
     }
