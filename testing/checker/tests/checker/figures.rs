@@ -110,6 +110,16 @@ fn is_about(figure: &Value, expected_ms: f64) {
 }
 
 #[test]
+fn deliveries_to_devices_that_nobody_watches_are_measured_apart() {
+    let [all, some] = ["0.0", "0.5"].map(|share| {
+        let report = Run::sound(&[&format!("population.unwatched={share}")]).in_parts().json();
+        [&report["excess_ms"]["all"], &report["unwatched_excess_ms"]].map(|it| it["n"].as_u64())
+    });
+    assert!(all[1] == Some(0) && some[1] > Some(0));
+    assert_eq!(all[0], some[0].zip(some[1]).map(|(watched, not)| watched + not));
+}
+
+#[test]
 fn the_newest_message_is_shown_with_the_backlog() {
     let run = Run::sound(&FAR);
     let newest = |run: &Run| run.whole().json()["catch_up_wait_ms"]["newest"].clone();
@@ -197,6 +207,24 @@ fn a_planned_absence_is_no_wait_for_what_no_relay_had_before_it() {
     assert!((9000.0..11_000.0).contains(&report["wait_ms"]["hall"]["max"].as_f64().unwrap()));
 }
 
+/// Bug SL1. Everybody reads something at this time in an outage, and is away from 9 s to 39 s.
+#[test]
+fn a_sender_that_leaves_just_as_it_reads_again_has_not_been_heard() {
+    let longest_ms = |read_s| {
+        let mut run = after_an_outage(40.0, 200);
+        let mut last = std::collections::BTreeMap::new();
+        for (index, line) in run.lines.iter().enumerate().filter(|(_, it)| it.t.as_secs() < 1.0) {
+            if matches!(line.event, Event::Decrypted { stamp, .. } if stamp.at == Time::PAST) {
+                last.insert((line.device, line.group), index);
+            }
+        }
+        last.into_values().for_each(|index| run.lines[index].t = Time::from_secs(read_s));
+        run.lines.sort_by_key(|line| line.t);
+        run.whole().json()["wait_ms"]["all"]["max"].as_f64().unwrap()
+    };
+    assert!(longest_ms(8.5) < 10_000.0 && longest_ms(6.0) > 35_000.0);
+}
+
 #[test]
 fn a_long_wait_for_a_change_fails_a_run() {
     let fails = |until_s| {
@@ -206,6 +234,27 @@ fn a_long_wait_for_a_change_fails_a_run() {
         })
     };
     assert_eq!([fails(35.0), fails(50.0)], [[false; 2], [true; 2]]);
+}
+
+/// Bug SL1. Everybody is away for 30 s in the middle of the outage.
+#[test]
+fn an_absence_excuses_only_its_own_part_of_a_wait() {
+    let fails = |until_s| {
+        let report = after_an_outage(until_s, 200).whole();
+        report.violations().iter().any(|it| it.detail.contains("s with a majority up"))
+    };
+    assert_eq!([fails(65.0), fails(75.0)], [false, true]);
+}
+
+/// Bug SL1.
+#[test]
+fn a_change_that_is_asked_for_before_its_seat_has_come_is_judged_from_then() {
+    let mut run = after_an_outage(49.05, 1);
+    for line in run.lines.iter_mut().filter(|it| matches!(it.event, Event::Entered(_))) {
+        line.t = line.t.max(Time::from_secs(9.0));
+    }
+    run.lines.sort_by_key(|line| line.t);
+    assert!(run.whole().violations().iter().any(|it| it.detail.contains("s with a majority up")));
 }
 
 /// Bug LD1.
