@@ -16,6 +16,7 @@ use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
+use crate::participation::Participation;
 use crate::peer::Peer;
 use crate::placement::Placement;
 use crate::read_times::ReadTimes;
@@ -56,14 +57,10 @@ pub(crate) struct Context {
     pub(crate) egress: Egress,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
-    /// Whether any node with a newer list has had time to reach this one since it started.
-    pub(crate) has_listened: bool,
+    pub(crate) participation: Participation,
     /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
     pub(crate) had_leader: bool,
-    /// Whether the disk is known to be no old image: in this run the node has been level with every
-    /// shard's leader, or an operator has said so. This is never written, so no image holds it.
-    pub(crate) is_vouched_for: bool,
-    /// The uids of configured nodes that an operator has said are not members. No image holds this either.
+    /// The uids of configured nodes that an operator has said are not members. No image holds this.
     pub(crate) not_members: BTreeSet<u64>,
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
@@ -115,7 +112,9 @@ impl Context {
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
             regions: Region::all(&node_list, config.id),
             expiry: ListExpiry::new(&config.timing),
-            is_vouched_for: !config.timing.waits_for_operator(),
+            participation: Participation::Listening {
+                is_vouched_for: !config.timing.waits_for_operator(),
+            },
             node_list,
             config,
             not_members: BTreeSet::new(),
@@ -127,7 +126,6 @@ impl Context {
             has_new_promise: false,
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
-            has_listened: false,
             had_leader: false,
             claims: BTreeMap::new(),
             diverged_at: BTreeMap::new(),

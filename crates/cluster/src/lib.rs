@@ -62,6 +62,7 @@ mod lane;
 mod log;
 mod membership;
 mod node_list;
+mod participation;
 mod payload;
 mod peer;
 mod placement;

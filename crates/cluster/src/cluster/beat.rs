@@ -314,7 +314,7 @@ impl Cluster {
         context.is_forsaken = self.stalled_since.is_some_and(|at| context.now >= at + FORSAKEN);
         if current {
             context.leavers.clear();
-            context.is_vouched_for = true;
+            context.participation.vouch();
         }
 
         let is_active = |node: &NodeId| self.standing(*node) == Some(NodeState::Active);

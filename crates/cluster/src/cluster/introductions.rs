@@ -77,7 +77,8 @@ impl Cluster {
     /// For a simulator in which no cluster exists yet, so that there is nobody to listen for.
     #[cfg(feature = "sim")]
     pub(crate) fn skip_listening(&mut self) {
-        (self.introductions.has_waited, self.context.has_listened) = (true, true);
+        self.introductions.has_waited = true;
+        self.context.participation.set_listened(true);
     }
 
     pub(super) fn review_introductions(&mut self) {
@@ -104,6 +105,7 @@ impl Cluster {
         if let Some((node_list, _)) = introductions.offered.take_if(|_| is_due) {
             context.learn(&node_list);
         }
-        context.has_listened = introductions.has_waited && introductions.offered.is_none();
+        let has_listened = introductions.has_waited && introductions.offered.is_none();
+        context.participation.set_listened(has_listened);
     }
 }

@@ -478,7 +478,9 @@ impl Cluster {
     /// unless a cold start is waiting here, or at a peer that hears the nodes that this one cannot.
     pub fn resume(&mut self) {
         let waits = |it: &Replica| it.awaits_operator(&self.context);
-        self.context.is_vouched_for |= self.shards.iter().any(waits);
+        if self.shards.iter().any(waits) {
+            self.context.participation.vouch();
+        }
     }
 
     /// Has no cold start wait for these nodes, by uid, merely because the configuration lists them.

@@ -113,7 +113,7 @@ impl Replica {
         {
             return;
         }
-        if !context.has_listened || !self.is_beyond_election(context) {
+        if !context.participation.has_listened() || !self.is_beyond_election(context) {
             return;
         }
         let Ok(reports) = self.muster(context) else { return };
@@ -286,7 +286,7 @@ impl Replica {
                 || dead.contains(&node)
                 || self.election.report(node, context).is_some()
         };
-        let is_free = context.has_listened
+        let is_free = context.participation.has_listened()
             && context.possible_members().all(|it| is_accounted_for(it.id))
             && !context.is_outnumbered()
             && context.claimants().all(|node| dead.contains(&node));

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
 use crate::node_list::NodeState;
+use crate::participation::Origin;
 use crate::status::ColdStart;
 use crate::wire::{Item, Position, Report, ShardItem};
 
@@ -209,8 +210,8 @@ impl Replica {
             branch: self.log().membership_at(self.end().index).branch.clone(),
             whole: self.state.whole,
             lacking: context.completeness == Completeness::Lacking,
-            started_empty: self.started_empty,
-            vouched_for: context.is_vouched_for,
+            started_empty: self.origin == Origin::Empty,
+            vouched_for: context.participation.is_vouched_for(),
             // This is judged from the reports, so it is filled in only as one is sent.
             awaits_operator: false,
             used: self.log().is_used(),

@@ -66,6 +66,7 @@ use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::log::Log;
 use crate::membership::Membership;
+use crate::participation::Origin;
 use crate::payload::Leader;
 use crate::promise::Promise;
 use crate::recovered::StoredShard;
@@ -75,10 +76,7 @@ use crate::wire::{Position, ShardItem};
 pub(crate) struct Replica {
     shard: ShardId,
     node: RaftNode,
-    /// The id that it took over from an earlier process, if any.
-    kept: Option<ReplicaId>,
-    /// Whether it started with no log, which can be no old image.
-    started_empty: bool,
+    origin: Origin,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
     state: ShardState,
     /// How far Raft has applied, which is never beyond what is durable here.
@@ -140,8 +138,11 @@ impl Replica {
         let membership = log.membership_at(applied).clone();
         let mut recovered = Self {
             shard,
-            kept,
-            started_empty: log.is_empty(),
+            origin: match kept {
+                Some(id) => Origin::Process(id),
+                None if log.is_empty() => Origin::Empty,
+                None => Origin::Disk,
+            },
             node: RaftNode::start(id, log, state, applied, &membership),
             state,
             applied,
@@ -259,7 +260,7 @@ impl Replica {
         if is_outrun {
             return self.halt(DiskError::Resumed, context);
         }
-        if forgot && self.kept == Some(self.id()) {
+        if forgot && self.origin == Origin::Process(self.id()) {
             let error = format!("shard {} lacks entries that it acknowledged", self.shard);
             return self.halt(DiskError::Damaged(error), context);
         }
