@@ -88,7 +88,7 @@ struct Pending {
 #[derive(Default)]
 pub(in crate::group) struct Escrow {
     /// Every member's floor is at least this. `None` while nothing is being kept.
-    pub(in crate::group) since: Option<u64>,
+    pub(super) since: Option<u64>,
     /// The last epoch in which messages may have been [skipped].
     skipped: Option<u64>,
     epochs: BTreeMap<u64, Kept>,
@@ -337,7 +337,7 @@ impl Escrow {
         let (now_ms, log_ms) = (cx.device.now_ms, cx.device.log_ms());
         let span_ms = 2 * cx.device.longest_retention().kept_ms(log_ms);
         let left_ms = |kept: &Kept| kept.time_ms.saturating_add(span_ms).saturating_sub(log_ms);
-        let trusted_ms = cx.device.clock_trusted_ms;
+        let trusted_ms = cx.device.skew.trusted_ms();
         if trusted_ms <= now_ms && self.epochs.values().next().is_some_and(|it| left_ms(it) == 0) {
             // Taking a little more makes this rare.
             let old = self.epochs.iter().take_while(|(_, it)| left_ms(it) <= span_ms / 64);
