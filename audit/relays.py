@@ -40,9 +40,21 @@ def wait_until(test, what, seconds=90):
 
 
 @functools.cache
-def has_list_lifetimes(hawser):
-    """Release 0.1.0 has neither the setting nor the command."""
-    return subprocess.run([hawser, "admin", "resume", "--help"], capture_output=True).returncode == 0
+def needs_operator(hawser):
+    """Whether this is one of the two releases whose cold starts may wait for an operator by default."""
+    answer = subprocess.run([hawser, "admin", "resume", "--help"], capture_output=True, text=True)
+    return answer.returncode == 0 and "say which it was" not in answer.stdout
+
+
+def promised(hawser, words):
+    """Lists never expire on loopback, so a cluster there grows only on the promise that no image will be started."""
+    is_change = words[0] in ("add", "remove", "replace") and "--skip-wait" not in words
+    return [*words, "--skip-wait"] if is_change and takes_promises(hawser) else words
+
+
+@functools.cache
+def takes_promises(hawser):
+    return "--skip-wait" in subprocess.run([hawser, "admin", "add", "--help"], capture_output=True, text=True).stdout
 
 
 def kept_votes(folder):
@@ -64,8 +76,7 @@ class Relay:
         config.write_text(edit(config.read_text()))
 
     def start(self):
-        # With no operator on call, a cold start ends only under this setting.
-        if not self.has_operator and has_list_lifetimes(self.hawser):
+        if not self.has_operator and needs_operator(self.hawser):
             unaided = "\n[cluster]\nlist_lifetime_s = 0\n"
             self.configure(lambda text: text if "\nlist_lifetime_s" in text else text.replace("\n[cluster]\n", unaided))
         command = [self.hawser, "relay", "--config", self.folder / "relay.toml"]
@@ -98,7 +109,8 @@ class Relay:
         return self.get("/readyz") is not None
 
     def awaits_operator(self):
-        return json.loads(self.fetch("/status") or "{}").get("list_expired", False)
+        status = json.loads(self.fetch("/status") or "{}")
+        return status.get("list_expired") or status.get("ready") and status.get("invitations_held")
 
     def connections(self):
         return json.loads(self.get("/status") or "{}").get("connections", 0)
@@ -146,7 +158,7 @@ class Relays:
         self.resumptions, self.needless_waits = 0, set()
 
     def put_operator_on_call(self):
-        """Before the start, leaves `cluster.list_lifetime_s` unset, and has the operator end each cold start."""
+        """Before the start, has the operator answer for each cold start."""
         for relay in self.all:
             relay.has_operator = True
         self.operator = threading.Thread(target=self.answer_calls, daemon=True)
@@ -168,7 +180,7 @@ class Relays:
 
     def admin(self, *words, seconds=120):
         """What `hawser admin` prints, or None if it failed or was killed after `seconds`."""
-        command = [self.hawser, "admin", "--federation", self.federation, *words]
+        command = [self.hawser, "admin", "--federation", self.federation, *promised(self.hawser, words)]
         with open(self.federation / "admin.log", "a") as log:
             print(*words, file=log, flush=True)
             options = dict(stdout=subprocess.PIPE, stderr=log, text=True, env=self.clock.environment)

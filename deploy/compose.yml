@@ -6,7 +6,7 @@
 #   docker compose -f deploy/compose.yml run --rm tool invite ada
 #   docker compose -f deploy/compose.yml run --rm tool enrol CODE
 #
-# After a stop, the relays wait for `tool admin resume`.
+# After a stop, earlier invitations wait for `tool admin resume`.
 name: hawser
 
 x-hawser: &hawser

@@ -204,7 +204,7 @@ class World:
                 shutil.rmtree(it) if it.is_dir() else it.unlink()
 
     def admin(self, *words, limit=120):
-        return call([HAWSER, "admin", "--federation", self.federation, *words], self.relays.clock.environment, limit=limit)
+        return call([HAWSER, "admin", "--federation", self.federation, *audit_relays.promised(HAWSER, words)], self.relays.clock.environment, limit=limit)
 
     def order(self, *words, limit=120):
         answer = self.admin(*words, limit=limit)

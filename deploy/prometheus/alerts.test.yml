@@ -104,6 +104,17 @@ tests:
           - { value: 1, labels: '{alertname="HawserShardLeaderless", severity="page"}' }
           - { value: 1, labels: '{alertname="HawserColdStartWaiting", severity="page"}' }
 
+  - name: a power cut has ended by itself
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x10 }
+      - { series: 'hawser_invitations_held{job="hawser", instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserInvitationsHeld", severity="page"}' }
+
   - name: one of five has restarted, and reaches none of the others
     interval: 1m
     input_series:

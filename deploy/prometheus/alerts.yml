@@ -36,6 +36,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The cluster is waiting for a node, or for `hawser admin resume`"
+      - alert: HawserInvitationsHeld
+        expr: max(hawser_invitations_held and hawser_ready == 1) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "After a cold start, earlier invitations and recovery codes wait for `hawser admin resume`"
       - alert: HawserClocksLeapt
         expr: max(hawser_unconfirmed_leap_seconds and hawser_ready == 1) > 0
         for: 2m

@@ -4,10 +4,10 @@ Bug: EE3
 
 Found by: the independent test of the last fixes at `95ca3a0f`.
 
-Open: If the relays' clocks are ahead during an `admin resume --cancel-invitations` that does not finish, new invitations are refused until you repeat it or restart each relay.
+**How it showed.** If the relays' clocks were ahead during an `admin resume --cancel-invitations` that did not finish, new invitations were refused until it was repeated.
 
-**Cause.** The fix of [HE2](he2-a-voiding-had-the-wrong-date.md) corrects the date that is logged, but each node also goes by the one in its memory.
+**Cause.** The fix of [HE2](he2-a-voiding-had-the-wrong-date.md) corrected the date that is logged, but each node also went by the one in its memory.
 
-**Not reached.** To lower that to the cluster's time could bring back HE8, in which the cluster's time is the wrong one.
+**Fix.** That date is gone. Every cold start now logs [a hold](../decisions/a-power-cut-ends-by-itself.md), which any later `resume` ends, by the operator's clock.
 
-**Test.** [`ee3_he2_remains_with_several_shards.py`](../../audit/bugs/restores/ee3_he2_remains_with_several_shards.py), expected to fail.
+**Test.** `clocks_that_are_ahead_at_a_cold_start_refuse_no_later_invitation`, on real relays.

@@ -10,4 +10,4 @@ Found by: the independent test of the fixes at `8495624a`.
 
 **Fix.** That check is deleted. Every cold start [waits for the operator](../decisions/a-full-restart-waits-for-the-operator.md), on loopback too. That entry has the cost.
 
-**Test.** `a_relay_that_is_restored_in_place_waits_for_the_operator`.
+**Test.** `nor_does_a_restore_in_place`.

@@ -16,7 +16,7 @@ and can be cancelled, and a device that came back before the proof can be revoke
 Recording the revocation of a device that is not listed would not have been enough. The thief still has the code, and could enrol another key with it.
 
 **Invitations that the backup has as open.** Restored relays now [wait for the operator](../decisions/a-full-restart-waits-for-the-operator.md), and `resume` makes her choose between `--cancel-invitations` and `--keep-invitations`.
-The first has every node refuse the earlier invitations before any resumes, as a revoked device would otherwise enrol in the moment before they are cancelled. The test is `a_voided_invitation_enrols_nobody_even_before_it_is_cancelled`.
+Until she has chosen, and they are cancelled, [a hold](../decisions/a-power-cut-ends-by-itself.md) keeps the earlier invitations from being used. The test is `nor_does_a_resume_that_is_interrupted_or_a_restart_after_that`.
 They do so on loopback too, and however short the outage.
 Cancelling without asking would void every recovery code at each power cut.
 

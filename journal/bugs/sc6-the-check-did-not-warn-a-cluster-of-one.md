@@ -10,4 +10,6 @@ Found by: the independent test of the operator's tools at `e8b29c23`.
 
 **Fix.** The check warns a lone relay whose settings make it wait after a reboot, whether or not it is running.
 
-**Test.** `a_cluster_of_one_is_warned_if_a_reboot_would_wait_for_the_operator`.
+A lone relay now [starts by itself](../decisions/a-power-cut-ends-by-itself.md), so the warning has gone.
+
+**Test.** `after_a_power_cut_only_earlier_invitations_wait_for_the_operator`.

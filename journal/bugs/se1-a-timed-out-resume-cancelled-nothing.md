@@ -12,4 +12,4 @@ Found by: the independent test of the operator's tools at `8c198bde`.
 
 **Cost.** Sequencer format 14. Until the command is repeated, `admin invitations` still lists the voided invitations.
 
-**Tests.** `a_voiding_outlasts_the_command_and_a_restart`, `a_snapshot_of_format_13_keeps_its_decrees`.
+**Tests.** `nor_does_a_resume_that_is_interrupted_or_a_restart_after_that`, `a_snapshot_of_format_13_keeps_its_decrees`.

@@ -1,5 +1,7 @@
 # A cold start waits for the operator
 
+It now does so only [if the list has expired or has no cap](a-power-cut-ends-by-itself.md).
+
 **The problem.** Restored relays that nobody else can reach have the disks, and hear the silence, of a power cut. If they resume, they fork groups ([R3](../bugs/r3-restored-founders-formed-a-second-cluster.md))
 or let revoked devices back in ([N161](../bugs/n161-a-forgotten-device-enrolled-again.md)). Each sign that was used to tell a restart from a restore has been wrong in some case.
 

@@ -45,8 +45,8 @@ kit.audit_relays.Relay.__init__ = make_relay_on_its_host
 
 
 def wait_for_operator():
-    """Leaves `cluster.list_lifetime_s` unset from now on, as it is by default."""
-    kit.audit_relays.has_list_lifetimes = lambda _: False
+    """Leaves `cluster.list_lifetime_s` unset under earlier releases too, and promises nothing of images."""
+    kit.audit_relays.needs_operator = kit.audit_relays.takes_promises = lambda _: False
 
 
 def step(*words):

@@ -1,6 +1,6 @@
 """GC2: a relay that was cut off while the list grew starts cold with two restored ones, and no operator is asked.
 
-Default settings, and the restored relays have today's federation.toml. The two are a minority of the list, and the others keep running.
+The list has room to grow at once, and the restored relays have today's federation.toml. The two are a minority of the list, and the others keep running.
 """
 
 import time
@@ -12,7 +12,7 @@ from shared.remote import group_of, put_back, snapshot, start
 
 def story(make, founders, added, is_restored=True):
     only()
-    world, net = wired(make, founders, added)
+    world, net = wired(make, founders, added, settings=dict(cluster=dict(planned_nodes=9)))
     a, b, c = world.nodes[:3]
     ada, bob, eve = together(lambda it: world.enrol(it)[0], ["ada", "bob", "eve"])
     group = group_of(ada, "quay", bob, eve)

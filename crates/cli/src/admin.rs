@@ -56,7 +56,7 @@ enum Command {
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
-    /// Let a cluster start after a power cut or a restore, if its disks are the latest
+    /// After a power cut or a restore, say which it was, and start the cluster if it waits for that
     Resume(resume::Args),
     /// Let the cluster follow a leap of its clocks, if this machine's agrees. What is then too old expires
     ConfirmTime,

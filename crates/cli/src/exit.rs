@@ -211,6 +211,9 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
             "Run `hawser devices link` again on your other device, or ask whoever runs the \
              federation for a new invitation.",
         ),
+        Error::Rejected(denial) if denial.reason == Reason::Held => {
+            (3, "Ask them to, and then repeat this command.")
+        }
         Error::BadInvitation(_) | Error::Rejected(_) => {
             (3, "Ask whoever runs the federation for a new invitation.")
         }

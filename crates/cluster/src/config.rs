@@ -49,18 +49,20 @@ pub struct Timing {
     pub settle: Duration,
     /// How long entries are kept after a snapshot has covered them, for slow followers.
     pub trim_delay: Duration,
-    /// How long new nodes wait before they may be a majority, so that an image which does not know
-    /// them is at least that old. The same on every node.
-    // This lets an operator tell old images by their date. It is off here as it needs true wall
-    // clocks, and a relay turns it on unless it is on loopback. See
-    // journal/decisions/old-lists-expire.md.
+    /// For how long after its date a list may start cold unaided. A change that images of the list
+    /// could not outlast waits that long. Zero is for ever. The same on every node.
+    // It is zero here as it needs true wall clocks, and a relay sets it unless it is on loopback.
+    // See journal/decisions/a-power-cut-ends-by-itself.md.
     pub list_lifetime: Duration,
-    /// Whether restarted nodes start cold without [an operator's word](crate::Cluster::resume).
-    /// They never do if lists have a lifetime.
-    // This ends a power cut unattended. A relay has it on only if its operator sets the lifetime to
+    /// To how many nodes the cluster may grow without such a wait. A list that is too small a part
+    /// of that never starts cold unaided. The same on every node.
+    pub planned_nodes: u16,
+    /// Whether to take no restart for a restore, so that no cold start waits or holds anything up,
+    /// and no change waits. It is ignored if lists have a lifetime.
+    // This spares a test the operator. A relay has it on only if its operator sets the lifetime to
     // zero, as restored disks could then fork the log. That suits a cluster whose data does not
-    // matter. See journal/decisions/a-full-restart-waits-for-the-operator.md.
-    pub resumes_unaided: bool,
+    // matter. See journal/decisions/a-power-cut-ends-by-itself.md.
+    pub trusts_disks: bool,
 }
 
 impl Default for Timing {
@@ -73,15 +75,16 @@ impl Default for Timing {
             settle: Duration::from_secs(2),
             trim_delay: Duration::from_secs(15),
             list_lifetime: Duration::ZERO,
-            resumes_unaided: true,
+            planned_nodes: 0,
+            trusts_disks: true,
         }
     }
 }
 
 impl Timing {
-    /// Whether a restarted node takes part in a cold start only at an operator's word.
-    pub fn waits_for_operator(&self) -> bool {
-        !self.resumes_unaided || !self.list_lifetime.is_zero()
+    /// Whether any restart is taken for a possible restore.
+    pub fn suspects_disks(&self) -> bool {
+        !self.trusts_disks || !self.list_lifetime.is_zero()
     }
 
     /// How long a peer may go without echoing our clock before it counts as out of touch.

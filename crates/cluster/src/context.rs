@@ -20,6 +20,7 @@ use crate::participation::Participation;
 use crate::peer::Peer;
 use crate::placement::Placement;
 use crate::read_times::ReadTimes;
+use crate::readmission::ReadmissionKey;
 use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
@@ -44,6 +45,7 @@ pub(crate) struct Context {
     /// The newest list known to be committed.
     pub(crate) node_list: NodeList,
     pub(crate) expiry: ListExpiry,
+    pub(crate) readmission_key: Option<ReadmissionKey>,
     pub(crate) placement: Placement,
     pub(crate) regions: Vec<Region>,
     /// What the operator asked this node for, until `node_list` records it or makes it void.
@@ -100,7 +102,9 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) fn new(config: Config, seed: u64, now: Instant) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let node_list = NodeList::configured(&config.nodes);
+        let mut node_list = NodeList::configured(&config.nodes);
+        let expiry = ListExpiry::new(&config.timing);
+        expiry.review_cap(&mut node_list, Duration::ZERO);
         Self {
             configured_timeout: config.timing.election_timeout,
             configured_heartbeat: config.timing.heartbeat,
@@ -111,9 +115,10 @@ impl Context {
             awake: Duration::ZERO,
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
             regions: Region::all(&node_list, config.id),
-            expiry: ListExpiry::new(&config.timing),
+            expiry,
+            readmission_key: None,
             participation: Participation::Listening {
-                is_vouched_for: !config.timing.waits_for_operator(),
+                is_vouched_for: !config.timing.suspects_disks(),
             },
             node_list,
             config,

@@ -1,11 +1,13 @@
-//! Dating the list of nodes, so that an operator can tell old images from disks that were only off.
+//! Dating the list of nodes, so that an image of it cannot start by itself for ever.
 //!
-//! There are two rules, with one [lifetime](crate::Timing::list_lifetime):
+//! There are three rules, with one [lifetime](crate::Timing::list_lifetime):
 //!
 //! 1. Shard 0's leader keeps logging the agreed time in the list of nodes.
-//! 2. No change is completed while nodes listed for less than a lifetime would be a majority.
+//! 2. A list starts cold unaided only within a lifetime of that, and only if it has a [cap](crate::cap).
+//! 3. No change is completed beyond a cap that was in force within a lifetime, nor while nodes
+//!    listed for less than one would be a majority.
 //!
-//! An image that does not know a majority of today's voters is therefore a lifetime old.
+//! An image that could fork today's cluster is therefore a lifetime old, and waits for an operator.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,22 +18,35 @@ use crate::node_list::NodeList;
 /// How often in each lifetime the list is renewed.
 const RENEWALS: u32 = 100;
 
+/// The wait of a change where lists never expire. Only [`Change::SkipWait`](crate::Change) ends it.
+pub const ENDLESS_WAIT: Duration = Duration::MAX;
+
 #[derive(Default)]
 pub(crate) struct ListExpiry {
     /// Zero if lists never expire.
     lifetime: Duration,
+    planned_nodes: usize,
+    suspects_disks: bool,
     /// The last agreed time and this machine's own, since the Unix epoch. Zero until known.
     agreed: Duration,
     own: Duration,
     /// See [`Cluster::set_time_limit`](crate::Cluster::set_time_limit).
     pub(crate) limit: Option<Duration>,
+    /// See [`Cluster::set_clock_behind`](crate::Cluster::set_clock_behind).
+    pub(crate) is_clock_behind: bool,
     /// By the logs that this node started with. It stands in until a committed list has a date.
     pub(crate) founded_at: Duration,
 }
 
 impl ListExpiry {
     pub(crate) fn new(timing: &Timing) -> Self {
-        Self { lifetime: timing.list_lifetime, limit: Some(Duration::MAX), ..Self::default() }
+        Self {
+            lifetime: timing.list_lifetime,
+            planned_nodes: timing.planned_nodes.into(),
+            suspects_disks: timing.suspects_disks(),
+            limit: Some(Duration::MAX),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -51,6 +66,42 @@ impl ListExpiry {
         time.min(self.limit.unwrap_or(Duration::MAX))
     }
 
+    /// The latest that the time may be, for whatever is safer late than early.
+    pub(crate) fn latest(&self) -> Duration {
+        self.agreed.max(self.own)
+    }
+
+    /// Gives a list that is about to be proposed the cap that suits it, and says if that is news.
+    pub(crate) fn review_cap(&self, node_list: &mut NodeList, founded_at: Duration) -> bool {
+        // Until now no image could start unaided, so every one that can will know these nodes.
+        if !self.is_on() && node_list.cap.lowest().is_none() {
+            node_list.listed_at.clear();
+        }
+        let date = node_list.renewed_at.max(founded_at);
+        let sizes = (node_list.voters().count(), node_list.next_size().max(self.planned_nodes));
+        let cap = node_list.cap.reviewed(sizes, date, |it| self.left(it, date).is_zero());
+        std::mem::replace(&mut node_list.cap, cap) != cap
+    }
+
+    /// Whether a list may start cold with no operator. One clock by which it has expired forbids
+    /// that, since restored machines may have had theirs put back too. So does one from before its date.
+    pub(crate) fn may_start_unaided(&self, node_list: &NodeList) -> bool {
+        node_list.cap.own.is_some()
+            && match self.term(node_list) {
+                Some(term) => {
+                    self.latest() < term.end
+                        && !self.is_clock_behind
+                        && self.own + self.lifetime / RENEWALS >= term.start
+                }
+                None => !self.is_on() || node_list.version == 0,
+            }
+    }
+
+    /// How much longer a list of this date may start unaided.
+    fn left(&self, date: Duration, now: Duration) -> Duration {
+        if self.is_on() { (date + self.lifetime).saturating_sub(now) } else { ENDLESS_WAIT }
+    }
+
     /// Dates a list that shard 0's leader is about to propose, if that is due.
     pub(crate) fn renew(&self, node_list: &mut NodeList) {
         let now = self.agreed.min(self.limit.unwrap_or_default());
@@ -68,15 +119,19 @@ impl ListExpiry {
         (self.is_on() && !date.is_zero()).then(|| date..date + self.lifetime)
     }
 
-    /// How much longer this list's changes must wait, until new nodes would be no majority.
+    /// How much longer this list's changes must wait, until no image could fork the next one.
     pub(crate) fn completion_delay(&self, node_list: &NodeList) -> Duration {
-        let Some(next) = node_list.completed() else { return Duration::ZERO };
-        let left = |node| match next.listed_at.get(&node) {
-            Some(at) => (*at + self.lifetime).saturating_sub(next.renewed_at),
-            None => Duration::ZERO,
+        // Where nothing expires, only images that could start unaided are worth a wait.
+        let is_due = self.is_on() || self.suspects_disks && node_list.cap.lowest().is_some();
+        let Some(next) = node_list.completed().filter(|_| is_due) else { return Duration::ZERO };
+        let left = |date: Option<Duration>| {
+            date.map_or(Duration::ZERO, |date| self.left(date, next.renewed_at))
         };
-        let mut delays = Vec::from_iter(next.voters().map(left));
+        let ages = next.voters().map(|node| next.listed_at.get(&node).copied());
+        let mut delays = Vec::from_iter(ages.map(left));
         delays.sort_unstable();
-        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        let new_majority = delays.get(delays.len().saturating_sub(1) / 2).copied();
+        let outgrown = next.cap.earlier.filter(|(most, _)| delays.len() > *most);
+        new_majority.unwrap_or_default().max(left(outgrown.map(|it| it.1)))
     }
 }

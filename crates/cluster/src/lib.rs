@@ -42,6 +42,7 @@ compile_error!("the `planted-bugs` feature loses data on purpose, and is for deb
 
 mod adaptive_timeout;
 mod branch;
+mod cap;
 mod clock;
 mod cluster;
 mod codec;
@@ -68,6 +69,7 @@ mod peer;
 mod placement;
 mod promise;
 mod read_times;
+mod readmission;
 mod recovered;
 mod replica;
 mod request;
@@ -89,6 +91,7 @@ pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, OPERATOR_NAME, Site, Tls, Waker};
 pub use egress::CROWDED;
 pub use event::Event;
+pub use expiry::ENDLESS_WAIT;
 pub use forwarders::forwarding_pays;
 pub use ids::{NodeId, ShardId};
 pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};

@@ -15,8 +15,10 @@ use crate::node_list::{NodeList, NodeState};
 
 /// A stored membership begins with a zero and this number. Format 6, which release 0.1.0 wrote,
 /// begins with its count of voters, which is never zero. All are read, and nothing is rewritten.
-const FORMAT: u8 = 8;
-/// It lacks the branches.
+const FORMAT: u8 = 9;
+/// It lacks the cap and the hold.
+const V8: u8 = 8;
+/// It lacks the branches too.
 const V7: u8 = 7;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub(crate) struct Membership {
     pub(crate) cold: bool,
     /// See [`Cluster::last_cold_start`](crate::Cluster::last_cold_start). Format 6 has none.
     pub(crate) last_cold_start: Option<Duration>,
+    /// See [`Cluster::cold_start_hold`](crate::Cluster::cold_start_hold).
+    pub(crate) hold: Duration,
     /// When the shard was founded, by its founder's clock, as no time is agreed before. Format 6 has zero.
     pub(crate) founded_at: Duration,
 }
@@ -135,6 +139,7 @@ impl Membership {
         out.millis(self.last_cold_start.unwrap_or_default());
         out.millis(self.founded_at);
         self.branch.encode(out);
+        out.millis(self.hold);
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -143,6 +148,7 @@ impl Membership {
         let decode_list = match format {
             None => NodeList::decode_v6,
             Some(V7) => NodeList::decode_v7,
+            Some(V8) => NodeList::decode_v8,
             Some(FORMAT) => NodeList::decode,
             Some(_) => return Err(Malformed("membership format")),
         };
@@ -156,9 +162,19 @@ impl Membership {
         let (lineage, cold) = (input.varint()?, input.flag()?);
         let last_cold_start = (!is_v6).then(|| input.millis()).transpose()?;
         let founded_at = if is_v6 { Duration::ZERO } else { input.millis()? };
-        let branch =
-            if format == Some(FORMAT) { Branch::decode(input)? } else { Branch::default() };
-        Ok(Self { voters, outgoing, node_list, lineage, branch, cold, last_cold_start, founded_at })
+        let branch = if format >= Some(V8) { Branch::decode(input)? } else { Branch::default() };
+        let hold = if format == Some(FORMAT) { input.millis()? } else { Duration::ZERO };
+        Ok(Self {
+            voters,
+            outgoing,
+            node_list,
+            lineage,
+            branch,
+            cold,
+            last_cold_start,
+            hold,
+            founded_at,
+        })
     }
 }
 

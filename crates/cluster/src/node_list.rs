@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::branch::Branch;
+use crate::cap::Cap;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::NodeId;
 
@@ -76,8 +77,8 @@ pub enum Change {
     Remove(NodeId),
     /// Accepts that the cluster [aborted](crate::Cluster::abort_changes) a node's joining or leaving.
     Acknowledge(NodeId),
-    /// Counts a new node as listed for a whole [lifetime](crate::Timing::list_lifetime), on the
-    /// operator's promise that no image from before its addition will be started.
+    /// Counts a new node as listed for a whole [lifetime](crate::Timing::list_lifetime), and lifts a
+    /// cap that is in the way, on the operator's promise that no image from before will be started.
     SkipWait(NodeId),
     /// Removes a node, and promises that it will never run again. Unlike the others this works
     /// without a leader, to release a cold start. Entries that only the dead hold are lost.
@@ -133,6 +134,9 @@ pub(crate) struct NodeList {
     pub(crate) renewed_at: Duration,
     /// What `renewed_at` was when each node was last added. Founders have none.
     pub(crate) listed_at: BTreeMap<NodeId, Duration>,
+    pub(crate) cap: Cap,
+    /// The version that last added each former member, and its leader's [proof](crate::readmission).
+    pub(crate) readmitted: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl NodeList {
@@ -171,6 +175,11 @@ impl NodeList {
         self.nodes.values().filter(|(_, standing)| standing.is_member()).map(|(node, _)| node)
     }
 
+    /// How many nodes will vote once the changes are completed.
+    pub(crate) fn next_size(&self) -> usize {
+        self.members().count() - self.with_standing(NodeState::Leaving).len()
+    }
+
     pub(crate) fn removed(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.keys().copied().filter(|node| self.standing(*node) == Some(NodeState::Removed))
     }
@@ -202,8 +211,7 @@ impl NodeList {
         let (node, standing) = match (change, self.nodes.get(&id).cloned()) {
             (Change::Add(_), Some((_, Dead))) => return Err(ChangeError::Dead(id)),
             (Change::Add(node), None | Some((_, Removed))) => {
-                self.listed_at
-                    .extend((!self.renewed_at.is_zero()).then_some((id, self.renewed_at)));
+                self.listed_at.insert(id, self.renewed_at);
                 (node.clone(), Joining)
             }
             (Change::Add(_), Some((node, Joining))) => (node, Joining),
@@ -227,6 +235,9 @@ impl NodeList {
             (Change::Acknowledge(_), Some(entry)) => entry,
             (Change::SkipWait(_), Some(entry)) => {
                 self.listed_at.remove(&id);
+                if self.cap.lowest().is_some_and(|most| self.next_size() > most) {
+                    self.cap = Cap::default();
+                }
                 entry
             }
             (Change::DeclareDead(_), Some((node, _))) => (node, Dead),
@@ -337,9 +348,25 @@ impl NodeList {
             out.millis(*time);
         }
         self.branch.encode(out);
+        self.cap.encode(out);
+        out.varint(self.readmitted.len() as u64);
+        for (node, (version, tag)) in &self.readmitted {
+            out.node(*node);
+            out.varint(*version);
+            out.varint(*tag);
+        }
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let head = Self::decode_v8(input)?;
+        Ok(Self {
+            cap: Cap::decode(input)?,
+            readmitted: input.list(|it| Ok((it.node()?, (it.varint()?, it.varint()?))))?,
+            ..head
+        })
+    }
+
+    pub(crate) fn decode_v8(input: &mut Reader) -> Result<Self, Malformed> {
         let head = Self::decode_v7(input)?;
         Ok(Self { branch: Branch::decode(input)?, ..head })
     }

@@ -17,7 +17,7 @@ pub struct Status {
     pub list_term: Option<Range<Duration>>,
     /// The last version of that list that called changes off, or zero.
     pub called_off_in: u64,
-    /// How much longer the changes must wait, because new nodes would be a majority.
+    /// How much longer the changes must wait, until images of earlier lists have expired.
     pub completion_delay: Duration,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
@@ -25,6 +25,8 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// How many more nodes may be lost before some shard stops. Negative if one already has.
     pub spare_nodes: i32,
+    /// Whether any shard has a [hold](crate::Cluster::cold_start_hold).
+    pub has_hold: bool,
     /// Why a shard that no election can revive is still waiting.
     pub cold_start: Option<ColdStart>,
 }
@@ -84,8 +86,8 @@ pub enum ColdStart {
     Diverged(Vec<NodeId>),
     /// No node has a log, and this one may not found a cluster.
     Unfounded,
-    /// Every node is here, but some have restarted, perhaps on old disks, and lack
-    /// [an operator's word](crate::Cluster::resume).
+    /// Every node is here, but their list has expired or has no cap. Some have restarted, perhaps on
+    /// old disks, and lack [an operator's word](crate::Cluster::resume).
     Expired,
     /// Nothing: every node is here, and the one with the best log is taking over.
     Resuming,

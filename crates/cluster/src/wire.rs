@@ -157,6 +157,8 @@ pub(crate) struct Report {
     pub(crate) started_empty: bool,
     /// Whether its node has caught up with the leaders since it started, or has an operator's word.
     pub(crate) vouched_for: bool,
+    /// Whether its node's list has a cap, and has not expired.
+    pub(crate) may_start_unaided: bool,
     /// Whether it hears every node, and its cold start lacks nothing but an operator's word.
     pub(crate) awaits_operator: bool,
     /// Whether it means to stand in its turn.
@@ -423,7 +425,11 @@ impl Envelope {
 
 impl Report {
     fn encode(&self, out: &mut Writer) {
-        out.byte(u8::from(self.vouched_for) | u8::from(self.awaits_operator) << 1);
+        out.byte(
+            u8::from(self.vouched_for)
+                | u8::from(self.awaits_operator) << 1
+                | u8::from(self.may_start_unaided) << 2,
+        );
         out.nonce(self.id);
         out.varint(self.term);
         out.byte(self.syncing.into());
@@ -461,6 +467,7 @@ impl Report {
             started_empty: input.flag()?,
             vouched_for: flags & 1 != 0,
             awaits_operator: flags & 2 != 0,
+            may_start_unaided: flags & 4 != 0,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

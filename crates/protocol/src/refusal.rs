@@ -59,6 +59,7 @@ impl Reason {
             | Self::Invalid
             | Self::Forbidden
             | Self::RolledBack
+            | Self::Held
             | Self::HandleTaken
             | Self::Blocked => true,
         }

@@ -124,10 +124,14 @@ table!(Cluster, "The `[cluster]` table.":
     // journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
-    // Zero lets a power cut end unattended. That is not the default because restored disks could then
-    // fork groups, and let revoked devices back in. Set it only where the data does not matter, as in
-    // a test. See journal/decisions/a-full-restart-waits-for-the-operator.md.
+    // Zero spares a test the operator: no cold start waits or holds up invitations, and no change waits.
+    // That is not the default because restored disks could then fork groups, and let revoked devices
+    // back in. Set it only where the data does not matter. See journal/decisions/a-power-cut-ends-by-itself.md.
     list_lifetime_s: Option<u32> = None,
+    // This lets the cluster grow to so many nodes with no wait for its cap. It is off because a power
+    // cut needs the operator while the cluster is smaller. Set it if you will grow soon, or if every
+    // cold start should wait for you. See journal/decisions/a-power-cut-ends-by-itself.md.
+    planned_nodes: u16 = 0,
     balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
     pulse_ms: u32 = 5,
@@ -289,7 +293,8 @@ impl Config {
                 list_lifetime: Duration::from_secs(
                     table.list_lifetime_s.unwrap_or(usual_lifetime_s).into(),
                 ),
-                resumes_unaided: table.list_lifetime_s == Some(0),
+                planned_nodes: table.planned_nodes,
+                trusts_disks: table.list_lifetime_s == Some(0),
                 ..Timing::default()
             },
         }

@@ -6,9 +6,10 @@
 //! so one that says so too early ends in lost data.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hawser_archive::{Health, ShardId};
-use hawser_cluster::{Change, ColdStart, NodeId, NodeState, NodeStatus};
+use hawser_cluster::{Change, ColdStart, ENDLESS_WAIT, NodeId, NodeState, NodeStatus};
 use hawser_relay::admin::Decree;
 use hawser_relay::node::Node;
 
@@ -257,6 +258,8 @@ impl Operator {
         let Some(&asked) = world.dice.pick(&survivors) else { return };
         let waiting = world.servers[asked].cluster().and_then(|it| it.status().cold_start);
         survivors.iter().for_each(|server| count_nodes(world, *server));
+        survivors.iter().for_each(|server| vouch(world, *server));
+        world.register_voided_invitations(asked);
         if let Some(ColdStart::Missing(missing)) = waiting
             && missing.iter().any(|node| self.lost.contains(&node.0.into()))
             && self.bury().is_some()
@@ -426,6 +429,28 @@ impl Operator {
             return 2 * damaged.len() < self.least;
         }
         2 * damaged.len() < self.members.len() - usize::from(changing)
+    }
+}
+
+/// Says that the disks are no images, as none is ever started without today's configuration. A list
+/// that is not being changed must start with no such word.
+pub(crate) fn vouch(world: &mut World, server: usize) {
+    let Some(status) = world.servers[server].cluster().map(|it| it.status()) else { return };
+    let joiners = status.nodes.iter().filter(|it| it.standing == NodeState::Joining);
+    let resumes = status.cold_start == Some(ColdStart::Expired) && joiners.count() > 0;
+    let waits = status.completion_delay == ENDLESS_WAIT;
+    if resumes || waits || status.has_hold {
+        let members = status.nodes.iter().filter(|it| waits && it.standing.is_member());
+        let skips = Vec::from_iter(members.map(|it| Change::SkipWait(it.node.id)));
+        let now = Duration::from_millis(world.true_ms());
+        world.with_consensus(server, |node| {
+            let cluster = node.cluster_mut();
+            if resumes {
+                cluster.resume();
+            }
+            _ = cluster.request_changes(status.list_version, skips);
+            cluster.end_hold(now, false);
+        });
     }
 }
 

@@ -158,7 +158,7 @@ impl Shape {
             pulse_ms: 10,
             snapshot_bytes: 16 << 20,
             archive: Default::default(),
-            timing: Default::default(),
+            timing: Timing { trusts_disks: false, ..Timing::default() },
             ..Self::plain(nodes, phones)
         }
     }
@@ -250,7 +250,11 @@ impl Shape {
             job_time: ms(dice.of([0, 2, 2, 50])),
             save_time: ms(dice.of([0, 5, 5, 100])),
             skew_ms: dice.of([0, 20, 2000]),
-            timing: Timing { trim_delay: ms(dice.of([0, 0, 500, 15_000])), ..Timing::default() },
+            timing: Timing {
+                trim_delay: ms(dice.of([0, 0, 500, 15_000])),
+                trusts_disks: false,
+                ..Timing::default()
+            },
             snapshot_bytes: dice.of([1, 1, 8 << 10, 16 << 20]),
             uncommitted_bytes: dice.of([2 << 10, 4 << 20, 4 << 20]),
             pulse_ms: dice.of([0, 10, 10, 30]),

@@ -29,7 +29,7 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The directory, as one up-to-date node has it.
 pub(crate) struct Accounts {
-    console: Console,
+    pub(super) console: Console,
     node: Member,
 }
 

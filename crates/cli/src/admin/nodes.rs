@@ -37,10 +37,10 @@ pub(super) struct Mode {
     // entry covers it.
     #[arg(long)]
     dry_run: bool,
-    /// Let new nodes become a majority at once, and not after a day. No earlier image of a node may then be started
-    // This saves a day when a cluster more than doubles. It is off because images of all the old
-    // nodes could then resume as a second cluster. Give it if there are no such images. See
-    // journal/decisions/old-lists-expire.md.
+    /// Let the cluster grow, or be replaced, at once and not after a day. No earlier image of a node may then be started
+    // This saves a day when a cluster outgrows its cap, or most of it is new. It is off because images
+    // of the old nodes could then resume as a second cluster. Give it if there are no such images. See
+    // journal/decisions/a-power-cut-ends-by-itself.md.
     #[arg(long)]
     skip_wait: bool,
 }
@@ -124,6 +124,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             Ok((asked, view)) => {
                 let is_recorded = give(&console, asked, since, orders.clone())
                     .with_context(|| names.join(", "))?;
+                let waits = goals.iter().any(|it| matches!(it.1, Goal::Active | Goal::Removed));
+                let is_endless = is_recorded && waits && view.completion_delay_s == u64::MAX;
+                ensure!(!is_endless || mode.skip_wait, describe_delay(view.completion_delay_s));
                 let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
                 // No list records the death of a node that it has never had.
                 let is_recorded = is_recorded || is_death && is_reached;
@@ -218,10 +221,13 @@ pub(super) fn give(
 }
 
 pub(super) fn describe_delay(seconds: u64) -> String {
+    let how_long = match seconds {
+        u64::MAX => "on loopback they never expire, so the change waits".into(),
+        _ => format!("the change takes up to {} h more, until they expire", seconds.div_ceil(3600)),
+    };
     format!(
-        "most nodes would be new, so the change takes up to {} h more, until images of the old \
-         ones have expired. If none will ever be started, order it again with --skip-wait",
-        seconds.div_ceil(3600)
+        "images of the old nodes could start as a second cluster, and {how_long}. If none will \
+         ever be started, order it again with --skip-wait"
     )
 }
 

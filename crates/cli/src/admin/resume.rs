@@ -52,6 +52,8 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     }
     let uid = |name: &String| Ok(member(&console.directory.federation, name)?.uid);
     let not_members = Order::NotMembers(args.not_members.iter().map(uid).collect::<Result<_>>()?);
+    let has_chosen = args.cancel_invitations || args.keep_invitations;
+    let mut was_held = false;
     let (mut has_ordered, mut has_told_time, mut said) = (false, false, None);
     let time_ms = loop {
         let survey = survey_all(&mut console)?;
@@ -68,8 +70,11 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         // A node that has run throughout stays ready for a moment after the others have restarted.
         if view.ready && view.spare_nodes >= 0 {
+            was_held |= survey.statuses().any(|it| it.ready && it.invitations_held);
+            ensure!(!was_held || has_chosen, crate::exit::usage(WERE_THEY_RESTORED));
             // Invitations are voided by their dates, which may be later than a restored cluster's time.
-            if args.cancel_invitations && !std::mem::replace(&mut has_told_time, true) {
+            if (args.cancel_invitations || was_held) && !std::mem::replace(&mut has_told_time, true)
+            {
                 time::tell_nodes(&console, &survey);
                 continue;
             }
@@ -90,12 +95,9 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         let waiting = survey.statuses().filter(|it| it.list_expired);
         if let Some(status) = waiting.max_by_key(|it| it.list_term_ms.as_ref().map(|it| it.start)) {
             check_is_recent(status, args.last_ran)?;
-            ensure!(
-                args.cancel_invitations || args.keep_invitations,
-                crate::exit::usage(WERE_THEY_RESTORED)
-            );
+            ensure!(has_chosen, crate::exit::usage(WERE_THEY_RESTORED));
             time::tell_nodes(&console, &survey);
-            has_ordered |= give_word(&console, &survey, status, args.cancel_invitations)?;
+            has_ordered |= give_word(&console, &survey, status);
             why = unanswered(&survey, status).or(why);
         }
         if why.is_some() && said != why {
@@ -109,12 +111,41 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         console.decree(Decree::VoidInvitations(time_ms))?;
     }
     super::node_count::correct_on_resuming(&console)?;
-    let text = if has_ordered { "The cluster has resumed." } else { "The cluster is running." };
-    console.say(json!({ "resumed": has_ordered }), text)?;
+    let has_resumed = has_ordered || was_held;
+    let text = if has_resumed { "The cluster has resumed." } else { "The cluster is running." };
+    console.say(json!({ "resumed": has_resumed }), text)?;
+    // The hold ends last, so that no revoked device enrols again if the command is interrupted.
     if args.cancel_invitations {
-        return Accounts::new(console)?.cancel_all();
+        let accounts = Accounts::new(console)?;
+        accounts.cancel_all()?;
+        return end_hold(&accounts.console, true);
     }
-    Ok(())
+    if args.keep_invitations { end_hold(&console, false) } else { Ok(()) }
+}
+
+/// Lets the invitations from before a cold start be used.
+fn end_hold(console: &Console, was_restored: bool) -> Result<()> {
+    loop {
+        let survey = console.survey(&[]);
+        let mut ready = survey.statuses().filter(|it| it.ready).peekable();
+        if ready.peek().is_some() && ready.all(|it| !it.invitations_held) {
+            return Ok(());
+        }
+        let order = Order::EndHold { time_ms: time::own_ms(), was_restored };
+        for (node, _) in survey.0.iter().filter(|(_, status)| status.is_ok()) {
+            _ = console.order::<()>(node, &order);
+        }
+        console.pause()?;
+    }
+}
+
+pub(super) fn warning(view: &Status) -> Option<String> {
+    (view.ready && view.invitations_held).then(|| {
+        format!(
+            "the relays have all restarted, and earlier invitations and recovery codes wait for \
+             `hawser admin resume`: {WERE_THEY_RESTORED}."
+        )
+    })
 }
 
 /// Asks every node of the folder, and any other that the cluster hears from.
@@ -131,14 +162,10 @@ fn survey_all(console: &mut Console) -> Result<Survey> {
 }
 
 /// Lets every node on the waiting one's list resume, as each needs the word itself. Says if any took it.
-fn give_word(console: &Console, survey: &Survey, waiting: &Status, voids: bool) -> Result<bool> {
+fn give_word(console: &Console, survey: &Survey, waiting: &Status) -> bool {
     let answered = survey.0.iter().filter(|(_, status)| status.is_ok()).map(|(node, _)| node);
     let members = answered.filter(|it| waiting.node(&it.name).is_some());
-    // This keeps a revoked device from enrolling again, even if the command gets no further.
-    for node in members.clone().filter(|_| voids) {
-        console.order::<()>(node, &Order::VoidInvitations)?;
-    }
-    Ok(members.filter(|node| console.order::<()>(node, &Order::Resume).is_ok()).count() > 0)
+    members.filter(|node| console.order::<()>(node, &Order::Resume).is_ok()).count() > 0
 }
 
 /// Says whom some node waits for. With a link down, only those at its ends know.

@@ -28,6 +28,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(slow_disks(view));
     warnings.extend(clocks(view));
     warnings.extend(super::time::warning(view));
+    warnings.extend(super::resume::warning(view));
     warnings.extend(time_ahead(survey));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));

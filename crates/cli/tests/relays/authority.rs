@@ -252,7 +252,7 @@ fn a_revocation_ends_the_key_of_one_that_a_restore_has_erased() {
 /// Bug FD3. Both folders have seen the cluster grow.
 #[test]
 fn no_invitation_counts_the_nodes_that_a_restore_has_lost() {
-    let mut fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 86400");
+    let mut fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 86400\nplanned_nodes = 3");
     fleet.end(0, "KILL");
     shell(&fleet, "cp -a nodes/n0 backup");
     fleet.launch(0);

@@ -8,7 +8,7 @@ use hawser_relay::admin::{Operator, Order};
 use hawser_relay::federation::{Directory, Member};
 
 use crate::disks::await_status;
-use crate::fleet::{ATTENDED, Fleet, eventually};
+use crate::fleet::{Fleet, UNCAPPED, eventually};
 
 /// A second operator's folder, which has these of the first's files.
 fn copy(fleet: &Fleet, more: &[&str]) -> PathBuf {
@@ -63,7 +63,7 @@ fn a_folder_with_a_clashing_spare_can_end_an_outage() {
 
 #[test]
 fn a_folder_with_a_clashing_spare_gives_its_word_to_the_member_that_it_lacks() {
-    let mut fleet = Fleet::start(2, ATTENDED);
+    let mut fleet = Fleet::start(2, UNCAPPED);
     let folder = copy(&fleet, &["push.key"]);
     succeeds(admin_in(&fleet, &folder, &["certify", &format!("spare,r0,{}", fleet.address(8))]));
     fleet.spare();

@@ -27,9 +27,11 @@ pub(crate) const FORGETFUL: &str = "[limits]\npage_cache_mib = 0\nrequest_kib_pe
 [cluster]\nsnapshot_kib = 1\ntrim_delay_s = 0
 [archive]\nrecent_mib = 0\ncache_mib = 1\nkeeper_mib = 0\nseal_age_s = 1\n";
 
-/// Leaves cold starts to wait for the operator, as they do by default. Other fleets have no operator
-/// at hand, and turn that off.
+/// Takes any restart for a possible restore, as by default. Other fleets trust their disks, so that
+/// they can grow, and be invited to, with no operator's word.
 pub(crate) const ATTENDED: &str = "# list_lifetime_s is unset\n";
+/// The same with room to grow, so that every cold start waits for the operator.
+pub(crate) const UNCAPPED: &str = "[cluster]\nplanned_nodes = 40\n# list_lifetime_s is unset\n";
 
 /// Fleets take loopback addresses in turn, from a random place below those of the load harness.
 static NEXT_HOST: LazyLock<AtomicU32> =
@@ -105,11 +107,12 @@ impl Fleet {
         self
     }
 
-    /// Waits until a relay is ready, and lets the cluster resume if it asks for that.
+    /// Waits until a relay is ready, and tells the cluster that it was not restored if it asks.
     pub(crate) fn await_resumed(&self, node: usize) {
         eventually("the relay to be ready", || {
             let (status, why) = self.get(node, "/readyz")?;
-            if why.contains("admin resume") {
+            let is_held = status == 200 && self.status(node)["invitations_held"] == true;
+            if why.contains("admin resume") || is_held {
                 let mut command = self.admin_command(&["resume", "--keep-invitations"]);
                 let output = command.envs(self.environment.clone()).output().unwrap();
                 assert!(output.status.success(), "{output:?}");

@@ -7,17 +7,17 @@ use hawser_relay::admin::{Operator, Order};
 use hawser_relay::federation::Directory;
 
 use crate::disks::await_status;
-use crate::fleet::{ATTENDED, Fleet, eventually};
+use crate::fleet::{Fleet, UNCAPPED, eventually};
 use crate::member::{Member, text};
-use crate::rollback::{copy_and_launch, copy_folders};
+use crate::rollback::copy_folders;
 
 /// Lists expire as they do off loopback.
-const A_DAY: &str = "[cluster]\nlist_lifetime_s = 86400";
+pub(crate) const A_DAY: &str = "[cluster]\nlist_lifetime_s = 86400";
 
 /// One relay is backed up with its configuration, the cluster grows to three, and it is stopped and
 /// put back. The other two are a majority, and go on.
 fn grow_and_restore_the_founder() -> Fleet {
-    grow_and_restore(Fleet::start(1, ATTENDED), |fleet| _ = fleet.admin(&["add", "n1", "n2"]))
+    grow_and_restore(Fleet::start(1, UNCAPPED), |fleet| _ = fleet.admin(&["add", "n1", "n2"]))
 }
 
 fn grow_and_restore(mut fleet: Fleet, grow: impl Fn(&Fleet)) -> Fleet {
@@ -55,7 +55,7 @@ fn status_fails_if_a_founder_was_put_back_out_of_the_others_reach() {
     fleet.admin_refuses(&["wait"], "disagree on the list of nodes");
 }
 
-/// Bug R3, with the default settings on loopback.
+/// Bug R3, on loopback.
 #[test]
 fn a_founder_that_is_put_back_from_a_copy_does_not_resume_while_the_others_are_down() {
     let mut fleet = grow_and_restore_the_founder();
@@ -72,48 +72,10 @@ fn a_founder_that_is_put_back_from_a_copy_does_not_resume_while_the_others_are_d
     (0..3).for_each(|node| fleet.await_resumed(node));
 }
 
-/// An invitation is open in a backup. It is used, its device is revoked, and the backup is put back.
-fn restore_an_open_invitation(tables: &str, restore_and_launch: impl Fn(&mut Fleet)) {
-    let mut fleet = Fleet::start(1, tables);
-    let (stolen, code) = (Member::at(&fleet, "stolen"), fleet.invite(&["ana"]).to_code());
-    fleet.signal(0, "STOP");
-    let folders = ["data", "backup"].map(|name| fleet.path(0, name));
-    assert!(Command::new("cp").arg("-a").args(folders).status().unwrap().success());
-    fleet.signal(0, "CONT");
-    fleet.admin(&["revoke", text(&stolen.ok(&["enrol", &code])[0]["device"])]);
-    restore_and_launch(&mut fleet);
-    await_expiry(&fleet);
-    fleet.admin_refuses(&["resume"], "--cancel-invitations");
-    fleet.admin(&["resume", "--cancel-invitations"]);
-    Member::at(&fleet, "again").fails(&["enrol", &code], 3, "");
-}
-
-/// Bug N161.
-#[test]
-fn a_restore_does_not_revive_an_invitation_whose_device_was_revoked() {
-    for tables in [ATTENDED, A_DAY] {
-        restore_an_open_invitation(tables, |fleet| copy_and_launch(fleet, &[0], "backup", "data"));
-    }
-}
-
-/// Bug GC6. Files that have not changed since the backup are left alone.
-#[test]
-fn a_relay_that_is_restored_in_place_waits_for_the_operator() {
-    restore_an_open_invitation(ATTENDED, |fleet| {
-        fleet.end(0, "KILL");
-        let mirror = "for it in $(find . -type f); do cmp -s $it ../backup/$it || rm $it; done
-            tar -C ../backup -c . | tar -x --skip-old-files";
-        let mut shell = Command::new("sh");
-        shell.args(["-c", mirror]).current_dir(fleet.path(0, "data"));
-        assert!(shell.status().unwrap().success());
-        fleet.launch(0);
-    });
-}
-
 /// Bug GC2.
 #[test]
 fn a_relay_that_has_run_throughout_vouches_for_itself_alone() {
-    let mut fleet = Fleet::start(3, ATTENDED);
+    let mut fleet = Fleet::start(3, UNCAPPED);
     (1..3).for_each(|node| _ = fleet.end(node, "KILL"));
     (1..3).for_each(|node| fleet.launch(node));
     await_expiry(&fleet);
@@ -144,7 +106,7 @@ fn day(days: i64) -> String {
     time.strftime("%Y-%m-%d").to_string()
 }
 
-fn await_expiry(fleet: &Fleet) {
+pub(crate) fn await_expiry(fleet: &Fleet) {
     eventually("the list to expire", || (fleet.status(0)["list_expired"] == true).then_some(()));
 }
 
@@ -254,41 +216,12 @@ fn await_the_time(fleet: &Fleet) {
     eventually("the time", || (fleet.status(0)["time_ms"].as_u64()? > now_ms).then_some(()));
 }
 
-fn give(fleet: &Fleet, orders: &[Order]) {
+pub(crate) fn give(fleet: &Fleet, orders: &[Order]) {
     let directory = Directory::open(fleet.dir.path()).unwrap();
     let operator = Operator::load(&directory).unwrap();
     for order in orders {
         operator.order::<()>(&directory.federation.nodes[0], order).unwrap();
     }
-}
-
-/// Bug N161. The relay is let resume, but the command does not get as far as cancelling.
-#[test]
-fn a_voided_invitation_enrols_nobody_even_before_it_is_cancelled() {
-    let fleet = Fleet::start(1, "");
-    let earlier = fleet.invite(&["ana"]).to_code();
-    await_the_time(&fleet);
-    give(&fleet, &[Order::VoidInvitations]);
-    Member::at(&fleet, "stolen").fails(&["enrol", &earlier], 3, "from a backup");
-    Member::enrol(&fleet, "bram", 0);
-}
-
-/// Bug SE1. The command ends once it has given the word.
-#[test]
-fn a_voiding_outlasts_the_command_and_a_restart() {
-    let mut fleet = Fleet::start(1, ATTENDED);
-    let code = fleet.invite(&["ana"]).to_code();
-    fleet.end(0, "KILL");
-    fleet.launch(0);
-    await_expiry(&fleet);
-    await_the_time(&fleet);
-    give(&fleet, &[Order::VoidInvitations, Order::Resume]);
-    fleet.await_ready(0);
-    fleet.end(0, "KILL");
-    fleet.launch(0);
-    fleet.await_resumed(0);
-    Member::at(&fleet, "stolen").fails(&["enrol", &code], 3, "from a backup");
-    Member::enrol(&fleet, "bram", 0);
 }
 
 /// Bug SE6. Here too no cold start has made the relay suspect a restore.
@@ -380,7 +313,7 @@ fn a_resume_that_did_not_give_the_word_still_signs_the_number_of_nodes() {
 /// Bug SE8.
 #[test]
 fn the_commands_on_accounts_give_up_at_the_operators_timeout() {
-    let mut fleet = Fleet::start(1, ATTENDED);
+    let mut fleet = Fleet::start(1, UNCAPPED);
     fleet.end(0, "KILL");
     fleet.launch(0);
     await_expiry(&fleet);

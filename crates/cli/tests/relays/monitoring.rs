@@ -71,7 +71,7 @@ fn the_metrics_tell_a_change_that_waits_its_day_from_one_that_is_stuck() {
 /// Bug FE2.
 #[test]
 fn a_metric_shows_that_a_cold_start_waits_for_the_operator() {
-    let mut fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 86400");
+    let mut fleet = Fleet::start(1, crate::fleet::UNCAPPED);
     fleet.end(0, "KILL");
     fleet.launch(0);
     eventually("it to answer", || fleet.get(0, "/metrics"));

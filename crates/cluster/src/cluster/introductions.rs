@@ -7,8 +7,8 @@
 //!
 //! The caller is a stranger, vouched for only by its certificate. It is therefore believed only by
 //! a node that has listened for that long and has found no leader. A caller that this node knows
-//! as removed is never believed, as its key may have been thrown away. It may also have been added
-//! again, so it can still make a cold start wait.
+//! as removed is believed only with [a proof](crate::readmission), as its key may have been thrown
+//! away. Without one it can still make a cold start wait.
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use super::Cluster;
 use crate::ids::NodeId;
 use crate::node_list::{Node, NodeList, NodeState};
 use crate::peer::Peer;
+use crate::readmission::ReadmissionKey;
 
 /// How many election timeouts a node listens for. A caller gives up an unanswered dial after one,
 /// and the next takes three round trips.
@@ -32,6 +33,11 @@ pub(super) struct Introductions {
 }
 
 impl Cluster {
+    /// Gives it a secret that only this node has, and that is kept apart from its log.
+    pub(crate) fn set_readmission_key(&mut self, key: ReadmissionKey) {
+        self.context.readmission_key = Some(key);
+    }
+
     /// The list to offer.
     pub(crate) fn node_list(&self) -> &NodeList {
         &self.context.node_list
@@ -61,6 +67,7 @@ impl Cluster {
         if !self.context.had_leader && self.rival(from, &node_list).is_some() {
             return drop(self.context.claims.insert(from, node_list));
         }
+        let is_readmitted = self.shards[0].has_readmitted(from, &node_list, &self.context);
         let (own, offered) = (&self.context.node_list, &mut self.introductions.offered);
         let is_later = node_list.succeeds(own) && !self.shards[0].disowns(&node_list);
         if self.context.had_leader || !is_later {
@@ -68,7 +75,9 @@ impl Cluster {
         }
         match own.standing(from) {
             Some(NodeState::Dead) => {}
-            Some(NodeState::Removed) => drop(self.context.claims.insert(from, node_list)),
+            Some(NodeState::Removed) if !is_readmitted => {
+                drop(self.context.claims.insert(from, node_list))
+            }
             _ if offered.as_ref().is_some_and(|(it, _)| !node_list.succeeds(it)) => {}
             _ => *offered = Some((node_list, own.version)),
         }

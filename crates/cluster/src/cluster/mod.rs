@@ -6,6 +6,7 @@
 mod beat;
 mod introductions;
 mod io;
+mod resuming;
 mod stall;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -473,28 +474,6 @@ impl Cluster {
         self.shards[0].complete_node_list(&mut self.context);
     }
 
-    /// Lets a cold start go ahead that [waits for that](crate::ColdStart::Expired). Call it on
-    /// every node, as it vouches only for this one's disk, until this one restarts. It does nothing
-    /// unless a cold start is waiting here, or at a peer that hears the nodes that this one cannot.
-    pub fn resume(&mut self) {
-        let waits = |it: &Replica| it.awaits_operator(&self.context);
-        if self.shards.iter().any(waits) {
-            self.context.participation.vouch();
-        }
-    }
-
-    /// Has no cold start wait for these nodes, by uid, merely because the configuration lists them.
-    /// Like [`Self::resume`], it holds on this node alone, until it restarts.
-    pub fn go_without(&mut self, uids: impl IntoIterator<Item = u64>) {
-        self.context.not_members.extend(uids);
-    }
-
-    /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
-    /// if it never has, or if none [waits for an operator](crate::Timing::waits_for_operator).
-    pub fn last_cold_start(&self, shard: ShardId) -> Duration {
-        self.shards[usize::from(shard.0)].last_cold_start()
-    }
-
     /// Stops serving, and hands every shard that this node leads to another. For shutting down.
     pub fn hand_over(&mut self) {
         self.context.leaving = true;
@@ -537,6 +516,7 @@ impl Cluster {
             nodes: nodes.collect(),
             shards: self.shards.iter().map(Replica::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
+            has_hold: self.shards.iter().any(|shard| !shard.hold().is_zero()),
             cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
         }
     }

@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::storage::DiskError;
 
 /// The version of everything in the directory.
-const FORMAT: u8 = 8;
+const FORMAT: u8 = 9;
 /// Release 0.1.0's. The formats since differ only in their memberships, which are all still read.
 const OLDEST: u8 = 6;
 const FILE: &str = "identity";

@@ -33,6 +33,7 @@ use self::network::Network;
 pub use self::tls::{OPERATOR_NAME, Tls};
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
+use crate::readmission::ReadmissionKey;
 use crate::storage::DiskError;
 
 /// Where a node runs.
@@ -108,6 +109,7 @@ impl Driver {
         let generation = Generation::open(site.vmclock.as_deref());
         let poll = mio::Poll::new()?;
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), network::WAKER)?));
+        let readmission_key = ReadmissionKey::new(site.tls.key.secret_der());
         let tls = tls::Authenticator::new(site.tls)?;
         let seed = tls.random_seed()?;
         let listener = hawser_net::listen(site.listen)
@@ -115,8 +117,9 @@ impl Driver {
         listener.set_nonblocking(true)?;
         let listener = mio::net::TcpListener::from_std(listener);
         let network = Network::new(poll, listener, tls, &config, site.dial, site.formats)?;
-        let (store, cluster) =
+        let (store, mut cluster) =
             disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;
+        cluster.set_readmission_key(readmission_key);
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;
         Ok((Self { network, disk, generation, waker }, cluster))

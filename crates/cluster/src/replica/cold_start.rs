@@ -15,9 +15,9 @@
 //! A committed entry was on a majority of disks, so it is in the best log unless a majority has
 //! been emptied, rolled back or declared dead. That is a majority of the newest list, so no node
 //! summons or pledges until others have had time to introduce a newer one than its own. None may be able
-//! to, and nothing on a disk tells a restore from a restart. So no ballot begins until every node that
-//! has restarted has either caught up with a leader since, or been given
-//! [an operator's word](crate::Cluster::resume). No node vouches for another.
+//! to, and nothing on a disk tells a restore from a restart. So no ballot begins unless the list
+//! [may start unaided](crate::expiry) by every node's judgement, or else every node that has restarted
+//! has caught up with a leader since, or has [an operator's word](crate::Cluster::resume).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -58,10 +58,6 @@ impl Replica {
             .as_ref()
             .filter(|it| it.term == self.node.term())
             .map(|it| it.recovery_candidate)
-    }
-
-    pub(crate) fn last_cold_start(&self) -> Duration {
-        self.membership.last_cold_start.unwrap_or_default()
     }
 
     pub(crate) fn cold_start_status(&self, context: &Context) -> Option<ColdStart> {
@@ -265,7 +261,9 @@ impl Replica {
                 return Err(ColdStart::Emptied(emptied));
             }
         }
-        if !reports.values().all(|it| it.started_empty || it.vouched_for) {
+        if !reports.values().all(|it| it.may_start_unaided)
+            && !reports.values().all(|it| it.started_empty || it.vouched_for)
+        {
             return Err(ColdStart::Expired);
         }
         Ok(reports)
@@ -409,9 +407,10 @@ impl Replica {
         });
         let voters = voters.unwrap_or_else(|| voters_on(&with_self, &pledged));
         // Neither a founding nor the first start after an upgrade from format 6 is suspected.
-        let is_suspect =
-            context.config.timing.waits_for_operator() && last.last_cold_start.is_some();
+        let suspects = context.config.timing.suspects_disks() && last.lineage != 0;
+        let is_suspect = suspects && last.last_cold_start.is_some();
         let last_cold_start = is_suspect.then(|| context.expiry.now()).or(last.last_cold_start);
+        let hold = if suspects { context.expiry.latest().max(last.hold) } else { Duration::ZERO };
         let is_dated = context.expiry.is_on() && last.lineage == 0;
         let founded_at = if is_dated { context.expiry.now() } else { last.founded_at };
         let mut branch = last.branch.clone();
@@ -426,6 +425,7 @@ impl Replica {
             branch,
             cold: true,
             last_cold_start,
+            hold,
             founded_at,
             ..Default::default()
         };

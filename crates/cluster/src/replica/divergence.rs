@@ -48,8 +48,16 @@ impl Dissents {
 fn have_diverged(one: &Report, other: &Report) -> bool {
     [(one, other), (other, one)].into_iter().any(|(log, other)| {
         let passes = |mark: Mark| log.end.term >= mark.term || log.commit.index >= mark.index;
-        log.branch.first_lacked(&other.branch).is_some_and(passes)
+        let lacked = log.branch.first_lacked(&other.branch);
+        lacked.is_some_and(|mark| passes(mark) && !replaces(log, other, mark))
     })
+}
+
+/// Whether a cold start of `log` has taken the place of `other`'s `mark`, and of all that follows it.
+/// Their terms differ from there on, so Raft can tell them apart. [`overlooks`] still applies.
+fn replaces(log: &Report, other: &Report, mark: Mark) -> bool {
+    let own = other.branch.first_lacked(&log.branch);
+    own.is_some_and(|own| own.term > other.end.term && own.index <= mark.index)
 }
 
 /// The cold start of `other` that would replace entries of `log` without having seen them. They may

@@ -39,6 +39,7 @@ mod reassembly;
 mod reconfiguration;
 mod replication;
 mod reservations;
+mod restores;
 mod snapshot;
 mod snapshot_transfer;
 #[cfg(test)]
@@ -200,6 +201,7 @@ impl Replica {
             ShardItem::Diverged(dissent) => self.hear_dissent(*dissent, context),
             ShardItem::Report(report) => {
                 if self.compare_branches(&report, context) {
+                    self.offer_renewal(&report, context);
                     self.take_on(&report, context);
                     self.hear_report(report, context);
                 }

@@ -69,10 +69,7 @@ impl Replica {
                 next.node_list = node_list;
             }
             if self.shard.0 == 0 {
-                context.expiry.renew(&mut next.node_list);
-                if next.node_list.version != current.node_list.version {
-                    next.node_list.branch = current.branch.clone();
-                }
+                self.finish_node_list(&mut next.node_list, context);
             }
             let voters = self.rightful_voters(context);
             if voters != current.voters {
@@ -156,7 +153,7 @@ impl Replica {
     }
 
     /// Whether this leader has opened, with no membership still to be applied.
-    fn is_steady(&self) -> bool {
+    pub(super) fn is_steady(&self) -> bool {
         matches!(self.phase(), Some(Phase::Open { .. } | Phase::Reconfiguring))
             && !self.node.has_pending_membership()
             && self.leadership.as_ref().is_some_and(|it| !it.reservations.has_membership())

@@ -51,6 +51,7 @@ use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
 use crate::node_list::NodeList;
+use crate::readmission::ReadmissionKey;
 use crate::storage::{Done, Job};
 
 /// How often a node finds out which of its links are up.
@@ -247,6 +248,7 @@ impl Hardware {
         let machine = self.machine(node);
         assert!(!machine.running, "node {node} is already running");
         let mut cluster = Cluster::new(config, machine.disk.recover()?, seed, now)?;
+        cluster.set_readmission_key(ReadmissionKey::new(&node.0.to_be_bytes()));
         if is_unfounded {
             cluster.skip_listening();
         }

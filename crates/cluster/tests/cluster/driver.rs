@@ -195,7 +195,7 @@ fn another_nodes_directory_is_refused_and_left_alone() {
     rack.stop(0);
     fs::rename(rack.dir(0), rack.dir(1)).unwrap();
     let error = rack.start_with(1, rack.authority.issue("relay-1", true)).unwrap_err();
-    assert!(error.to_string().contains("it is for format 8, node 0 (uid "), "{error}");
+    assert!(error.to_string().contains("it is for format 9, node 0 (uid "), "{error}");
     assert!(!rack.dir(1).join("damaged").exists());
 }
 

@@ -5,6 +5,7 @@ mod capped_links;
 mod chaos;
 mod driver;
 mod history;
+mod list_model;
 mod model;
 mod rack;
 mod relay_load;

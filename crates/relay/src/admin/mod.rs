@@ -72,8 +72,13 @@ pub enum Order {
     ConfirmTime(u64),
     /// Has a cold start go without these nodes, if only the node's configuration lists them.
     NotMembers(Vec<Uid>),
-    /// Has the node refuse every first enrolment by an invitation or link from before now, and log that once it leads.
-    VoidInvitations,
+    /// Stops holding up the invitations from before a cold start, in the shards that the node leads.
+    EndHold {
+        /// The time by the operator's clock, since 1970.
+        time_ms: u64,
+        /// Whether the disks were backups. The open invitations must then have been cancelled.
+        was_restored: bool,
+    },
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.

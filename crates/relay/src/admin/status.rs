@@ -97,10 +97,14 @@ pub struct Status {
     /// Whether a cold start waits only for `hawser admin resume`, as that list may be old.
     #[serde(default)]
     pub list_expired: bool,
+    /// Whether invitations from before the last cold start wait for that command.
+    #[serde(default)]
+    pub invitations_held: bool,
     /// From when that list was last known to be in force until it expires, since 1970.
     #[serde(default)]
     pub list_term_ms: Option<std::ops::Range<u64>>,
-    /// For how many more seconds a change must wait, because new nodes would be a majority.
+    /// For how many more seconds a change must wait, until images of earlier lists have expired.
+    /// If they never do, it is the largest number.
     #[serde(default)]
     pub completion_delay_s: u64,
     /// Every node that is or was a member.

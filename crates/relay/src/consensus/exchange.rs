@@ -126,7 +126,7 @@ pub(super) struct Peers {
     pub(super) members: BTreeMap<NodeId, Member>,
     /// By shard, as is the next.
     pub(super) leaders: Vec<Option<NodeId>>,
-    pub(super) cold_starts: Vec<Duration>,
+    pub(super) cold_starts: Vec<(Duration, Duration)>,
     pub(super) round_trip: Duration,
     pub(super) commit_delay: Duration,
     pub(super) egress_delay: Duration,
@@ -154,7 +154,10 @@ impl Peers {
         Self {
             members: cluster.members().map(|node| (node.id, member(node))).collect(),
             leaders: cluster.shards().map(|shard| cluster.leader(shard)).collect(),
-            cold_starts: cluster.shards().map(|shard| cluster.last_cold_start(shard)).collect(),
+            cold_starts: cluster
+                .shards()
+                .map(|it| (cluster.last_cold_start(it), cluster.cold_start_hold(it)))
+                .collect(),
             round_trip: cluster.round_trip(),
             commit_delay: cluster.commit_delay(),
             egress_delay: cluster.egress_delay(),

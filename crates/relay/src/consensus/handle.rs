@@ -304,7 +304,8 @@ impl Handle {
         self.view.peers.leaders[usize::from(shard.0)]
     }
 
-    pub fn last_cold_start(&self, shard: ShardId) -> Duration {
+    /// Its time, and its [hold](hawser_cluster::Cluster::cold_start_hold).
+    pub fn last_cold_start(&self, shard: ShardId) -> (Duration, Duration) {
         self.view.peers.cold_starts[usize::from(shard.0)]
     }
 

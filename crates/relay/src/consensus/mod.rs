@@ -136,6 +136,7 @@ impl Consensus {
         });
         let vote = self.clock.vote(self.window.progress.logged_ms);
         self.cluster.set_time_limit(self.window.progress.time_limit);
+        self.cluster.set_clock_behind(vote > Duration::from_millis(now.wall_ms));
         self.cluster.handle_wall_clock(now.instant, vote);
 
         // Commands are judged by counts of events, and credit by their sizes.

@@ -60,7 +60,7 @@ impl Node {
         let latest = self.decrees().node_counts.latest();
         let after_ms = latest.map(|it| it.issued_ms);
         // A cold start may be from backups, and devices may have a later count than those.
-        let cold_ms = self.cluster.last_cold_start(ShardId(0)).as_millis() as u64;
+        let cold_ms = self.cluster.last_cold_start(ShardId(0)).0.as_millis() as u64;
         let is_old =
             |ms: u64| now.wall_ms - ms >= RENEW_MS || (ms + 1..=now.wall_ms).contains(&cold_ms);
         let is_leading = self.shards[0].leading;

@@ -450,7 +450,7 @@ impl Node {
         state.appended_at.clear();
         state.traffic.window.restart();
         self.sequencer.lead(self.now, shard);
-        self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
+        self.note_cold_start(shard);
         self.drain_sequencer();
         // A restarted node serves only once the archive has logged its arrival. With the leader's
         // first entry ahead of that, the node can by then judge any cursor from before its restart.
@@ -522,6 +522,7 @@ impl Node {
             if state.interrupted && applied && self.may_lead() {
                 self.lead(shard);
             }
+            self.note_cold_start(shard);
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));

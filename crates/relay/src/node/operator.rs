@@ -25,9 +25,10 @@ impl Node {
         report
     }
 
-    /// Refuses every invitation from before now, or before `passed_ms`, that no device has used.
-    pub fn void_invitations(&mut self, passed_ms: u64) {
-        self.sequencer.void_invitations(self.now, passed_ms);
+    /// Tells the sequencer of a shard's last cold start, and of the hold that the operator has yet to end.
+    pub(super) fn note_cold_start(&mut self, shard: u16) {
+        let (time, hold) = self.cluster.last_cold_start(ShardId(shard));
+        self.sequencer.note_cold_start(shard, time, hold);
     }
 
     /// Counts the halted groups that this node leads.

@@ -35,9 +35,6 @@ pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it 
     this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
     others are back, or are declared dead";
 
-const ONLY_NODE: &str = "a cluster of one has no node to spare. After a reboot, it stays stopped \
-    until you run `hawser admin resume`";
-
 const NO_VMCLOCK: &str = "this is a virtual machine without /dev/vmclock0, so the relay cannot be sure \
     to notice if it is resumed from a snapshot. Boot from a snapshot's disk, and never resume its memory";
 
@@ -119,21 +116,15 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }
-    let nodes = match &running {
-        Some(status) => status.nodes.iter().filter(|it| it.standing.is_member()).count(),
-        None => config.federation.nodes.iter().filter(|it| it.listed).count(),
-    };
-    let timing = config.cluster().timing;
-    if nodes == 1 && timing.waits_for_operator() {
-        warnings.push(ONLY_NODE.into());
-    }
     if running.is_some_and(|it| it.restart_would_stop_cluster) {
         warnings.push(NO_SPARE_NODE.into());
     }
     let cpuinfo = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
     let vendor = std::fs::read_to_string("/sys/class/dmi/id/sys_vendor").unwrap_or_default();
-    // A cluster that resumes unaided takes any snapshot for the latest already.
-    if timing.waits_for_operator() && is_virtual(&cpuinfo, &vendor) && !Path::new(VMCLOCK).exists()
+    // A cluster that trusts its disks takes any snapshot for the latest already.
+    if config.cluster().timing.suspects_disks()
+        && is_virtual(&cpuinfo, &vendor)
+        && !Path::new(VMCLOCK).exists()
     {
         warnings.push(NO_VMCLOCK.into());
     }

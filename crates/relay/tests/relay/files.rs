@@ -38,7 +38,7 @@ fn a_nodes_folder_works_alone_and_lacks_the_authoritys_keys() {
     let cluster = config.cluster();
     assert_eq!(cluster.homes, ["east", "east", "west", "west"]);
     assert_eq!(cluster.timing.list_lifetime.as_secs(), 86_400, "it is not on loopback");
-    assert!(!cluster.timing.resumes_unaided);
+    assert!(!cluster.timing.trusts_disks);
     // Where this node dials another is its own affair, and must not enter the cluster's list.
     assert_eq!(config.file.dial[&cluster.nodes[2].name], "proxy:9");
     assert_eq!([&cluster.nodes[1].address, &cluster.nodes[2].address], ["relay.example:2"; 2]);

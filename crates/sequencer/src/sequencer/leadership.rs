@@ -105,11 +105,13 @@ impl Sequencer {
         self.review_slice(shard);
     }
 
-    /// Says when a shard that this node has just begun to lead last started cold, since the Unix
-    /// epoch. That may have been from backups, so it refuses earlier invitations that it does not know.
-    pub fn note_cold_start(&mut self, shard: ShardId, time: Duration) {
+    /// Says when a shard that this node leads last started cold, since the Unix epoch. That may have
+    /// been from backups, so it refuses earlier invitations that it does not know. All others from
+    /// before `hold` wait, as such a restore reopens those that were used since the backup.
+    pub fn note_cold_start(&mut self, shard: ShardId, time: Duration, hold: Duration) {
         if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
             leadership.lists.cold_start_ms = time.as_millis() as u64;
+            leadership.lists.hold_ms = hold.as_millis() as u64;
         }
     }
 

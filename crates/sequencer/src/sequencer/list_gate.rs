@@ -43,6 +43,8 @@ pub(super) struct ListGate {
     clerks: ClerkAllowances,
     /// When the shard last started cold, or zero.
     pub(super) cold_start_ms: u64,
+    /// Earlier invitations wait until the operator has said whether that was a restore.
+    pub(super) hold_ms: u64,
 }
 
 /// Whether a request must be logged, as far as the leader's copy of the list can tell.
@@ -102,7 +104,14 @@ impl ListGate {
             }
             _ => false,
         };
-        let verdict = check_not_forgotten(&account, sender, request, restored_ms, voided_ms)
+        let is_refused = |restored_ms, voided_ms| {
+            is_forgotten(&account, sender, request, restored_ms, voided_ms)
+        };
+        let verdict = is_refused(restored_ms, voided_ms)
+            .and_then(
+                |it| if it { Err(forgotten()) } else { is_refused(self.hold_ms, self.hold_ms) },
+            )
+            .and_then(|it| if it { Err(held()) } else { Ok(()) })
             .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
         // If the copy took the entry, it is no longer the list that has been applied.
         if !matches!(verdict, Ok(Verdict::Accepted)) {
@@ -171,21 +180,21 @@ fn revoked_by(request: &ListRequest) -> Option<DeviceId> {
     }
 }
 
-/// Refuses an invitation that the list does not show, from before a proved rollback or a cold start,
+/// Whether this is an invitation that the list does not show, from before a proved rollback or a cold start,
 /// which may be an unproved one. Lost entries may have used it and revoked its device, and the
 /// operator could neither see it nor revoke again. One from before `voided_ms` enrols nobody, even if it is listed.
-fn check_not_forgotten(
+fn is_forgotten(
     account: &Account,
     sender: DeviceId,
     request: &ListRequest,
     restored_ms: u64,
     voided_ms: u64,
-) -> Result<(), Denial> {
+) -> Result<bool, Denial> {
     let is_grant_forgotten = |grant: &Grant| {
         grant.issued_ms() < restored_ms
             && account.invitations(restored_ms).all(|(listed, _)| listed.key != grant.key)
     };
-    let is_forgotten = match &request.event {
+    Ok(match &request.event {
         // Any device can send a grant to be registered. The operator's orders have no sender.
         Event::Invited(grant) => sender != DeviceId::default() && is_grant_forgotten(grant),
         Event::Enrolled(_) if account.device(sender).is_some() => false,
@@ -195,8 +204,12 @@ fn check_not_forgotten(
             grant.issued_ms() < voided_ms || is_grant_forgotten(&grant)
         }
         Event::Amended(_) | Event::Expired(_) => false,
-    };
-    if is_forgotten { Err(forgotten()) } else { Ok(()) }
+    })
+}
+
+fn held() -> Denial {
+    let why = "the relays have all restarted, and earlier invitations wait until their operator has run `hawser admin resume`";
+    Reason::Held.because(why)
 }
 
 pub(super) fn forgotten() -> Denial {

@@ -110,8 +110,6 @@ pub struct Sequencer {
     /// Since when no majority of clocks have been near the time, if none are.
     clocks_disagree_since: Option<Now>,
     clock_lag_ms: u64,
-    /// No device may enrol by an invitation from before this time.
-    invitations_voided_ms: u64,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
@@ -146,7 +144,6 @@ impl Sequencer {
             time_in_doubt: false,
             clocks_disagree_since: None,
             clock_lag_ms: 0,
-            invitations_voided_ms: 0,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),

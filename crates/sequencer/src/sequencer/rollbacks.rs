@@ -10,24 +10,15 @@ use crate::layout::ShardId;
 use crate::origin::Now;
 
 impl Sequencer {
-    /// Refuses every invitation and link from before now that no device has used, as a restore reopens
-    /// those that were used since the backup. The node logs that in each shard as soon as it leads it.
-    /// The cluster's time may be behind `passed_ms`.
-    pub fn void_invitations(&mut self, now: Now, passed_ms: u64) {
-        (self.now, self.invitations_voided_ms) = (now, now.wall_ms.max(passed_ms));
-        (0..self.state.layout.shards()).for_each(|shard| self.log_voiding(shard));
-    }
-
     /// The time of the latest voiding that this node knows to hold in a shard, or zero.
     pub(super) fn voided_ms(&self, shard: ShardId) -> u64 {
         let logged = [0, shard].map(|it| self.state.decrees(it).invitations_voided_ms);
-        logged.into_iter().fold(self.invitations_voided_ms, u64::max)
+        logged.into_iter().fold(0, u64::max)
     }
 
     /// Logs that in the shard itself, since a later leader may be behind with shard 0.
     pub(super) fn log_voiding(&mut self, shard: ShardId) {
-        // Nothing undoes a voiding, so it must not be dated by a clock that was ahead.
-        let decree = Decree::VoidInvitations(self.voided_ms(shard).min(self.now.wall_ms));
+        let decree = Decree::VoidInvitations(self.voided_ms(shard));
         if !self.state.decrees(shard).include(&decree) {
             self.propose(shard, Action::Decree(decree));
         }

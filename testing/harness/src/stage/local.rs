@@ -76,13 +76,6 @@ impl StageOptions {
         if !lines.contains("[disk]") {
             lines += "\n[disk]\nreserve_mib = 64";
         }
-        // A run has no operator to end its power cuts.
-        if !lines.contains("[cluster]") {
-            lines += "\n[cluster]";
-        }
-        if !lines.contains("list_lifetime_s") {
-            lines = lines.replace("[cluster]", "[cluster]\nlist_lifetime_s = 0");
-        }
         if plan.workload().population.push > 0.0 && !lines.contains("[push]") {
             lines += "\n[push]\nallow_networks = [\"127.0.0.1/32\"]";
         }

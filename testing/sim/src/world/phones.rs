@@ -6,6 +6,7 @@ use std::time::Duration;
 use hawser_adversary::is_hostile_group;
 use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
+use hawser_protocol::wire::Reason;
 use hawser_protocol::wire::{
     Chunk, Entry, Invitation, Message, Range, Record, RelayFrame, chunk::Rest, notice::Kind,
 };
@@ -141,6 +142,24 @@ impl World {
         });
         self.set_online(index, true);
         index
+    }
+
+    /// Registers each invitation that a cold start has voided for want of that, as `hawser invite`
+    /// would have done at first, and has its user try again.
+    pub(crate) fn register_voided_invitations(&mut self, server: usize) {
+        for index in 0..self.phones.len() {
+            let Phone { device, invitation, online, .. } = &self.phones[index];
+            if device
+                .rejection()
+                .is_some_and(|it| matches!(it.reason, Reason::RolledBack | Reason::Held))
+            {
+                let (grant, online) = (invitation.grant.clone(), *online);
+                self.coverage.hit("recovery: an invitation is registered after a cold start");
+                self.with_node(server, |node| node.submit_for_operator(grant.into()));
+                self.set_online(index, false);
+                self.set_online(index, online);
+            }
+        }
     }
 
     /// Gives a device a command, at the time by its own clock.

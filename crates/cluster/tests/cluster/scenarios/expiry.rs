@@ -2,23 +2,29 @@
 
 use super::*;
 
-const LIFETIME: Duration = secs(30);
+pub(super) const LIFETIME: Duration = secs(30);
 
+/// A relay's default settings.
 fn three_nodes() -> World {
-    found(true)
+    found_with(3, |timing| timing.list_lifetime = LIFETIME)
 }
 
-fn found(resumes_unaided: bool) -> World {
-    let mut world = World::new(41, 3, 2);
-    world.config.timing.resumes_unaided = resumes_unaided;
-    world.config.timing.list_lifetime = LIFETIME;
-    ids(0..3).into_iter().for_each(|id| world.start(id));
-    world.drain(&ids(0..3), secs(5));
+/// A cluster with no cap, in which every cold start waits for the operator.
+fn uncapped() -> World {
+    found_with(3, |timing| (timing.list_lifetime, timing.planned_nodes) = (LIFETIME, 40))
+}
+
+pub(super) fn found_with(nodes: u16, set: impl FnOnce(&mut hawser_cluster::Timing)) -> World {
+    let mut world = World::new(41, nodes, 2);
+    world.config.timing.trusts_disks = false;
+    set(&mut world.config.timing);
+    ids(0..nodes).into_iter().for_each(|id| world.start(id));
+    world.drain(&ids(0..nodes), secs(5));
     world.config.may_found = false;
     world
 }
 
-fn add(world: &mut World, nodes: std::ops::Range<u16>) {
+pub(super) fn add(world: &mut World, nodes: std::ops::Range<u16>) {
     for id in nodes {
         world.config.nodes.push(node(id));
         world.start(NodeId(id));
@@ -65,7 +71,7 @@ fn restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster() {
 
 #[test]
 fn a_cold_start_is_dated_truly_however_old_the_list_or_wrong_one_clock() {
-    let mut world = three_nodes();
+    let mut world = uncapped();
     world.load = None;
     world.run(2 * LIFETIME);
     assert_eq!(world.cluster(NodeId(0)).last_cold_start(ShardId(1)), Duration::ZERO);
@@ -95,7 +101,7 @@ fn each_long_power_cut_waits_for_an_operator() {
 
 #[test]
 fn only_a_majority_of_new_nodes_waits_and_the_operator_can_skip_that() {
-    let mut world = three_nodes();
+    let mut world = uncapped();
     add(&mut world, 3..6);
     world.drain(&ids(0..6), secs(5));
     add(&mut world, 6..7);
@@ -130,10 +136,10 @@ fn a_list_expires_however_soon_after_its_founding_the_cluster_stopped() {
     }
 }
 
-/// Bug R3, with a relay's default settings. Their list is as new as if their clocks had been put back.
+/// Bug R3, if the wait is skipped. Their list is as new as if their clocks had been put back.
 #[test]
 fn restored_founders_wait_for_an_operator_even_if_their_list_has_not_expired() {
-    let mut world = found(false);
+    let mut world = uncapped();
     let founders = world.config.nodes.clone();
     let backups: Vec<_> = ids(0..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
     add(&mut world, 3..7);
@@ -160,8 +166,12 @@ fn restored_founders_wait_for_an_operator_even_if_their_list_has_not_expired() {
 /// Bug GC2. Node 0 has run throughout, has had an operator's word, and has the best of the three logs.
 #[test]
 fn a_node_that_was_cut_off_while_the_list_grew_does_not_start_cold_with_restored_ones() {
-    let mut world = found(false);
-    power_cut(&mut world, secs(1));
+    cut_off_one_and_restore_two(uncapped(), Duration::ZERO);
+    cut_off_one_and_restore_two(three_nodes(), LIFETIME);
+}
+
+fn cut_off_one_and_restore_two(mut world: World, wait: Duration) {
+    power_cut(&mut world, secs(1) + wait);
     resume(&mut world, 0..3);
     world.drain(&ids(0..3), secs(10));
     let founders = world.config.nodes.clone();
@@ -172,7 +182,7 @@ fn a_node_that_was_cut_off_while_the_list_grew_does_not_start_cold_with_restored
     for id in 3..5 {
         world.cluster(NodeId(1)).change_nodes(Change::Add(node(id))).unwrap();
     }
-    world.drain(&ids(1..5), secs(10));
+    world.drain(&ids(1..5), wait + secs(10));
 
     world.config.nodes = founders;
     for (id, backup) in ids(1..3).into_iter().zip(backups) {
@@ -190,7 +200,7 @@ fn a_node_that_was_cut_off_while_the_list_grew_does_not_start_cold_with_restored
 
 #[test]
 fn each_node_that_has_restarted_needs_the_word_itself_and_only_once_it_waits() {
-    let mut world = found(false);
+    let mut world = uncapped();
     for _ in 0..2 {
         ids(0..2).into_iter().for_each(|id| world.cut_power(id));
         world.start(NodeId(1));
@@ -208,7 +218,7 @@ fn each_node_that_has_restarted_needs_the_word_itself_and_only_once_it_waits() {
 
 #[test]
 fn a_node_that_has_caught_up_since_it_restarted_needs_no_word() {
-    let mut world = found(false);
+    let mut world = uncapped();
     world.cut_power(NodeId(0));
     world.start(NodeId(0));
     world.drain(&ids(0..3), secs(10));
@@ -223,7 +233,7 @@ fn a_node_that_has_caught_up_since_it_restarted_needs_no_word() {
 /// Bug FD2. Nodes 3 and 4 lose power first, so neither has the best log.
 #[test]
 fn two_nodes_that_cannot_reach_each_other_take_the_word_too() {
-    let mut world = found(false);
+    let mut world = uncapped();
     add(&mut world, 3..5);
     world.drain(&ids(0..5), secs(10));
     ids(3..5).into_iter().for_each(|id| world.cut_power(id));
@@ -242,7 +252,7 @@ fn two_nodes_that_cannot_reach_each_other_take_the_word_too() {
 
 /// All five nodes lose power, and come back with the link between nodes 0 and 4 cut.
 fn resume_without_a_link(before: impl FnOnce(&mut World)) {
-    let mut world = found(false);
+    let mut world = uncapped();
     add(&mut world, 3..5);
     world.drain(&ids(0..5), secs(10));
     world.run(secs(5));
@@ -275,7 +285,7 @@ fn a_cold_start_ends_although_the_only_node_with_the_best_log_has_lost_a_link() 
 /// Bug HE9. Each end of the link leads a shard in which the other cannot get its vote back.
 #[test]
 fn a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_stopped() {
-    let mut world = found(false);
+    let mut world = uncapped();
     world.load = None;
     world.run(secs(5));
     [(0, 1), (1, 0)].into_iter().for_each(|(a, b)| world.hardware.cut(NodeId(a), NodeId(b)));
@@ -291,7 +301,7 @@ fn a_cluster_that_has_resumed_without_a_link_between_two_leaders_does_not_look_s
 /// Bug HE9. The two whole disks are a majority, but not one that could commit anything.
 #[test]
 fn a_cold_start_ends_although_only_an_emptied_node_links_the_others() {
-    let mut world = found(false);
+    let mut world = uncapped();
     [(0, 1), (1, 0)].into_iter().for_each(|(a, b)| world.hardware.cut(NodeId(a), NodeId(b)));
     ids(0..3).into_iter().for_each(|id| world.cut_power(id));
     world.hardware.disk(NodeId(2)).restore(Backup::default());
@@ -304,7 +314,7 @@ fn a_cold_start_ends_although_only_an_emptied_node_links_the_others() {
 /// Bug LE4. The old disk names ids that have since been replaced, and only its node hears all.
 #[test]
 fn one_old_disk_does_not_ask_for_the_operator_while_cut_links_leave_no_leader() {
-    let mut world = found(false);
+    let mut world = uncapped();
     add(&mut world, 3..5);
     world.drain(&ids(0..5), secs(10));
     let backup = world.hardware.disk(NodeId(0)).backup();
@@ -331,22 +341,27 @@ fn one_old_disk_does_not_ask_for_the_operator_while_cut_links_leave_no_leader() 
 
 /// Bug SD3. The three founders know the other two only as removed.
 #[test]
-#[should_panic(expected = "the cluster stays stopped")]
 fn a_minority_that_is_restored_from_after_a_call_off_rejoins_once_the_partition_heals() {
-    let mut world = found(false);
+    restore_two_from_after_a_call_off(uncapped(), Duration::ZERO);
+    restore_two_from_after_a_call_off(three_nodes(), LIFETIME);
+}
+
+fn restore_two_from_after_a_call_off(mut world: World, wait: Duration) {
     world.partition(&ids(0..3), true, true);
+    world.holds_changes = !wait.is_zero();
     for change in [|id| Change::Add(node(id)), |id| Change::Remove(NodeId(id))] {
         (3..5).for_each(|id| world.cluster(NodeId(0)).change_nodes(change(id)).unwrap());
         world.run(secs(2));
     }
     let backups: Vec<_> = ids(1..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
     world.run(secs(1));
+    world.holds_changes = false;
     world.config.nodes.extend((3..5).map(node));
     ids(3..5).into_iter().for_each(|id| world.start(id));
     world.hardware.heal();
     world.partition(&ids(0..1), true, true);
     (3..5).for_each(|id| world.cluster(NodeId(1)).change_nodes(Change::Add(node(id))).unwrap());
-    world.drain(&ids(1..5), secs(10));
+    world.drain(&ids(1..5), wait + secs(10));
 
     for (id, backup) in ids(1..3).into_iter().zip(backups) {
         world.cut_power(id);
@@ -360,4 +375,31 @@ fn a_minority_that_is_restored_from_after_a_call_off_rejoins_once_the_partition_
     world.hardware.heal();
     world.run(secs(20));
     assert!(world.cluster(NodeId(3)).serving(), "the cluster stays stopped");
+    world.drain(&ids(0..5), secs(10));
+}
+
+/// Bug K4. All three images start, which no minority of today's disks could outvote.
+#[test]
+fn images_of_founders_that_have_all_been_replaced_do_not_start_by_themselves() {
+    let mut world = three_nodes();
+    let founders = world.config.nodes.clone();
+    let backups: Vec<_> = ids(0..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
+    world.holds_changes = true;
+    add(&mut world, 3..6);
+    world.run(secs(2));
+    for id in ids(0..3) {
+        world.cluster(NodeId(0)).change_nodes(Change::Remove(id)).unwrap();
+    }
+    world.run(secs(2));
+    world.holds_changes = false;
+    world.drain(&ids(3..6), LIFETIME + secs(10));
+    world.config.nodes = founders;
+    world.partition(&ids(0..3), true, true);
+    for (id, backup) in ids(0..3).into_iter().zip(backups) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(backup);
+        world.start(id);
+    }
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Expired));
 }

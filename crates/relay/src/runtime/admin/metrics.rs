@@ -24,6 +24,8 @@ const NODE: &[Metric<Report>] = &[
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
+    ("invitations_held", "Whether invitations from before a cold start wait for `hawser admin resume`.",
+        |it| it.status.invitations_held.into()),
     ("unconfirmed_leap_seconds", "How far most clocks have leapt ahead, until `hawser admin confirm-time`.",
         |it| it.status.unconfirmed_leap_ms / 1000),
     ("led_shards", "Shards that this node leads.",

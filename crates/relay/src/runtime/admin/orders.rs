@@ -10,7 +10,7 @@ use super::http::Response;
 use super::report::Report;
 use crate::admin::{Order, Withdrawn};
 use crate::config::Config;
-use crate::consensus::Leadership;
+use crate::consensus::{Consensus, Leadership};
 use crate::federation::{Federation, Member, Uid};
 use crate::runtime::shared::Shared;
 
@@ -60,13 +60,11 @@ pub(super) fn obey(
             let uids = uids.into_iter().map(u64::from);
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().go_without(uids))?))
         }
-        Order::VoidInvitations => {
-            tracing::info!("an operator voided the open invitations");
-            // Without a majority the cluster's time stands still, perhaps at a backup's last entry.
-            let knows_time = shared.visit_consensus(|it| it.cluster_mut().knows_time())?;
-            let own = std::time::UNIX_EPOCH.elapsed().ok().filter(|_| !knows_time);
-            let passed_ms = own.unwrap_or_default().as_millis() as u64;
-            Some(Response::json(&shared.visit(move |node| node.void_invitations(passed_ms))?))
+        Order::EndHold { time_ms, was_restored } => {
+            tracing::info!(was_restored, "an operator ended the hold on earlier invitations");
+            let now = std::time::Duration::from_millis(time_ms);
+            let end = move |it: &mut Consensus| it.cluster_mut().end_hold(now, was_restored);
+            Some(Response::json(&shared.visit_consensus(end)?))
         }
         Order::CallOff(since) => {
             tracing::info!(since, "an operator called off the changes of nodes");

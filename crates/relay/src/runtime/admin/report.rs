@@ -164,6 +164,7 @@ impl Report {
             list_term_ms: inside.list_term_ms(config),
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired)
                 && (inside.list_term_ms(config).is_none() || inside.knows_when_it_ran()),
+            invitations_held: inside.cluster.has_hold,
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes.clone(),
             shards: inside.shards(config),
@@ -271,7 +272,7 @@ impl Inside {
             _ if self.log_blocked => "its disk is full: the log is waiting for room".into(),
             (Some(cold_start), _) => cold_start.explain(|id| self.name(id, config)),
             (_, Some(Joining | Leaving)) if !self.cluster.completion_delay.is_zero() => {
-                "the change waits, as most nodes would be new: see `--skip-wait`".into()
+                "the change waits, as images of the old nodes could start: see `--skip-wait`".into()
             }
             (_, Some(Joining)) => "joining: history is being spread to it".into(),
             (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
