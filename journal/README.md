@@ -84,6 +84,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [An operator's order is a compare-and-set on the list's version](decisions/orders-are-compare-and-set.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](decisions/verdicts-are-dated.md)
 - [A node is not ready, and has no vote, until it holds its share of history](decisions/ready-means-repaired.md)
+- [Only readiness waits for a node's history](decisions/only-readiness-waits-for-history.md)
 - [A repair lasts as long as it makes progress, and a holder that cannot look says nothing](decisions/repair-under-strain.md)
 - [Devices connect elsewhere before a relay lets them go](decisions/devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](decisions/operators-have-a-certificate.md)

@@ -1,4 +1,4 @@
-"""Repair is slow, and two disks at a time are lost. Until it has its share again, neither relay may be ready, serve or vote."""
+"""Repair is slow, and two disks at a time are lost. Both relays vote, but neither may be ready until it has its share again."""
 
 import time
 
@@ -33,8 +33,6 @@ def play(port, relays, draw):
         prober.note(probe, "trusted", relays=[relay.name for relay in lost], deed=deed, lacking=lacking)
 
     def is_back(relay):
-        if any(relay.counts("greetings_total", "live_deliveries_total", "history_deliveries_total")):
-            trust("served", relay)
         if ready := relay.ready():
             trust("ready", relay)
         return ready
@@ -57,10 +55,7 @@ def play(port, relays, draw):
             # With a third frozen, an acknowledgement needs the vote of one of the two.
             third.strike("pause", draw)
             early += all(share - pieces(relay) for relay in lost)
-            before = len(prober.events)
             prober.send(probe)
-            if any(event["event"] == "ack" for event in prober.events[before:]):
-                trust("voted", *lost)
             third.mend()
             wait_until(lambda: all([is_back(relay) for relay in lost]), "both have their share")
             relays.mend()
@@ -70,4 +65,4 @@ def play(port, relays, draw):
     port.settle(port.people)
     if not early:
         raise RuntimeError("repair was over before any vote was needed")
-    return f"a share was {len(share)} fragments, and a vote was needed too soon {early} times"
+    return f"a share was {len(share)} fragments, and a vote was needed before that {early} times"

@@ -1,5 +1,7 @@
 # A node is not ready, and has no vote, until it holds its share of history
 
+Voting and serving [no longer wait](only-readiness-waits-for-history.md). Readiness still does.
+
 ## The problem
 
 The rule is that a node which comes back with an old or empty disk catches up before it votes or answers. We had applied it to the
@@ -38,7 +40,7 @@ Only the last was built.
 After a power cut to all, no node can check its share, since it needs a leader to log its arrival, and a leader to rebuild what it lacks.
 If nobody voted first, nobody ever would. So a cold start gives votes to nodes that have not checked. It is unanimous, so it needs
 no trust in any of them. It passes over those that are emptied or already know that they lack fragments, unless one has the best log, or
-they are a majority. No node serves or is ready until it has checked. The scenarios in `completeness.rs` try each case.
+they are a majority. No node serves or is ready until it has checked.
 
 The model now lets a swap or a cold start pass over any one node. It found no fork in 1,672,736 states (two terms, two faults) and
 7,132,609 (three terms, one fault; in `make soak`).

@@ -452,6 +452,11 @@ impl Archive {
         self.debts.share()
     }
 
+    /// Whether it has applied its arrival in every log, and so knows of all that was stored before.
+    pub fn has_arrived(&self) -> bool {
+        self.debts.has_arrived()
+    }
+
     /// How safe the shard's history and blobs are under the present node list, if its leader has
     /// said lately and no node that it counted on is known to have been down since.
     pub fn health(&self, shard: ShardId) -> Option<Health> {

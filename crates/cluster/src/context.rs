@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
-use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::connectivity::Connectivity;
 use crate::egress::Egress;
@@ -70,7 +69,6 @@ pub(crate) struct Context {
     /// When any shard last found each node to be on another [branch](crate::branch), by `awake`.
     pub(crate) diverged_at: BTreeMap<NodeId, Duration>,
 
-    pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
     /// Whether this node has been stalled for so long that one that serves had better lead.
     pub(crate) is_forsaken: bool,
@@ -134,7 +132,6 @@ impl Context {
             had_leader: false,
             claims: BTreeMap::new(),
             diverged_at: BTreeMap::new(),
-            completeness: Completeness::Complete,
             serving: false,
             is_forsaken: false,
             connectivity: Connectivity::default(),
@@ -265,10 +262,6 @@ impl Context {
         let theirs = heard.filter_map(Peer::node_heartbeat).map(|it| it.interval);
         self.config.timing.heartbeat =
             theirs.filter(|it| !it.is_zero()).fold(self.configured_heartbeat, Ord::min);
-    }
-
-    pub(crate) fn is_complete(&self) -> bool {
-        self.completeness == Completeness::Complete
     }
 
     pub(crate) fn is_serving(&self, node: NodeId) -> bool {

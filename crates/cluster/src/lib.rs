@@ -6,8 +6,7 @@
 //!
 //! - **Every restart is suspect.** A disk put back from a backup looks like a good one, so a
 //!   replica's id lives only in memory. A restarted node catches up under a new id, and joint
-//!   consensus then swaps that id for the old. The application can make that wait for its own
-//!   [catching up](Completeness). A process keeps its ids only if a [file in memory](Site::run_dir)
+//!   consensus then swaps that id for the old. A process keeps its ids only if a [file in memory](Site::run_dir)
 //!   shows that its log has lost nothing.
 //! - **A cold start waits for everyone.** If too few ids survive to elect a leader, the node with
 //!   the best log takes over, once every node not declared dead has pledged to it. Founding a
@@ -46,7 +45,6 @@ mod cap;
 mod clock;
 mod cluster;
 mod codec;
-mod completeness;
 mod config;
 mod connectivity;
 mod context;
@@ -86,7 +84,6 @@ mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
-pub use completeness::Completeness;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, OPERATOR_NAME, Site, Tls, Waker};
 pub use egress::CROWDED;

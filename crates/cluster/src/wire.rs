@@ -149,8 +149,6 @@ pub(crate) struct Report {
     /// As of the end of the log.
     pub(crate) branch: Branch,
     pub(crate) whole: bool,
-    /// Whether its application knows that it lacks something.
-    pub(crate) lacking: bool,
     /// Whether its log has held anything of the application's.
     pub(crate) used: bool,
     /// Whether it started with no log, which can be no old image.
@@ -439,7 +437,6 @@ impl Report {
         out.varint(self.lineage);
         self.branch.encode(out);
         out.byte(self.whole.into());
-        out.byte(self.lacking.into());
         out.byte(self.used.into());
         out.byte(self.started_empty.into());
         out.byte(self.eager.into());
@@ -462,7 +459,6 @@ impl Report {
             lineage: input.varint()?,
             branch: Branch::decode(input)?,
             whole: input.flag()?,
-            lacking: input.flag()?,
             used: input.flag()?,
             started_empty: input.flag()?,
             vouched_for: flags & 1 != 0,

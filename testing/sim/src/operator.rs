@@ -93,7 +93,7 @@ impl Operator {
 
     /// Stops counting the recovering nodes that are ready, and returns them.
     pub(crate) fn take_ready(&mut self, world: &World) -> Vec<usize> {
-        self.recovering.extract_if(.., |server| is_serving(world, *server)).collect()
+        self.recovering.extract_if(.., |server| is_ready(world, *server)).collect()
     }
 
     pub(crate) fn note_rotten(&mut self, server: usize) {
@@ -186,9 +186,7 @@ impl Operator {
             }
         }
         let ready = Vec::from_iter(
-            self.survivors()
-                .into_iter()
-                .filter(|it| is_serving(world, *it) && !world.is_frozen(*it)),
+            self.survivors().into_iter().filter(|it| is_ready(world, *it) && !world.is_frozen(*it)),
         );
         let views =
             Vec::from_iter(ready.iter().map(|it| world.servers[*it].cluster().unwrap().status()));
@@ -205,7 +203,7 @@ impl Operator {
         };
         let applied = |it: &usize| {
             let shards = world.servers[*it].cluster()?.status().shards;
-            Some((is_serving(world, *it), shards.iter().map(|it| it.applied).sum::<u64>()))
+            Some((is_ready(world, *it), shards.iter().map(|it| it.applied).sum::<u64>()))
         };
         let Some(asked) =
             self.survivors().into_iter().filter(|it| !world.is_frozen(*it)).max_by_key(applied)
@@ -314,7 +312,7 @@ impl Operator {
         let survivors = self.survivors();
         let mut staying =
             survivors.iter().filter(|it| self.change.as_ref().map(subject) != Some(**it));
-        if let Some(idle) = staying.find(|server| !is_serving(world, **server)) {
+        if let Some(idle) = staying.find(|server| !is_ready(world, **server)) {
             let status = world.servers[*idle].cluster().map(|it| it.status());
             let why = status.map(|it| (it.cold_start, it.shards));
             return Some(format!(
@@ -419,7 +417,7 @@ impl Operator {
     fn may_change(&self, world: &World) -> bool {
         self.change.is_none()
             && self.goals.is_empty()
-            && self.survivors().iter().any(|server| is_serving(world, *server))
+            && self.survivors().iter().any(|server| is_ready(world, *server))
     }
 
     fn is_minority(&self, also: Option<usize>, changing: bool) -> bool {
@@ -474,6 +472,7 @@ fn subject(change: &Change) -> usize {
     }
 }
 
-fn is_serving(world: &World, server: usize) -> bool {
-    world.servers[server].node().is_some_and(|node| node.is_serving())
+fn is_ready(world: &World, server: usize) -> bool {
+    let is_hasty = world.shape.plant == Some(crate::Plant::ReadyBeforeRepair);
+    world.servers[server].node().is_some_and(|it| it.is_ready() || is_hasty && it.is_serving())
 }

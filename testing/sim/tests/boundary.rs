@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_cluster::sim::Hardware;
-use hawser_cluster::{Completeness, Config, Event, Lane, NodeId, ShardId, Timing};
+use hawser_cluster::{Config, Event, Lane, NodeId, ShardId, Timing};
 use hawser_relay::Now;
 use hawser_relay::consensus::{Consensus, Fence, Handle};
 
@@ -40,7 +40,6 @@ impl Rig {
                 timing: Timing::default(),
             };
             let (consensus, mut handle) = Consensus::new(start, hardware.boot(config).unwrap());
-            handle.set_completeness(Completeness::Complete);
             handle.set_delivery_credit(SHARD, usize::MAX);
             (consensus, handle)
         });

@@ -428,7 +428,7 @@ impl SegmentCoordinator {
         Some(Recodings { plan, thinning: redundancy.plan_thinning(), urgent, wasteful, room_bytes })
     }
 
-    /// Urgent recoding takes turns with lacking fragments, for which a node's vote may be waiting.
+    /// Urgent recoding takes turns with lacking fragments, for which a node's readiness is waiting.
     /// Wasted space comes last.
     fn next_rebuild(
         &mut self,

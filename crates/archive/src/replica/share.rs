@@ -40,6 +40,10 @@ impl Debts {
         self.share
     }
 
+    pub(crate) fn has_arrived(&self) -> bool {
+        self.owed.iter().all(Option::is_some)
+    }
+
     pub(crate) fn arrived(
         &mut self,
         shard: ShardId,

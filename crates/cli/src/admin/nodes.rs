@@ -377,7 +377,11 @@ impl Goal {
             };
             let leads = view.shards.iter().any(|it| it.leader.as_ref() == Some(&node.name));
             match self {
-                Self::Active => seen.serving && seen.votes == view.shards.len(),
+                Self::Active => {
+                    seen.serving
+                        && seen.votes == view.shards.len()
+                        && survey.of(&node.name).is_none_or(|own| own.archive.holds_share)
+                }
                 Self::Kept => true,
                 Self::Drained => !seen.serving && !leads,
                 Self::Removed | Self::Dead { .. } => !seen.standing.is_member() && seen.votes == 0,

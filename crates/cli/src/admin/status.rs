@@ -135,6 +135,7 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
     let is_behind = |name: &str| {
         let mut views = survey.of(name).into_iter().chain([view]);
         views.any(|view| !view.node(name).is_some_and(|node| node.current))
+            || survey.of(name).is_some_and(|own| !own.archive.holds_share)
     };
     let absent = view.nodes.iter().filter(|node| node.standing.is_member());
     let absent = absent.filter(|node| is_behind(&node.name) || node.votes < view.shards.len());

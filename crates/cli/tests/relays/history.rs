@@ -86,6 +86,33 @@ fn two_nodes_of_five_may_be_lost_the_moment_that_two_emptied_ones_are_ready() {
     assert!(ben.hear(said.len()) == said);
 }
 
+/// It can store no fragment, so its rebuild stands still.
+#[test]
+fn an_emptied_node_votes_and_serves_all_history_before_it_is_ready() {
+    let mut fleet = Fleet::start(3, &format!("{FORGETFUL}seal_kib = 64"));
+    let [mut ana, mut ben] = Phone::crew(&fleet, [1, 0]);
+    ben.line.socket.close(None).unwrap();
+    let said = texts("line", 30, 50_000);
+    said.chunks(2).for_each(|some| ana.say(some));
+    await_archived(&fleet, 0..3);
+
+    fleet.end(0, "KILL");
+    fs::remove_dir_all(fleet.path(0, "data")).unwrap();
+    (1..3).for_each(|node| fleet.signal(node, "STOP"));
+    fleet.launch(0);
+    eventually("it to start", || fleet.get(0, "/healthz"));
+    fs::remove_dir(fleet.path(0, "data/archive/incoming")).unwrap();
+    (1..3).for_each(|node| fleet.signal(node, "CONT"));
+    eventually("it to serve", || (fleet.status(0)["serving"] == true).then_some(()));
+    fleet.end(2, "KILL");
+    ana.reconnect(&fleet, 1);
+    ana.say(&["this needs its vote"]);
+    ben.reconnect(&fleet, 0);
+    assert!(ben.hear(said.len() + 1)[..said.len()] == said);
+    assert_eq!(fleet.get(0, "/readyz").unwrap().0, 503);
+    assert_eq!(fleet.hawser(&["admin", "wait", "--timeout=1s"]).status.code(), Some(5));
+}
+
 #[test]
 #[ignore = "it needs a large machine"]
 fn twenty_one_nodes_of_forty_yield_all_history_at_under_three_bytes_a_byte() {

@@ -1,19 +1,29 @@
-//! How fast an emptied disk is rebuilt, on 40 relays with the default repair rate.
+//! How fast an emptied disk is rebuilt under load, when another is lost half way.
 //!
-//! `cargo test --profile bench -p hawser-cli --test relays rebuild -- --ignored --nocapture`
+//! `cargo test --profile bench -p hawser-cli --test relays rebuild:: -- --ignored --nocapture`
 //!
-//! It stores `REBUILD_GIB` (12) of files, which takes four times that in the temporary directory.
+//! | Variable | Default | |
+//! |---|---|---|
+//! | `REBUILD_GIB` | 10 | Files to store. They take four times that in the temporary directory |
+//! | `REBUILD_NODES` | 40 | At least 9 |
+//! | `REBUILD_MIB_PER_S` | The relay's | `archive.repair_mib_per_s` |
 
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::member::Member;
-use crate::phone::Phone;
+use crate::phone::{Phone, texts};
 
-const NODES: usize = 40;
-const SENDERS: usize = 24;
+const SENDERS: usize = 12;
 const FILE_MIB: usize = 24;
+const TALKERS: usize = 4;
+
+fn setting(name: &str) -> Option<usize> {
+    std::env::var(name).ok().map(|it| it.parse().expect(name))
+}
 
 fn store_files(fleet: &Fleet, gib: usize) {
     let (path, mut file) = (fleet.dir.path().join("cargo.bin"), vec![0; FILE_MIB << 20]);
@@ -29,52 +39,122 @@ fn store_files(fleet: &Fleet, gib: usize) {
     thread::scope(|scope| senders.for_each(|member| _ = scope.spawn(|| store(member))));
 }
 
+/// Sends as fast as it is acknowledged, and checks what arrives. Returns how long each batch took.
+fn talk([mut sender, mut reader]: [Phone; 2], is_over: &AtomicBool) -> Vec<Duration> {
+    let (mut waits, mut count) = (Vec::new(), 0);
+    while !is_over.load(Relaxed) {
+        let (batch, began) = (texts(&count.to_string(), 10, 400), Instant::now());
+        sender.say(&batch);
+        assert!(reader.hear(count + batch.len())[count..] == batch);
+        waits.push(began.elapsed());
+        count += batch.len();
+    }
+    waits
+}
+
+/// The bytes a second that the disk takes in synced files of this size, eight at a time.
+fn disk_rate(fleet: &Fleet, bytes: usize) -> f64 {
+    let (content, began, files) = (vec![7; bytes], Instant::now(), 100);
+    let write = |writer: usize| {
+        for number in 0..files {
+            let path = fleet.dir.path().join(format!("probe-{writer}-{number}"));
+            let mut file = fs::File::create(path).unwrap();
+            file.write_all(&content).and_then(|()| file.sync_all()).unwrap();
+        }
+    };
+    thread::scope(|scope| (0..8).for_each(|writer| _ = scope.spawn(move || write(writer))));
+    (8 * files * bytes) as f64 / began.elapsed().as_secs_f64()
+}
+
+/// One node's way back from an empty disk.
+struct Rebuild {
+    node: usize,
+    share: u64,
+    began: Instant,
+    serving: Option<Duration>,
+    ready: Option<Duration>,
+}
+
+impl Rebuild {
+    fn begin(fleet: &mut Fleet, node: usize) -> Self {
+        let share = fleet.disk_bytes(node, "archive/fragments");
+        fleet.end(node, "KILL");
+        fs::remove_dir_all(fleet.path(node, "data")).unwrap();
+        let began = Instant::now();
+        fleet.launch(node);
+        eventually("the relay", || fleet.get(node, "/healthz"));
+        Self { node, share, began, serving: None, ready: None }
+    }
+
+    /// Notes how far it has come, and returns how many fragments it lacks.
+    fn look(&mut self, fleet: &Fleet) -> u64 {
+        let (status, now) = (fleet.status(self.node), self.began.elapsed());
+        self.serving = self.serving.or((status["serving"] == true).then_some(now));
+        self.ready = self.ready.or((status["ready"] == true).then_some(now));
+        status["archive"]["lacking_fragments"].as_u64().unwrap()
+    }
+
+    fn report(&self, fleet: &Fleet, history_bytes: u64) {
+        assert!(fleet.disk_bytes(self.node, "archive/fragments") > self.share * 99 / 100);
+        let (serving, ready) = (self.serving.unwrap(), self.ready.unwrap());
+        let [read, written] = [history_bytes, self.share].map(|it| it as f64 / ready.as_secs_f64());
+        println!(
+            "node {}: serving in {serving:.1?}, ready in {ready:.1?}; {:.0} MB/s read, {:.1} MB/s written",
+            self.node,
+            read / 1e6,
+            written / 1e6,
+        );
+    }
+}
+
 #[test]
 #[ignore = "a measurement: run it optimised, on a quiet machine"]
 fn rebuilding_an_emptied_disk() {
-    let gib = std::env::var("REBUILD_GIB").map_or(12, |it| it.parse().unwrap());
-    let tables = FORGETFUL.replace("[cluster]", "file_kib_per_s = 999999\n[cluster]");
+    let nodes = setting("REBUILD_NODES").unwrap_or(40);
+    let rate = setting("REBUILD_MIB_PER_S").map(|it| format!("repair_mib_per_s = {it}\n"));
+    let limits = "file_kib_per_s = 999999\nrequests_per_s = 999999\n[cluster]";
+    let tables = FORGETFUL.replace("[cluster]", limits) + &rate.unwrap_or_default();
     let tables = format!("{tables}[files]\nperson_mib_per_day = 999999");
-    let mut fleet = Fleet::init_in(NODES, 3, &tables).launched();
-    store_files(&fleet, gib);
+    let mut fleet = Fleet::init_in(nodes, 3, &tables).launched();
+    store_files(&fleet, setting("REBUILD_GIB").unwrap_or(10));
     fleet.admin(&["wait"]);
     let [parts, bytes] = ["archive_file_parts", "archive_file_bytes"].map(|it| fleet.metric(0, it));
-    let emptied = (1..NODES).find(|node| fleet.metric(*node, "led_shards") == 0).unwrap();
-    let (share, [mut ana]) = (fleet.disk_bytes(emptied, "archive"), Phone::crew(&fleet, [0]));
+    // A leader's loss would measure its election too.
+    let victims = (2..nodes).filter(|node| fleet.metric(*node, "led_shards") == 0);
+    let [one, other, ..] = Vec::from_iter(victims)[..] else { panic!("too few nodes") };
+    let (crews, is_over) =
+        ([(); TALKERS].map(|()| Phone::crew(&fleet, [0, 1])), AtomicBool::new(false));
 
-    fleet.end(emptied, "KILL");
-    fs::remove_dir_all(fleet.path(emptied, "data")).unwrap();
-    let (began, mut longest_send) = (Instant::now(), Duration::ZERO);
-    fleet.launch(emptied);
-    eventually("the relay", || fleet.get(emptied, "/healthz"));
-    // The rate is taken between these fractions of the work, as only that part grows with the disk.
-    let mut marks = Vec::new();
-    while fleet.get(emptied, "/readyz").unwrap().0 != 200 {
-        let lacking = fleet.metric(emptied, "archive_lacking_fragments");
-        if lacking < parts * 9 / 10 && lacking > parts / 10 {
-            marks.push((Instant::now(), lacking));
-        } else if lacking >= parts * 9 / 10 {
-            marks.clear();
+    let (rebuilds, mut waits) = thread::scope(|scope| {
+        let talkers = crews.map(|crew| scope.spawn(|| talk(crew, &is_over)));
+        let (mut rebuilds, mut most) = (vec![Rebuild::begin(&mut fleet, one)], 0);
+        while rebuilds.len() < 2 || rebuilds.iter().any(|it| it.ready.is_none()) {
+            let lacking = Vec::from_iter(rebuilds.iter_mut().map(|it| it.look(&fleet)))[0];
+            most = most.max(lacking);
+            if rebuilds.len() < 2 && (2 * lacking < most || rebuilds[0].ready.is_some()) {
+                println!("the second disk is lost with {lacking} of {most} fragments to go");
+                rebuilds.push(Rebuild::begin(&mut fleet, other));
+            }
+            thread::sleep(Duration::from_millis(50));
         }
-        let sent = Instant::now();
-        ana.say(&["meanwhile"]);
-        longest_send = longest_send.max(sent.elapsed());
-        thread::sleep(Duration::from_millis(50));
-    }
-    let ready = began.elapsed();
-    assert!(fleet.disk_bytes(emptied, "archive") > share * 99 / 100);
+        is_over.store(true, Relaxed);
+        (rebuilds, Vec::from_iter(talkers.into_iter().flat_map(|it| it.join().unwrap())))
+    });
 
-    let [(first, most), (last, least)] = [marks[0], marks[marks.len() - 1]];
-    let read = bytes as f64 * (most - least) as f64 / parts as f64 / (last - first).as_secs_f64();
-    let helpers =
-        (0..NODES).filter(|node| fleet.metric(*node, "archive_repairs_total") > 0).count();
-    let repairs: u64 = (0..NODES).map(|node| fleet.metric(node, "archive_repairs_total")).sum();
-    let written = read * share as f64 / bytes as f64;
+    rebuilds.iter().for_each(|it| it.report(&fleet, bytes));
+    fleet.admin(&["wait"]);
+    waits.sort();
+    let repairs: u64 = (0..nodes).map(|node| fleet.metric(node, "archive_repairs_total")).sum();
+    let allowed = fleet.status(0)["archive"]["repair_bytes_per_s"].as_f64().unwrap();
     println!(
-        "{parts} parts, rebuilt {repairs} times by {helpers} nodes; ready in {ready:.1?}; \
-         longest send {longest_send:.0?}; {:.0} MB/s read, {:.1} MB/s written; 2.5 TB in {:.1} hours",
-        read / 1e6,
-        written / 1e6,
-        2.5e12 / written / 3600.0,
+        "{:.1} GB in {parts} parts, rebuilt {repairs} times; {} messages, waits p50 {:.0?}, p99 {:.0?}, most {:.0?}\n\
+         the setting allows {:.0} MB/s read, and the disk takes {:.0} MB/s in such fragments",
+        bytes as f64 / 1e9,
+        10 * waits.len(),
+        waits[waits.len() / 2],
+        waits[waits.len() * 99 / 100],
+        waits[waits.len() - 1],
+        allowed * (nodes - 1) as f64 / 1e6,
+        disk_rate(&fleet, (rebuilds[0].share / parts) as usize) / 1e6,
     );
 }

@@ -301,8 +301,7 @@ impl Cluster {
             false => timing.touch_timeout(),
         };
         let since = context.now.checked_sub(grace);
-        let current = context.is_complete()
-            && !is_stuck
+        let current = !is_stuck
             && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards

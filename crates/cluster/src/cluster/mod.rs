@@ -18,7 +18,6 @@ use self::introductions::Introductions;
 pub use self::stall::Stall;
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
-use crate::completeness::Completeness;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
 use crate::event::Event;
@@ -310,17 +309,6 @@ impl Cluster {
         self.clock.may_leap(now)
     }
 
-    /// An application that keeps more than the logs calls this before it gives any input, and again
-    /// as it learns more, until it is complete. One that never calls it is complete from the start.
-    pub fn set_completeness(&mut self, completeness: Completeness) {
-        let was_complete = self.context.is_complete();
-        self.context.completeness = completeness;
-        // After a cold start this is the last thing that devices wait for, so it waits for no beat.
-        if !was_complete && self.context.is_complete() {
-            self.judge_self();
-        }
-    }
-
     /// Says whether the application's own work on the disk is overdue. As with a slow log, the node
     /// then hands over what it leads, unless most others are no better off.
     pub fn set_storage_slow(&mut self, slow: bool) {
@@ -340,7 +328,7 @@ impl Cluster {
         self.context.application_pause = pause;
     }
 
-    /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
+    /// Whether this node is caught up, votes in every shard, and is in touch with a
     /// majority. It must also be active, unless it hears of no active node that is caught up.
     ///
     /// It turns false about a second after the node is cut off from a majority or from a leader, in

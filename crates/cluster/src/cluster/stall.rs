@@ -60,8 +60,7 @@ impl Cluster {
     /// reach it late. None is as much as 15 s out of date.
     pub fn is_nearly_current(&self) -> bool {
         let (context, lately) = (&self.context, self.context.now.checked_sub(FORSAKEN));
-        context.is_complete()
-            && !self.is_application_stuck()
+        !self.is_application_stuck()
             && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards

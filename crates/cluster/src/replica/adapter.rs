@@ -376,7 +376,7 @@ impl HeartbeatFields {
 /// The same for the answer to a heartbeat.
 #[derive(Clone, Copy)]
 pub(super) struct HeartbeatResponseFields {
-    /// Whether the follower is [complete](crate::Completeness), and its disk is marked as whole.
+    /// Whether the follower's disk is marked as whole.
     pub(super) complete: bool,
     /// Whether it would rather fetch than be sent more.
     pub(super) lagging: bool,

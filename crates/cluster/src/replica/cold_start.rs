@@ -8,7 +8,7 @@
 //! 2. Each gives up its id, so that no older membership can ever again find a quorum. It syncs the
 //!    term, and reports its new id, its pledge and where its log now ends.
 //! 3. With a pledge from all, and no log better than its own, the recovery candidate leads. Its
-//!    first entry makes the new ids the voters. A node that is known to lack something keeps its
+//!    first entry makes the new ids the voters. A node that has been emptied keeps its
 //!    retired id there, or a placeholder, unless too few others are left, and gets its vote as
 //!    after any restart.
 //!
@@ -343,7 +343,7 @@ impl Replica {
                 Some(report) if report.end > self.end() => return,
                 Some(report) => {
                     pledged.insert(report.id);
-                    sound.extend((report.whole && !report.lacking).then_some(report.id));
+                    sound.extend(report.whole.then_some(report.id));
                 }
                 None => {
                     let envelope = Envelope { from: self.id(), to, term: ballot.term };

@@ -14,7 +14,6 @@ use std::time::Duration;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
-use crate::completeness::Completeness;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -209,7 +208,6 @@ impl Replica {
             lineage: self.log().membership_at(commit).lineage,
             branch: self.log().membership_at(self.end().index).branch.clone(),
             whole: self.state.whole,
-            lacking: context.completeness == Completeness::Lacking,
             started_empty: self.origin == Origin::Empty,
             vouched_for: context.participation.is_vouched_for(),
             may_start_unaided: context.expiry.may_start_unaided(&context.node_list),

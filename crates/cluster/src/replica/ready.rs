@@ -275,7 +275,7 @@ impl Replica {
     fn transmit(&mut self, mut message: Message, context: &mut Context) {
         let (kind, accepted) = (message.msg_type, !message.reject);
         let (now, due) = (context.now, self.ack_deadline(context));
-        let complete = context.is_complete() && self.writes.durable.whole;
+        let complete = self.writes.durable.whole;
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
         if kind == MessageType::MsgHeartbeat {
             let leader_commit =

@@ -1,7 +1,7 @@
 //! How a leader changes who votes, and passes leadership on.
 //!
 //! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
-//! has caught up with where the log ended on its arrival, once that is complete. Every change of voters goes through joint consensus.
+//! has caught up with where the log ended on its arrival, once its disk is marked as whole. Every change of voters goes through joint consensus.
 //!
 //! The voting nodes are always those of one list. A mixture of the old list and the new, such as the
 //! nodes that are on both, would not outlast a minority of either.

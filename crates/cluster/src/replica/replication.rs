@@ -45,8 +45,7 @@ pub(super) struct Follower {
     pub(super) keeping_up: bool,
     /// Whether it has reached its first goal, however slowly.
     pub(super) caught_up: bool,
-    /// Whether it has said that its node is [complete](crate::Completeness), and that its disk is
-    /// marked as whole. A cold start takes a voter without that mark for one that was emptied.
+    /// Whether it has said that its disk is marked as whole.
     pub(super) complete: bool,
 }
 

@@ -3,7 +3,7 @@
 //! Raft's own steps are coarse here: an election is one step, and so is copying a leader's log. Our
 //! rules are finer: each pledge is a step, and a cold start may be tried at any time, even beside a
 //! healthy leader. Any node may restart; one at a time may be emptied, rolled back or dead. A node
-//! that is not complete is left without its vote, so a swap or a cold start may pass over any one.
+//! that lags is left without its vote, so a swap or a cold start may pass over any one.
 //!
 //! A process may also restart while its machine runs on, at rest or in the middle of a write, and a
 //! disk may be put back under a running machine. A *restart marker* in the machine's memory then
@@ -131,7 +131,7 @@ enum Rule {
 struct Shard {
     max_term: u8,
     max_faults: u8,
-    /// Whether nodes may be slow to become complete.
+    /// Whether nodes may be slow to catch up.
     incomplete: bool,
     /// Whether machines keep a restart marker.
     restart_markers: bool,

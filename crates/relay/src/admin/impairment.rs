@@ -26,7 +26,7 @@ pub enum Impairment {
     ArchiveUnwritable,
     /// It has no link with the node of this name, so only one of the two counts.
     Unlinked(String),
-    /// It is not level with the logs, or lacks history. This passes by itself.
+    /// It is not level with the logs. This passes by itself.
     CatchingUp,
 }
 

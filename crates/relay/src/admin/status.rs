@@ -35,8 +35,11 @@ pub struct Status {
     /// The time by its own clock, since 1970.
     #[serde(default)]
     pub clock_ms: u64,
-    /// Whether it takes devices, which it does only once it holds its share of history, and
-    /// while its certificate is valid. A drained or leaving node that has somewhere to send them is not ready.
+    /// Whether it takes devices, which it does once its logs are current, and while its certificate
+    /// is valid. A drained or leaving node that has somewhere to send them does not.
+    #[serde(default)]
+    pub serving: bool,
+    /// Whether it also holds its share of history.
     pub ready: bool,
     /// Why not, if it does not.
     pub waiting_for: Option<String>,
@@ -145,6 +148,9 @@ pub struct ArchiveStatus {
     pub lost_fragments: u64,
     /// This node's own disk, which it knows even before it is added.
     pub disk: Option<DiskSpace>,
+    /// Whether it holds its share of all that was stored before it started.
+    #[serde(default = "yes")]
+    pub holds_share: bool,
     /// Its `archive.repair_mib_per_s`.
     pub repair_bytes_per_s: u64,
 }
@@ -185,6 +191,11 @@ pub struct NodeStatus {
     /// it knew them when it started.
     #[serde(default)]
     pub changed_ms_ago: Option<u64>,
+}
+
+/// Under an earlier release, a node was not current until it did.
+fn yes() -> bool {
+    true
 }
 
 /// What only a node itself knows to be wrong with it, besides its disk. It tells all the others.

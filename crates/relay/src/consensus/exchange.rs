@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_cluster::{
-    Cluster, Completeness, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall,
-};
+use hawser_cluster::{Cluster, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall};
 use hawser_sequencer::Now;
 
 use hawser_sequencer::Fence;
@@ -222,7 +220,6 @@ pub(super) struct Progress {
     pub(super) logged_ms: u64,
     /// The latest time that the node would go by, if it can tell.
     pub(super) time_limit: Option<Duration>,
-    pub(super) completeness: Completeness,
     pub(super) is_storage_slow: bool,
 }
 
@@ -236,7 +233,6 @@ impl Progress {
             delivery_limits: vec![0; shards],
             logged_ms: 0,
             time_limit: None,
-            completeness: Completeness::Unknown,
             is_storage_slow: false,
         }
     }

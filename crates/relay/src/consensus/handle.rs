@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{
-    Completeness, Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError,
-    SendQueue, ShardId, Stall,
+    Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError, SendQueue,
+    ShardId, Stall,
 };
 use hawser_sequencer::Now;
 
@@ -239,12 +239,6 @@ impl Handle {
     /// How much has ever been queued there.
     pub fn offered_bytes(&self, to: NodeId, lane: Lane) -> u64 {
         self.send_queue(to, lane).offered_bytes
-    }
-
-    /// Says whether the node has its share of history.
-    pub fn set_completeness(&mut self, completeness: Completeness) {
-        self.has_news |= self.progress.completeness != completeness;
-        self.progress.completeness = completeness;
     }
 
     /// Says whether the node's own work on the disk is overdue.

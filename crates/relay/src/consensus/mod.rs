@@ -176,7 +176,6 @@ impl Consensus {
         self.cluster.set_application_lag(self.window.lag(self.clock.awake()));
         self.cluster.set_application_pause(self.window.pause(self.clock.awake()));
         self.cluster.set_storage_slow(self.window.progress.is_storage_slow);
-        self.cluster.set_completeness(self.window.progress.completeness);
         for shard in self.cluster.shards() {
             self.cluster.set_delivery_credit(shard, self.window.credit(shard));
         }

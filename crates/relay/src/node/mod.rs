@@ -230,6 +230,11 @@ impl Node {
         self.service == Service::Open && self.cluster.serving()
     }
 
+    /// Whether it also holds its share of history, so that any other minority may be lost.
+    pub fn is_ready(&self) -> bool {
+        self.is_serving() && self.archive.share() == hawser_archive::Share::Held
+    }
+
     /// For a checker: the records applied since the last call that no gateway was given, because
     /// the node was not serving. None are kept before the first call.
     pub fn take_unpublished(&mut self) -> Vec<Publication> {

@@ -1,6 +1,6 @@
 //! Whether the gateways take devices, and how they give them up.
 //!
-//! A node that has just started takes none, and has no vote, until it holds its share of history.
+//! A node that has just started takes none until its logs are current. Its share of history is rebuilt behind it.
 //!
 //! A node that is out of touch takes no more devices, and tells those that it has to look elsewhere.
 //! If it is cut off, it does so at once. Otherwise it first waits for as long as
@@ -15,8 +15,7 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_archive::Share;
-use hawser_cluster::{Completeness, ShardId, Stall};
+use hawser_cluster::{ShardId, Stall};
 use hawser_protocol::wire::Stalled;
 
 use super::Node;
@@ -57,11 +56,6 @@ impl Service {
 
 impl Node {
     pub(super) fn review_service(&mut self) {
-        self.cluster.set_completeness(match self.archive.share() {
-            Share::Unknown => Completeness::Unknown,
-            Share::Lacking => Completeness::Lacking,
-            Share::Held => Completeness::Complete,
-        });
         self.follow_alarms();
         let next = self.due_service();
         if next.is_open() {
@@ -123,6 +117,7 @@ impl Node {
         match self.service {
             _ if self.conditions.own.history_stuck => Service::Closed,
             Service::Closed if !self.knows_time() || self.is_restoring() => Service::Closed,
+            Service::Closed if !self.archive.has_arrived() => Service::Closed,
             _ if self.cluster.is_available() => Service::Open,
             Service::Open | Service::Lagging(_) | Service::Stalled(..)
                 if self.cluster.is_current() =>

@@ -156,7 +156,6 @@ impl World {
                 let (grant, online) = (invitation.grant.clone(), *online);
                 self.coverage.hit("recovery: an invitation is registered after a cold start");
                 self.with_node(server, |node| node.submit_for_operator(grant.into()));
-                self.set_online(index, false);
                 self.set_online(index, online);
             }
         }

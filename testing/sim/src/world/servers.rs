@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
-use hawser_cluster::{Cluster, Completeness, Config, NodeId};
+use hawser_cluster::{Cluster, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
 use hawser_relay::flow::Lag;
@@ -480,9 +480,6 @@ impl World {
             return self.exit_for_clock(server);
         };
         let (is_urgent, is_stuck) = (news.leave_in(report), consensus.take_alarm());
-        if self.shape.plant == Some(Plant::ReadyBeforeRepair) {
-            consensus.cluster_mut().set_completeness(Completeness::Complete);
-        }
         self.hardware.collect(consensus.cluster_mut());
         let deadline = consensus.deadline();
         self.wake_consensus_at(server, self.time_of(server, deadline));

@@ -14,7 +14,8 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 #[rustfmt::skip]
 const NODE: &[Metric<Report>] = &[
-    ("ready", "Whether the node takes devices.", |it| it.status.ready.into()),
+    ("serving", "Whether the node takes devices.", |it| it.status.serving.into()),
+    ("ready", "Whether the node takes devices, and holds its share of history.", |it| it.status.ready.into()),
     ("member_nodes", "Nodes that are neither removed nor dead.", |it| members(it, |_| true)),
     ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
     ("changing_nodes", "Nodes that are joining or leaving.",

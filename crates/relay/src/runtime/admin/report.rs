@@ -44,6 +44,7 @@ pub(super) struct Machine {
 
 /// What only the node's thread can see.
 struct Inside {
+    serving: bool,
     ready: bool,
     share: Share,
     space: SpaceLevel,
@@ -129,6 +130,7 @@ impl Report {
             clocks_disagree: !inside.clocks_agree,
             unconfirmed_leap_ms: inside.unconfirmed_leap.as_millis() as u64,
             clock_ms: UnixTime::now().as_secs() * 1000,
+            serving: inside.serving && !expired && !shared.is_any_thread_stuck(),
             ready: waiting_for.is_none(),
             waiting_for,
             awaited: inside.awaited(config),
@@ -148,6 +150,7 @@ impl Report {
                 exposed_bytes: Some(inside.exposed_bytes),
                 unreadable_shards: inside.archive.unreadable_shards,
                 lacking_fragments: inside.archive.lacking_fragments,
+                holds_share: inside.share == Share::Held,
                 audited: inside.archive.audited && !inside.is_restoring,
                 lost_fragments: inside.archive.lost_fragments,
                 disk: inside.own_disk,
@@ -199,7 +202,8 @@ impl Inside {
         let lacking_needs = shards.clone().map(|shard| archive.lacking_needs(shard)).collect();
         let history = shards.map(|shard| archive.health(shard).zip(archive.health_age(shard)));
         Self {
-            ready: node.is_serving() && cluster.serving,
+            serving: node.is_serving() && cluster.serving,
+            ready: node.is_ready() && cluster.serving,
             share: archive.share(),
             space: node.space_level(),
             retention: node.retention().clone(),
@@ -283,6 +287,7 @@ impl Inside {
                     self.archive.lacking_fragments.saturating_sub(self.archive.lost_fragments);
                 format!("rebuilding its share of history: {left} fragments to go")
             }
+            _ if self.serving => "checking its share of history".into(),
             _ if !slow.is_empty() && self.is_in_touch() => {
                 format!("catching up or electing, with a slow disk on {}", slow.join(", "))
             }

@@ -68,7 +68,7 @@ fn talk_meanwhile(world: &mut World, group: GroupId) {
 /// history from the three that are left.
 fn heal_and_lose_two_others(world: &mut World, group: GroupId) -> Verdict {
     world.hardware.heal();
-    let is_ready = |it: &Server| it.node().is_some_and(|node| node.is_serving());
+    let is_ready = |it: &Server| it.node().is_some_and(|node| node.is_ready());
     for tenths in 0.. {
         assert!(tenths < 3000, "the nodes that were cut off never become ready");
         run_for(world, 100);
