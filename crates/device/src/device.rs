@@ -8,6 +8,7 @@ mod chunks;
 mod commands;
 mod cursors;
 mod declines;
+mod direct;
 mod downloads;
 mod files;
 mod frame_queue;
@@ -176,6 +177,7 @@ impl Device {
                 skew: Default::default(),
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
+                directs: Default::default(),
                 checked: None,
             },
             federation,
@@ -447,8 +449,12 @@ impl Device {
 
     fn advance_group(&mut self, id: GroupId) {
         self.apply_answers(id);
+        self.prepare_direct(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
+        if group.review_direct(&mut self.cx.scope(id)) {
+            return self.withdraw_from(id);
+        }
         self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.output);
         self.work.note(id, group.is_settled(), group.has_operations() && !group.is_paused());
         self.inbox.note(id, &group.consent);
