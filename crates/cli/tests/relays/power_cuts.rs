@@ -115,7 +115,7 @@ fn nor_does_a_resume_that_is_interrupted_or_a_restart_after_that() {
 /// Bugs HE2 and EE3. The clocks hold local time, until NTP has stepped them.
 #[test]
 fn clocks_that_are_ahead_at_a_cold_start_refuse_no_later_invitation() {
-    let mut fleet = Fleet::init(3, A_DAY).with_movable_clock().launched();
+    let mut fleet = Fleet::init(3, A_DAY).with_wrong_clock().launched();
     let ana = Member::enrol(&fleet, "ana", 0);
     (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
     fleet.skip_to(0.5);

@@ -63,7 +63,9 @@ impl Replica {
         if self.is_steady() && !current.is_joint() && !current.hold.is_zero() {
             let mut next = Membership { hold: Duration::ZERO, cold: false, ..current.clone() };
             if was_restored || !self.last_cold_start().is_zero() {
-                next.last_cold_start = current.last_cold_start.max(Some(current.hold.min(now)));
+                // Clocks that were ahead must not void what is issued from now on.
+                let now = now.max(context.expiry.now());
+                next.last_cold_start = Some(self.last_cold_start().max(current.hold).min(now));
             }
             self.reserve(next.to_entry(), false, context);
         }
