@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use hawser_client::{Device, GroupEvent};
+use hawser_client::{Device, Entered, GroupEvent, Via};
 use hawser_protocol::GroupId;
 
 use super::{People, ordinary_groups, valid_phones};
@@ -79,7 +79,15 @@ impl People {
             });
             for (phone, epoch) in due.iter().flat_map(|it| Some(*it).zip(epoch)) {
                 let device = &world.phones[phone].device;
-                if device.rejection().is_some() || self.may_have_left(world, phone, *group) {
+                // Her own devices do not show that she has left if they have all been revoked since.
+                let has_left = world.phones[*writer].diary.seen_in(*group).any(|(_, it)| {
+                    matches!(it, GroupEvent::Entered(Entered { epoch: at, via: Via::Commit(change), .. })
+                        if *at <= epoch && change.struck.iter().any(|it| it.account == device.account()))
+                });
+                if device.rejection().is_some()
+                    || has_left
+                    || self.may_have_left(world, phone, *group)
+                {
                     continue;
                 }
                 ensure!(

@@ -11,18 +11,18 @@ fn all_serve(links: &CappedLinks) -> bool {
 
 #[test]
 fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
-    check_thin_links([(9, 0.7), (22, 1.5), (36, 1.3)]);
+    check_thin_links(1, [(9, 0.7), (22, 1.5), (36, 1.3)]);
 }
 
-/// Bug K27.
+/// Bug K27. It keeps up on some seeds.
 #[test]
 #[should_panic(expected = "the thin links fell behind")]
 fn a_node_keeps_up_on_a_link_with_a_tenth_to_spare() {
-    check_thin_links([(9, 0.7), (22, 1.3), (36, 1.1)]);
+    (1..=8).for_each(|seed| check_thin_links(seed, [(9, 0.7), (22, 1.3), (36, 1.1)]));
 }
 
-fn check_thin_links(thin: [(u16, f64); 3]) {
-    let mut links = CappedLinks::new(1, 6, 3.0);
+fn check_thin_links(seed: u64, thin: [(u16, f64); 3]) {
+    let mut links = CappedLinks::new(seed, 6, 3.0);
     let is_healthy = |id| thin.iter().all(|it| it.0 != id);
     thin.into_iter().for_each(|(id, capacity)| links.set_capacity(id, capacity));
     links.run(secs(3));
@@ -67,7 +67,7 @@ fn what_a_region_has_missed_crosses_about_once_and_delays_nobody_else() {
 #[test]
 #[should_panic(expected = "crossings")]
 fn it_does_so_even_if_all_beyond_the_ideal_is_put_down_to_its_return() {
-    check_a_regions_return(CappedLinks::new(1, 6, 4.0), 2.0);
+    (1..=8).for_each(|seed| check_a_regions_return(CappedLinks::new(seed, 6, 4.0), 2.0));
 }
 
 fn check_a_regions_return(mut links: CappedLinks, usual: f64) {
