@@ -61,6 +61,7 @@ mod lane;
 mod log;
 mod membership;
 mod node_list;
+mod offer;
 mod participation;
 mod payload;
 mod peer;
