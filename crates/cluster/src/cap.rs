@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::membership::majority;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cap {
@@ -26,7 +25,7 @@ impl Cap {
         date: Duration,
         has_expired: impl Fn(Duration) -> bool,
     ) -> Self {
-        let own = Some(2 * majority(voters)).filter(|most| size <= *most);
+        let own = Some(2 * (voters / 2 + 1)).filter(|most| size <= *most);
         let Some(former) = self.own.filter(|_| own != self.own) else {
             return Self { own, ..self };
         };

@@ -3,7 +3,7 @@
 use std::num::NonZeroU8;
 
 use super::*;
-use crate::capped_links::{CappedLinks, REGIONS};
+use crate::capped_links::{CappedLinks, Outcome, REGIONS};
 
 fn all_serve(links: &CappedLinks) -> bool {
     links.clusters.values().all(Cluster::serving)
@@ -11,17 +11,24 @@ fn all_serve(links: &CappedLinks) -> bool {
 
 #[test]
 fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
-    check_thin_links(1, [(9, 0.7), (22, 1.5), (36, 1.3)]);
+    let (mut links, outcome) = check_thin_links(1, [(9, 0.7), (22, 1.5), (36, 1.3)]);
+    links.set_capacity(9, 3.0);
+    links.run(secs(3));
+    let later = links.take_outcome();
+    assert!(all_serve(&links) && links.clusters[&9].status().shards.iter().all(|it| it.lag < 10));
+    for (crossings, copies) in [outcome, later].map(|it| (it.crossings(), it.copies())) {
+        assert!(crossings < 2.4 && copies < 1.08, "{crossings} crossings, {copies} copies");
+    }
 }
 
 /// Bug K27. It keeps up on some seeds.
 #[test]
 #[should_panic(expected = "the thin links fell behind")]
 fn a_node_keeps_up_on_a_link_with_a_tenth_to_spare() {
-    (1..=8).for_each(|seed| check_thin_links(seed, [(9, 0.7), (22, 1.3), (36, 1.1)]));
+    (1..=8).for_each(|seed| _ = check_thin_links(seed, [(9, 0.7), (22, 1.3), (36, 1.1)]));
 }
 
-fn check_thin_links(seed: u64, thin: [(u16, f64); 3]) {
+fn check_thin_links(seed: u64, thin: [(u16, f64); 3]) -> (CappedLinks, Outcome) {
     let mut links = CappedLinks::new(seed, 6, 3.0);
     let is_healthy = |id| thin.iter().all(|it| it.0 != id);
     thin.into_iter().for_each(|(id, capacity)| links.set_capacity(id, capacity));
@@ -34,14 +41,7 @@ fn check_thin_links(seed: u64, thin: [(u16, f64); 3]) {
     // These links carry the log only if their nodes neither forward it nor get any of it twice.
     let waits = outcome.waits(|id| [22, 36].contains(&id));
     assert!(waits[1] < ms(700), "the thin links fell behind: {waits:?}");
-
-    links.set_capacity(9, 3.0);
-    links.run(secs(3));
-    let later = links.take_outcome();
-    assert!(all_serve(&links) && links.clusters[&9].status().shards.iter().all(|it| it.lag < 10));
-    for (crossings, copies) in [outcome, later].map(|it| (it.crossings(), it.copies())) {
-        assert!(crossings < 2.4 && copies < 1.08, "{crossings} crossings, {copies} copies");
-    }
+    (links, outcome)
 }
 
 #[test]
