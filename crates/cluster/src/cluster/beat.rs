@@ -173,6 +173,7 @@ impl Cluster {
 
     pub(super) fn adapt_timeout(&mut self, woke_late: Duration) {
         let context = &mut self.context;
+        context.slowness.note_wake(woke_late);
         let since = context.now.checked_sub(context.config.timing.touch_timeout());
         let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
         let mut echoes: Vec<_> = heard.map(Peer::echo_time).chain([Duration::ZERO]).collect();
@@ -355,7 +356,7 @@ impl Cluster {
             degree: context.connectivity.degree(),
             link_delay: context.slowness.link_delay(),
             lag: context.slowness.lag(),
-            slow: context.slowness.is_slow(),
+            slow: context.slowness.shuns_work(),
             catching_up: self.is_catching_up,
             slow_reads: context.read_times.is_slow(context.awake),
         };

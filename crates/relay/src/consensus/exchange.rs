@@ -223,6 +223,7 @@ pub(super) struct Progress {
     /// The latest time that the node would go by, if it can tell.
     pub(super) time_limit: Option<Duration>,
     pub(super) is_storage_slow: bool,
+    pub(super) is_late: bool,
 }
 
 impl Progress {
@@ -236,6 +237,7 @@ impl Progress {
             logged_ms: 0,
             time_limit: None,
             is_storage_slow: false,
+            is_late: false,
         }
     }
 }
