@@ -19,7 +19,8 @@ use crate::phone::{Phone, texts};
 
 const SENDERS: usize = 12;
 const FILE_MIB: usize = 24;
-const TALKERS: usize = 4;
+/// Messages in flight at once.
+const BATCH: usize = 40;
 
 fn setting(name: &str) -> Option<usize> {
     std::env::var(name).ok().map(|it| it.parse().expect(name))
@@ -43,7 +44,7 @@ fn store_files(fleet: &Fleet, gib: usize) {
 fn talk([mut sender, mut reader]: [Phone; 2], is_over: &AtomicBool) -> Vec<Duration> {
     let (mut waits, mut count) = (Vec::new(), 0);
     while !is_over.load(Relaxed) {
-        let (batch, began) = (texts(&count.to_string(), 10, 400), Instant::now());
+        let (batch, began) = (texts(&count.to_string(), BATCH, 400), Instant::now());
         sender.say(&batch);
         assert!(reader.hear(count + batch.len())[count..] == batch);
         waits.push(began.elapsed());
@@ -122,11 +123,10 @@ fn rebuilding_an_emptied_disk() {
     // A leader's loss would measure its election too.
     let victims = (2..nodes).filter(|node| fleet.metric(*node, "led_shards") == 0);
     let [one, other, ..] = Vec::from_iter(victims)[..] else { panic!("too few nodes") };
-    let (crews, is_over) =
-        ([(); TALKERS].map(|()| Phone::crew(&fleet, [0, 1])), AtomicBool::new(false));
+    let (crew, is_over) = (Phone::crew(&fleet, [0, 1]), AtomicBool::new(false));
 
     let (rebuilds, mut waits) = thread::scope(|scope| {
-        let talkers = crews.map(|crew| scope.spawn(|| talk(crew, &is_over)));
+        let talker = scope.spawn(|| talk(crew, &is_over));
         let (mut rebuilds, mut most) = (vec![Rebuild::begin(&mut fleet, one)], 0);
         while rebuilds.len() < 2 || rebuilds.iter().any(|it| it.ready.is_none()) {
             let lacking = Vec::from_iter(rebuilds.iter_mut().map(|it| it.look(&fleet)))[0];
@@ -138,7 +138,7 @@ fn rebuilding_an_emptied_disk() {
             thread::sleep(Duration::from_millis(50));
         }
         is_over.store(true, Relaxed);
-        (rebuilds, Vec::from_iter(talkers.into_iter().flat_map(|it| it.join().unwrap())))
+        (rebuilds, talker.join().unwrap())
     });
 
     rebuilds.iter().for_each(|it| it.report(&fleet, bytes));
@@ -150,7 +150,7 @@ fn rebuilding_an_emptied_disk() {
         "{:.1} GB in {parts} parts, rebuilt {repairs} times; {} messages, waits p50 {:.0?}, p99 {:.0?}, most {:.0?}\n\
          the setting allows {:.0} MB/s read, and the disk takes {:.0} MB/s in such fragments",
         bytes as f64 / 1e9,
-        10 * waits.len(),
+        BATCH * waits.len(),
         waits[waits.len() / 2],
         waits[waits.len() * 99 / 100],
         waits[waits.len() - 1],
