@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
-use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::connectivity::Connectivity;
 use crate::egress::Egress;
@@ -16,9 +15,11 @@ use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
+use crate::participation::Participation;
 use crate::peer::Peer;
 use crate::placement::Placement;
 use crate::read_times::ReadTimes;
+use crate::readmission::ReadmissionKey;
 use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
@@ -43,6 +44,7 @@ pub(crate) struct Context {
     /// The newest list known to be committed.
     pub(crate) node_list: NodeList,
     pub(crate) expiry: ListExpiry,
+    pub(crate) readmission_key: Option<ReadmissionKey>,
     pub(crate) placement: Placement,
     pub(crate) regions: Vec<Region>,
     /// What the operator asked this node for, until `node_list` records it or makes it void.
@@ -56,14 +58,10 @@ pub(crate) struct Context {
     pub(crate) egress: Egress,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
-    /// Whether any node with a newer list has had time to reach this one since it started.
-    pub(crate) has_listened: bool,
+    pub(crate) participation: Participation,
     /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
     pub(crate) had_leader: bool,
-    /// Whether the disk is known to be no old image: in this run the node has been level with every
-    /// shard's leader, or an operator has said so. This is never written, so no image holds it.
-    pub(crate) is_vouched_for: bool,
-    /// The uids of configured nodes that an operator has said are not members. No image holds this either.
+    /// The uids of configured nodes that an operator has said are not members. No image holds this.
     pub(crate) not_members: BTreeSet<u64>,
     /// The lists that have been offered and are not believed: by removed nodes that are members
     /// again on them, and by configured nodes that are in another cluster.
@@ -71,7 +69,6 @@ pub(crate) struct Context {
     /// When any shard last found each node to be on another [branch](crate::branch), by `awake`.
     pub(crate) diverged_at: BTreeMap<NodeId, Duration>,
 
-    pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
     /// Whether this node has been stalled for so long that one that serves had better lead.
     pub(crate) is_forsaken: bool,
@@ -103,7 +100,9 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) fn new(config: Config, seed: u64, now: Instant) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let node_list = NodeList::configured(&config.nodes);
+        let mut node_list = NodeList::configured(&config.nodes);
+        let expiry = ListExpiry::new(&config.timing);
+        expiry.review_cap(&mut node_list, Duration::ZERO);
         Self {
             configured_timeout: config.timing.election_timeout,
             configured_heartbeat: config.timing.heartbeat,
@@ -114,8 +113,11 @@ impl Context {
             awake: Duration::ZERO,
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
             regions: Region::all(&node_list, config.id),
-            expiry: ListExpiry::new(&config.timing),
-            is_vouched_for: !config.timing.waits_for_operator(),
+            expiry,
+            readmission_key: None,
+            participation: Participation::Listening {
+                is_vouched_for: !config.timing.suspects_disks(),
+            },
             node_list,
             config,
             not_members: BTreeSet::new(),
@@ -127,11 +129,9 @@ impl Context {
             has_new_promise: false,
             fetch_windows: FetchWindows::default(),
             leavers: BTreeSet::new(),
-            has_listened: false,
             had_leader: false,
             claims: BTreeMap::new(),
             diverged_at: BTreeMap::new(),
-            completeness: Completeness::Complete,
             serving: false,
             is_forsaken: false,
             connectivity: Connectivity::default(),
@@ -262,10 +262,6 @@ impl Context {
         let theirs = heard.filter_map(Peer::node_heartbeat).map(|it| it.interval);
         self.config.timing.heartbeat =
             theirs.filter(|it| !it.is_zero()).fold(self.configured_heartbeat, Ord::min);
-    }
-
-    pub(crate) fn is_complete(&self) -> bool {
-        self.completeness == Completeness::Complete
     }
 
     pub(crate) fn is_serving(&self, node: NodeId) -> bool {

@@ -302,8 +302,7 @@ impl Cluster {
             false => timing.touch_timeout(),
         };
         let since = context.now.checked_sub(grace);
-        let current = context.is_complete()
-            && !is_stuck
+        let current = !is_stuck
             && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards
@@ -315,7 +314,7 @@ impl Cluster {
         context.is_forsaken = self.stalled_since.is_some_and(|at| context.now >= at + FORSAKEN);
         if current {
             context.leavers.clear();
-            context.is_vouched_for = true;
+            context.participation.vouch();
         }
 
         let is_active = |node: &NodeId| self.standing(*node) == Some(NodeState::Active);

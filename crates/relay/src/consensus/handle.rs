@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{
-    Completeness, Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError,
-    SendQueue, ShardId, Stall,
+    Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError, SendQueue,
+    ShardId, Stall,
 };
 use hawser_sequencer::Now;
 
@@ -249,12 +249,6 @@ impl Handle {
         self.send_queue(to, lane).offered_bytes
     }
 
-    /// Says whether the node has its share of history.
-    pub fn set_completeness(&mut self, completeness: Completeness) {
-        self.has_news |= self.progress.completeness != completeness;
-        self.progress.completeness = completeness;
-    }
-
     /// Says whether the node's own work on the disk is overdue.
     pub fn set_storage_slow(&mut self, is_slow: bool) {
         self.progress.is_storage_slow = is_slow;
@@ -317,7 +311,8 @@ impl Handle {
         self.view.peers.leaders[usize::from(shard.0)]
     }
 
-    pub fn last_cold_start(&self, shard: ShardId) -> Duration {
+    /// Its time, and its [hold](hawser_cluster::Cluster::cold_start_hold).
+    pub fn last_cold_start(&self, shard: ShardId) -> (Duration, Duration) {
         self.view.peers.cold_starts[usize::from(shard.0)]
     }
 

@@ -139,6 +139,7 @@ impl Consensus {
         });
         let vote = self.clock.vote(self.window.progress.logged_ms);
         self.cluster.set_time_limit(self.window.progress.time_limit);
+        self.cluster.set_clock_behind(vote > Duration::from_millis(now.wall_ms));
         self.cluster.handle_wall_clock(now.instant, vote);
 
         // Commands are judged by counts of events, and credit by their sizes.
@@ -179,7 +180,6 @@ impl Consensus {
         self.cluster.set_application_pause(self.window.pause(self.clock.awake()));
         self.cluster.set_storage_slow(self.window.progress.is_storage_slow);
         self.cluster.set_late(self.window.progress.is_late);
-        self.cluster.set_completeness(self.window.progress.completeness);
         for shard in self.cluster.shards() {
             self.cluster.set_delivery_credit(shard, self.window.credit(shard));
         }

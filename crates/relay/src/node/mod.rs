@@ -222,6 +222,11 @@ impl Node {
         self.service == Service::Open && self.cluster.serving()
     }
 
+    /// Whether it also holds its share of history, so that any other minority may be lost.
+    pub fn is_ready(&self) -> bool {
+        self.is_serving() && self.archive.share() == hawser_archive::Share::Held
+    }
+
     /// For a checker: the records applied since the last call that no gateway was given, because
     /// the node was not serving. None are kept before the first call.
     pub fn take_unpublished(&mut self) -> Vec<Publication> {
@@ -440,7 +445,7 @@ impl Node {
         state.role = Role::Leading(Batches::default());
         state.traffic.window.restart();
         self.sequencer.lead(self.now, shard);
-        self.sequencer.note_cold_start(shard, self.cluster.last_cold_start(ShardId(shard)));
+        self.note_cold_start(shard);
         self.drain_sequencer();
         // A restarted node serves only once the archive has logged its arrival. With the leader's
         // first entry ahead of that, the node can by then judge any cursor from before its restart.
@@ -512,6 +517,7 @@ impl Node {
             if matches!(state.role, Role::Resuming) && applied && self.may_lead() {
                 self.lead(shard);
             }
+            self.note_cold_start(shard);
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
