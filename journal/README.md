@@ -85,6 +85,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [An operator's order is a compare-and-set on the list's version](decisions/orders-are-compare-and-set.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](decisions/verdicts-are-dated.md)
 - [A node is not ready, and has no vote, until it holds its share of history](decisions/ready-means-repaired.md)
+- [Only readiness waits for a node's history](decisions/only-readiness-waits-for-history.md)
 - [A repair lasts as long as it makes progress, and a holder that cannot look says nothing](decisions/repair-under-strain.md)
 - [Devices connect elsewhere before a relay lets them go](decisions/devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](decisions/operators-have-a-certificate.md)
@@ -120,6 +121,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
+- [One slow machine must not make the tail](decisions/one-slow-machine.md)
+- [Messages gather for a device that nobody is watching](decisions/unwatched-messages-gather.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](decisions/gateway-rounds.md)
 - [One frame a peer a tick, on two connections](decisions/one-frame-a-tick.md)
@@ -187,6 +190,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Time that was in doubt is logged, and expiry allows for its leaps](decisions/doubted-time-is-logged.md)
 - [A leap of the clocks waits for the operator](decisions/a-leap-waits-for-the-operator.md)
 - [A cold start waits for the operator](decisions/a-full-restart-waits-for-the-operator.md)
+- [A power cut ends by itself, under a cap that expires](decisions/a-power-cut-ends-by-itself.md)
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
 - [A direct conversation's id is a hash of its two people](decisions/direct-conversations.md)
@@ -245,6 +249,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The peak's failure is reproduced on one machine, at a tenth of a relay's load](decisions/the-peak-on-one-machine.md)
 - [Waits leave out only time in which nobody could have acted](decisions/waits-leave-out-time-offline.md)
 - [Tell late from lost by playing on, and let no one machine spoil a run](decisions/overtime-and-lost-parts.md)
+- [A report names who is behind](decisions/reports-name-who-is-behind.md)
 - [Phones run on event loops, and are lent out for long work](decisions/phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](decisions/throngs-wait.md)
 - [Find flaky tests by starving them, and run the suites side by side](decisions/starve-the-tests.md)
@@ -313,10 +318,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
+- [BK5: A decline misses a device that is being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md) (not reached)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
-- [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md) (not reached)
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
@@ -337,11 +342,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
-- [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md) (not reached)
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
-- [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
@@ -489,6 +492,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GA2: A queued `devices revoke-this` was held in silence](bugs/ga2-a-queued-devices-revoke-this-that-would.md)
 - [GA3: One message over the daily quota held `devices revoke-this`](bugs/ga3-one-message-over-the-daily-quota-holds.md)
 - [GC1: A stopped relay's votes were given to two processes](bugs/gc1-votes-were-given-out-twice.md)
+- [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md)
+- [FE3: Two interrupted cold starts and an old disk stop the third](bugs/fe3-two-interrupted-cold-starts-stop-the-third.md)
+- [SD3: A restored minority forks after a call-off, even with the present federation.toml](bugs/sd3-a-fork-after-a-call-off.md)
 - [GC2: One stale relay lets a restored minority start cold](bugs/gc2-a-stale-relay-lets-a-restored-minority-start.md)
 - [GC3: An even list resumed on disks that it knew to be empty](bugs/gc3-an-even-list-resumed-on-empty-disks.md)
 - [GC4: A plain restart was taken for a snapshot](bugs/gc4-a-restart-was-taken-for-a-snapshot.md)
@@ -865,6 +871,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N580: QR codes of one size did not scan](bugs/n580-codes-of-one-size-did-not-scan.md)
 - [N610, I1: A member on a quick link hid those on slow ones](bugs/n610-a-quick-member-hid-the-slow-ones.md)
 - [N611: A late answer doubled every later fetch](bugs/n611-a-late-answer-doubled-every-fetch.md)
+- [N612: Relays that are all late even out slowly](bugs/n612-late-relays-even-out-slowly.md)
 - [N613: Overload missed its goals with some seeds](bugs/n613-overload-misses-its-goals-with-some-seeds.md)
 - [N630: A large download began again each time that another process took over the device](bugs/n630-a-large-download-begins-again-each-time.md)
 - [N650: A crowd that was catching up thrashed the page cache](bugs/n650-a-crowd-thrashed-the-page-cache.md)
@@ -959,6 +966,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SE6: A restore of `414cbc76`'s backups let a revoked laptop back in](bugs/se6-b1-remained-for-earlier-backups.md)
 - [SE7: A roster joined two groups' names, and erased the clerk's notes](bugs/se7-a-roster-joined-names-and-erased-notes.md)
 - [SE8: Some statements of the operator's guides were untrue](bugs/se8-small-untrue-statements.md)
+- [SL1: The checker excused a long change, and charged a sender's absence](bugs/sl1-the-checker-misjudged-absences.md)
+- [SL2: Descriptors limited connections that take none](bugs/sl2-descriptors-limited-quic.md)
+- [SL3: At the floor of the write limit, records waited ever longer](bugs/sl3-records-waited-ever-longer-at-the-floor.md)
+- [SL4: A slow relay kept its devices, and got its shards back](bugs/sl4-a-slow-relay-kept-its-devices.md)
+- [SL5: A device could wait for records that its relay would never send](bugs/sl5-a-device-could-wait-for-good.md)
 - [SP1: A request is erased when its group passes to a blocked person](bugs/sp1-a-request-is-erased-when-its-group-passes-to-a-blocked-person.md)
 - [ST1: A device in over 4,096 groups never read the rest](bugs/st1-a-device-in-many-groups-lost-messages.md)
 - [T2: A test's browser sent a message while it was meant to be offline](bugs/t2-a-browser-that-was-offline-sent-a-message.md)

@@ -6,8 +6,7 @@
 //!
 //! - **Every restart is suspect.** A disk put back from a backup looks like a good one, so a
 //!   replica's id lives only in memory. A restarted node catches up under a new id, and joint
-//!   consensus then swaps that id for the old. The application can make that wait for its own
-//!   [catching up](Completeness). A process keeps its ids only if a [file in memory](Site::run_dir)
+//!   consensus then swaps that id for the old. A process keeps its ids only if a [file in memory](Site::run_dir)
 //!   shows that its log has lost nothing.
 //! - **A cold start waits for everyone.** If too few ids survive to elect a leader, the node with
 //!   the best log takes over, once every node not declared dead has pledged to it. Founding a
@@ -42,10 +41,10 @@ compile_error!("the `planted-bugs` feature loses data on purpose, and is for deb
 
 mod adaptive_timeout;
 mod branch;
+mod cap;
 mod clock;
 mod cluster;
 mod codec;
-mod completeness;
 mod config;
 mod connectivity;
 mod context;
@@ -63,11 +62,13 @@ mod log;
 mod membership;
 mod node_list;
 mod offer;
+mod participation;
 mod payload;
 mod peer;
 mod placement;
 mod promise;
 mod read_times;
+mod readmission;
 mod recovered;
 mod replica;
 mod request;
@@ -84,11 +85,11 @@ mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
-pub use completeness::Completeness;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, OPERATOR_NAME, Site, Tls, Waker};
 pub use egress::CROWDED;
 pub use event::Event;
+pub use expiry::ENDLESS_WAIT;
 pub use forwarders::forwarding_pays;
 pub use ids::{NodeId, ShardId};
 pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError, SendQueue};

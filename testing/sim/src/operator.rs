@@ -6,9 +6,10 @@
 //! so one that says so too early ends in lost data.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hawser_archive::{Health, ShardId};
-use hawser_cluster::{Change, ColdStart, NodeId, NodeState, NodeStatus};
+use hawser_cluster::{Change, ColdStart, ENDLESS_WAIT, NodeId, NodeState, NodeStatus};
 use hawser_relay::admin::Decree;
 use hawser_relay::node::Node;
 
@@ -92,7 +93,7 @@ impl Operator {
 
     /// Stops counting the recovering nodes that are ready, and returns them.
     pub(crate) fn take_ready(&mut self, world: &World) -> Vec<usize> {
-        self.recovering.extract_if(.., |server| is_serving(world, *server)).collect()
+        self.recovering.extract_if(.., |server| is_ready(world, *server)).collect()
     }
 
     pub(crate) fn note_rotten(&mut self, server: usize) {
@@ -185,9 +186,7 @@ impl Operator {
             }
         }
         let ready = Vec::from_iter(
-            self.survivors()
-                .into_iter()
-                .filter(|it| is_serving(world, *it) && !world.is_frozen(*it)),
+            self.survivors().into_iter().filter(|it| is_ready(world, *it) && !world.is_frozen(*it)),
         );
         let views =
             Vec::from_iter(ready.iter().map(|it| world.servers[*it].cluster().unwrap().status()));
@@ -204,7 +203,7 @@ impl Operator {
         };
         let applied = |it: &usize| {
             let shards = world.servers[*it].cluster()?.status().shards;
-            Some((is_serving(world, *it), shards.iter().map(|it| it.applied).sum::<u64>()))
+            Some((is_ready(world, *it), shards.iter().map(|it| it.applied).sum::<u64>()))
         };
         let Some(asked) =
             self.survivors().into_iter().filter(|it| !world.is_frozen(*it)).max_by_key(applied)
@@ -257,6 +256,8 @@ impl Operator {
         let Some(&asked) = world.dice.pick(&survivors) else { return };
         let waiting = world.servers[asked].cluster().and_then(|it| it.status().cold_start);
         survivors.iter().for_each(|server| count_nodes(world, *server));
+        survivors.iter().for_each(|server| vouch(world, *server));
+        world.register_voided_invitations(asked);
         if let Some(ColdStart::Missing(missing)) = waiting
             && missing.iter().any(|node| self.lost.contains(&node.0.into()))
             && self.bury().is_some()
@@ -311,7 +312,7 @@ impl Operator {
         let survivors = self.survivors();
         let mut staying =
             survivors.iter().filter(|it| self.change.as_ref().map(subject) != Some(**it));
-        if let Some(idle) = staying.find(|server| !is_serving(world, **server)) {
+        if let Some(idle) = staying.find(|server| !is_ready(world, **server)) {
             let status = world.servers[*idle].cluster().map(|it| it.status());
             let why = status.map(|it| (it.cold_start, it.shards));
             return Some(format!(
@@ -416,7 +417,7 @@ impl Operator {
     fn may_change(&self, world: &World) -> bool {
         self.change.is_none()
             && self.goals.is_empty()
-            && self.survivors().iter().any(|server| is_serving(world, *server))
+            && self.survivors().iter().any(|server| is_ready(world, *server))
     }
 
     fn is_minority(&self, also: Option<usize>, changing: bool) -> bool {
@@ -426,6 +427,28 @@ impl Operator {
             return 2 * damaged.len() < self.least;
         }
         2 * damaged.len() < self.members.len() - usize::from(changing)
+    }
+}
+
+/// Says that the disks are no images, as none is ever started without today's configuration. A list
+/// that is not being changed must start with no such word.
+pub(crate) fn vouch(world: &mut World, server: usize) {
+    let Some(status) = world.servers[server].cluster().map(|it| it.status()) else { return };
+    let joiners = status.nodes.iter().filter(|it| it.standing == NodeState::Joining);
+    let resumes = status.cold_start == Some(ColdStart::Expired) && joiners.count() > 0;
+    let waits = status.completion_delay == ENDLESS_WAIT;
+    if resumes || waits || status.has_hold {
+        let members = status.nodes.iter().filter(|it| waits && it.standing.is_member());
+        let skips = Vec::from_iter(members.map(|it| Change::SkipWait(it.node.id)));
+        let now = Duration::from_millis(world.true_ms());
+        world.with_consensus(server, |node| {
+            let cluster = node.cluster_mut();
+            if resumes {
+                cluster.resume();
+            }
+            _ = cluster.request_changes(status.list_version, skips);
+            cluster.end_hold(now, false);
+        });
     }
 }
 
@@ -449,6 +472,7 @@ fn subject(change: &Change) -> usize {
     }
 }
 
-fn is_serving(world: &World, server: usize) -> bool {
-    world.servers[server].node().is_some_and(|node| node.is_serving())
+fn is_ready(world: &World, server: usize) -> bool {
+    let is_hasty = world.shape.plant == Some(crate::Plant::ReadyBeforeRepair);
+    world.servers[server].node().is_some_and(|it| it.is_ready() || is_hasty && it.is_serving())
 }

@@ -173,6 +173,7 @@ impl Cluster {
 
     pub(super) fn adapt_timeout(&mut self, woke_late: Duration) {
         let context = &mut self.context;
+        context.slowness.note_wake(woke_late);
         let since = context.now.checked_sub(context.config.timing.touch_timeout());
         let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
         let mut echoes: Vec<_> = heard.map(Peer::echo_time).chain([Duration::ZERO]).collect();
@@ -301,8 +302,7 @@ impl Cluster {
             false => timing.touch_timeout(),
         };
         let since = context.now.checked_sub(grace);
-        let current = context.is_complete()
-            && !is_stuck
+        let current = !is_stuck
             && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards
@@ -314,7 +314,7 @@ impl Cluster {
         context.is_forsaken = self.stalled_since.is_some_and(|at| context.now >= at + FORSAKEN);
         if current {
             context.leavers.clear();
-            context.is_vouched_for = true;
+            context.participation.vouch();
         }
 
         let is_active = |node: &NodeId| self.standing(*node) == Some(NodeState::Active);
@@ -356,7 +356,7 @@ impl Cluster {
             degree: context.connectivity.degree(),
             link_delay: context.slowness.link_delay(),
             lag: context.slowness.lag(),
-            slow: context.slowness.is_slow(),
+            slow: context.slowness.shuns_work(),
             catching_up: self.is_catching_up,
             slow_reads: context.read_times.is_slow(context.awake),
         };

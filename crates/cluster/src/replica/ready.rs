@@ -275,7 +275,7 @@ impl Replica {
     fn transmit(&mut self, mut message: Message, context: &mut Context) {
         let (kind, accepted) = (message.msg_type, !message.reject);
         let (now, due) = (context.now, self.ack_deadline(context));
-        let complete = context.is_complete() && self.writes.durable.whole;
+        let complete = self.writes.durable.whole;
         let to = ReplicaId(message.to).node();
         let bypassed = kind == MessageType::MsgHeartbeat && self.bypasses(to, context);
         let Some(outbox) = context.outbox(to, Lane::Log) else { return };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use super::{FEW, Report};
+use super::{FEW, NEGLIGIBLE_MS, Report};
 
 const REVIEWS_A_MINUTE: f64 = 240.0;
 /// The delay is the median of the worst in each of this many reviews, so one pause does not count.
@@ -15,6 +15,8 @@ const NEWS_REVIEWS: usize = 3;
 /// The share of the mean number of devices that a relay takes in the span of its own delay. A full
 /// link writes to each device once in that time, so handshakes then have about 4% of it.
 const INTAKE: f64 = 0.005;
+/// That is multiplied by how many times this many milliseconds a move gains, up to the second figure.
+const URGENCY: (f64, f64) = (300.0, 4.0);
 /// However quick it is, it takes no more a second than this. Its link may be just short of full.
 const MOST_INTAKE: f64 = 1000.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
@@ -68,9 +70,7 @@ impl Gauge {
         let is_slow = devices > 0 && self.as_judged(report).is_slow(usual_ms);
         let confidence = self.confidence(now, is_slow);
         let per_s = confidence * INTAKE * mean.max(FEW.into()) * 1000.0 / f64::from(report.delay());
-        // It stops well short of being nearly full, and devices take a while to show in its count.
-        let spare_per_s = f64::from(room.saturating_sub(2 * report.reserve())) / 3.0;
-        Some(Report { intake: (60.0 * per_s.min(spare_per_s).min(MOST_INTAKE)) as u32, ..report })
+        Some(Report { intake: (60.0 * per_s.min(most_per_s(report))) as u32, ..report })
     }
 
     /// The latest report, with the delay that may be compared with others'.
@@ -102,4 +102,17 @@ impl Gauge {
 /// A [`Report::intake`], for one review.
 pub(super) fn per_review(intake: u32) -> f64 {
     f64::from(intake) / REVIEWS_A_MINUTE
+}
+
+/// A taker's intake for one review, of devices that would each gain so much. It is never more than
+/// if the taker had no delay.
+pub(super) fn hurried(taker: Report, gain_ms: u32) -> f64 {
+    let most = URGENCY.1.min(f64::from(taker.delay()) / f64::from(NEGLIGIBLE_MS));
+    let urgency = (f64::from(gain_ms) / URGENCY.0).clamp(1.0, most);
+    (per_review(taker.intake) * urgency).min(most_per_s(taker) * 60.0 / REVIEWS_A_MINUTE)
+}
+
+/// A relay stops well short of being nearly full, and devices take a while to show in its count.
+fn most_per_s(report: Report) -> f64 {
+    MOST_INTAKE.min(f64::from(report.room.saturating_sub(2 * report.reserve())) / 3.0)
 }
