@@ -40,7 +40,7 @@ TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-bindings lane-br
 .PHONY: test-build setup-bindings $(TEST_LANES)
 # Every lane selects all crates, as fewer would be built again with other features. Cargo must not
 # take the number of lanes for its own limit.
-CARGO_TEST := MAKEFLAGS= cargo test --workspace --locked --features planted-bugs
+CARGO_TEST := MAKEFLAGS= cargo test --no-fail-fast --workspace --locked --features planted-bugs
 SUITES := $(notdir $(basename $(wildcard crates/*/tests/*.rs testing/*/tests/*.rs)) \
 	$(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs testing/*/tests/*/main.rs)))
 
