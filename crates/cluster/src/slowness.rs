@@ -19,21 +19,40 @@ const LASTING_BEATS: u32 = 20;
 const HOLD: Duration = Duration::from_secs(2);
 const MAX_RELAPSES: u32 = 3;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+/// A message waits for a node's threads about this many times: four on its way to the leader and the
+/// log, and four more as a record on its way to a device.
+const THREADS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Slowness {
     link_delay: Duration,
     lag: Duration,
     usual_link_delay: Duration,
+    /// How late the latest heartbeats' timers fired.
+    wakes: [Duration; 9],
     /// Rises at each heartbeat at which this node stands out, and falls at the others.
     score: u32,
     is_slow: bool,
+    /// The application's word, from [`Cluster::set_late`](crate::Cluster::set_late).
+    pub(crate) is_late: bool,
     relapses: u32,
     /// When the score was last at its highest, on the waking clock.
     slow_at: Duration,
 }
 
 impl Slowness {
+    pub(crate) fn note_wake(&mut self, late: Duration) {
+        self.wakes.rotate_right(1);
+        self.wakes[0] = late;
+    }
+
+    /// What a record loses to a host that keeps this process from running. No thread can time that,
+    /// as its clock starts only once it runs, but timers show it. It is no reason to give up shards.
+    pub(crate) fn starvation(&self) -> Duration {
+        let mut wakes = self.wakes;
+        THREADS * *wakes.select_nth_unstable(self.wakes.len() / 2).1
+    }
+
     /// Takes this node's own figures, and the last word of its neighbours and of other leaders.
     pub(crate) fn review(
         &mut self,
@@ -62,6 +81,11 @@ impl Slowness {
 
     pub(crate) fn is_slow(&self) -> bool {
         self.is_slow
+    }
+
+    /// Whether shards and other nodes' fetches should go elsewhere if they can.
+    pub(crate) fn shuns_work(&self) -> bool {
+        self.is_slow || self.is_late
     }
 
     pub(crate) fn link_delay(&self) -> Duration {

@@ -60,8 +60,7 @@ impl Cluster {
     /// reach it late. None is as much as 15 s out of date.
     pub fn is_nearly_current(&self) -> bool {
         let (context, lately) = (&self.context, self.context.now.checked_sub(FORSAKEN));
-        context.is_complete()
-            && !self.is_application_stuck()
+        !self.is_application_stuck()
             && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards
@@ -92,7 +91,8 @@ impl Cluster {
     pub fn log_lag(&self) -> Duration {
         let is_in_touch = self.shards[0].has_quorum_on(|node| self.context.is_live(node));
         let lags = self.shards.iter().filter(|_| is_in_touch).map(|shard| shard.lag(&self.context));
-        lags.sum::<Duration>() / self.shards.len() as u32 + self.context.application_lag
+        let own = self.context.application_lag + self.context.slowness.starvation();
+        lags.sum::<Duration>() / self.shards.len() as u32 + own
     }
 
     /// The least of the recent round trips to a peer.

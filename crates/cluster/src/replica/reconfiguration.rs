@@ -1,7 +1,7 @@
 //! How a leader changes who votes, and passes leadership on.
 //!
 //! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
-//! has caught up with where the log ended on its arrival, once that is complete. Every change of voters goes through joint consensus.
+//! has caught up with where the log ended on its arrival, once its disk is marked as whole. Every change of voters goes through joint consensus.
 //!
 //! The voting nodes are always those of one list. A mixture of the old list and the new, such as the
 //! nodes that are on both, would not outlast a minority of either.
@@ -69,10 +69,7 @@ impl Replica {
                 next.node_list = node_list;
             }
             if self.shard.0 == 0 {
-                context.expiry.renew(&mut next.node_list);
-                if next.node_list.version != current.node_list.version {
-                    next.node_list.branch = current.branch.clone();
-                }
+                self.finish_node_list(&mut next.node_list, context);
             }
             let voters = self.rightful_voters(context);
             if voters != current.voters {
@@ -156,7 +153,7 @@ impl Replica {
     }
 
     /// Whether this leader has opened, with no membership still to be applied.
-    fn is_steady(&self) -> bool {
+    pub(super) fn is_steady(&self) -> bool {
         matches!(self.phase(), Some(Phase::Open { .. } | Phase::Reconfiguring))
             && !self.node.has_pending_membership()
             && self.leadership.as_ref().is_some_and(|it| !it.reservations.has_membership())

@@ -100,6 +100,7 @@ impl Gateway {
                 match kind {
                     Kind::Credit(credit) => {
                         session.is_awaited = credit.is_awaited;
+                        session.set_unwatched(credit.is_unwatched);
                         session.grant(credit.bytes);
                     }
                     Kind::ChunkCredit(credit) => session.outbox.chunker.grant(credit.bytes),
@@ -194,7 +195,7 @@ impl Gateway {
             let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
             return Err(Reason::UnsupportedVersion.because(detail));
         }
-        if !self.has_place(now) {
+        if !self.has_place(now, id) {
             return Err(full());
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;
@@ -221,7 +222,7 @@ impl Gateway {
         session.holder = Holder::Claimant(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello.clone()));
         self.devices.entry(device).or_default().push(id);
-        self.proven += 1;
+        self.capacity.count(session.has_socket, |it| it.proven += 1);
         self.greet(id);
         Ok(())
     }

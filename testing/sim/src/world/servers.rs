@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
-use hawser_cluster::{Cluster, Completeness, Config, NodeId};
+use hawser_cluster::{Cluster, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
 use hawser_relay::flow::Lag;
@@ -255,7 +255,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::new(Some(self.shape.connections));
+        let round = Round::default();
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
@@ -480,9 +480,6 @@ impl World {
             return self.exit_for_clock(server);
         };
         let (is_urgent, is_stuck) = (news.leave_in(report), consensus.take_alarm());
-        if self.shape.plant == Some(Plant::ReadyBeforeRepair) {
-            consensus.cluster_mut().set_completeness(Completeness::Complete);
-        }
         self.hardware.collect(consensus.cluster_mut());
         let deadline = consensus.deadline();
         self.wake_consensus_at(server, self.time_of(server, deadline));
@@ -509,6 +506,7 @@ impl World {
         let (now, latest_ms) = (self.clock(server), self.latest_ms());
         let (true_now, &Server { request_time, record_time, round_time, .. }) =
             (self.now(), &self.servers[server]);
+        let limit = self.shape.connections;
         let Process { report, node, porters, backpressure, round, mail, busy_until, .. } =
             self.process(server);
         if let Some(report) = report.take() {
@@ -520,6 +518,7 @@ impl World {
             load.spent += porter.writes;
             load.worst_lag = load.worst_lag.max(std::mem::take(&mut porter.worst_lag));
         }
+        load.room = Some(limit.saturating_sub(load.connections));
         let mut clock = RequestClock { last: None, began: now.instant, request_time };
         let records = node.stats().records;
         match round.run(node, now, mail.drain(..), load, backpressure, &mut clock) {

@@ -72,6 +72,25 @@ fn a_relay_with_a_slow_link_or_thread_loses_its_devices_and_has_them_back_when_i
     }
 }
 
+/// Bug SL4. Its process runs for 1 ms in every 40, as in `workloads/slow-relay.toml`.
+#[test]
+fn a_relay_that_is_starved_of_processor_time_counts_that_in_its_delay() {
+    let mut port = Port::new(1, 5, 1000);
+    for period in 0..250 {
+        port.world.freeze(4, ms(39));
+        if period % 5 == 0 {
+            port.said += 1;
+            say(&mut port.world, period % 100, port.group, "hello", 0);
+        }
+        run_for(&mut port.world, 40);
+    }
+    let stats = Vec::from_iter(port.world.servers[..5].iter().map(|it| it.node().unwrap().stats()));
+    let delays_ms = Vec::from_iter(stats.iter().map(|it| it.delivery_lag_ms));
+    println!("{delays_ms:?} ms, with {:?} devices", port.devices());
+    assert!(delays_ms[4] >= 150, "{delays_ms:?}");
+    port.finish();
+}
+
 #[test]
 fn no_relay_has_much_over_its_share_thirty_seconds_after_a_rolling_reboot() {
     let mut port = Port::new(3, 3, 1000);
@@ -81,6 +100,29 @@ fn no_relay_has_much_over_its_share_thirty_seconds_after_a_rolling_reboot() {
         port.world.start(server);
         port.talk(15_000);
         assert!(port.devices().iter().all(|it| *it <= 26), "{:?}", port.devices());
+    }
+    port.finish();
+}
+
+#[test]
+fn phones_that_nobody_watches_take_fewer_writes_and_lose_nothing_in_a_rolling_reboot() {
+    let mut port = Port::new(3, 3, 1000);
+    let [watched, unwatched] = [true, false].map(|is_awake| {
+        for phone in 0..port.world.phones.len() {
+            port.world.with_device(phone, |it, now_ms| it.device.set_awake(is_awake, now_ms));
+        }
+        port.talk(5000);
+        let before = port.world.writes();
+        port.talk(10_000);
+        port.world.writes() - before
+    });
+    println!("{watched} writes, and then {unwatched}");
+    assert!(3 * unwatched < watched, "{watched} writes, and then {unwatched}");
+    for server in 0..3 {
+        port.world.stop(server, End::PowerCut);
+        port.talk(5000);
+        port.world.start(server);
+        port.talk(10_000);
     }
     port.finish();
 }
