@@ -16,6 +16,7 @@
 //! `docs/reliability.md` has the fault model and the results.
 
 mod agenda;
+pub mod changes;
 mod check;
 mod coverage;
 mod dice;

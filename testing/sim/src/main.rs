@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
+use hawser_sim::changes::Churn;
 use hawser_sim::failover::Choices;
 use hawser_sim::{Totals, Trial, Variant, run, sweep};
 
@@ -41,6 +42,8 @@ enum Command {
     },
     /// Offer a cluster more than it can carry, and print what it still gets done.
     Overload(Trial),
+    /// Time joins, removals, rotations and Lookups under steady traffic.
+    Changes(Churn),
     /// Have relays fail under steady traffic, and hold every send to a time limit.
     Failover {
         /// How many seeds.
@@ -70,6 +73,11 @@ fn main() -> ExitCode {
             let report = trial.run();
             println!("{report}");
             report.lost == 0
+        }
+        Command::Changes(churn) => {
+            let timings = churn.run();
+            println!("{timings}");
+            timings.lost == 0
         }
         Command::Failover { seeds, from, log, choices } => {
             log.into_iter().for_each(start_logging);
