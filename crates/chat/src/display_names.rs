@@ -1,17 +1,18 @@
 //! A cache of other people's display names.
 //!
-//! A name is in its person's device list, and not in a group's tree, so each takes a lookup. Only
-//! those who are on show are looked up. A name grants nothing, so show the handle beside it.
+//! A name is in its person's device list, and not in a group's tree. Only those who are on show are
+//! looked up, many at a time, at one relay. A name grants nothing, so show the handle beside it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_device::{Device, Listing, LookupId};
+use hawser_protocol::limits::{HANDLE_BYTES, LOOKUP_NAMES};
 use serde::{Deserialize, Serialize};
 
 /// How many names are kept. The one that was fetched longest ago goes first.
 const CAPACITY: usize = 512;
 /// The most lookups that are under way at once.
-const LOOKUPS: usize = 8;
+const LOOKUPS: usize = 2;
 
 /// Display names, by handle. A driver may save this, and loses nothing if it does not.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -19,7 +20,7 @@ pub struct DisplayNames {
     /// Each with the time at which it was asked for. It is empty for one who has none.
     known: BTreeMap<String, (String, u64)>,
     #[serde(skip)]
-    asked: BTreeMap<LookupId, (String, u64)>,
+    asked: BTreeMap<LookupId, (Vec<String>, u64)>,
 }
 
 impl DisplayNames {
@@ -28,7 +29,7 @@ impl DisplayNames {
         self.known.get(person).map(|(name, _)| name.as_str()).filter(|it| !it.is_empty())
     }
 
-    /// Looks up a few of these people, if their names are unknown or older than `max_age_ms`. Call
+    /// Looks up some of these people, if their names are unknown or older than `max_age_ms`. Call
     /// it again after each answer.
     pub fn refresh(
         &mut self,
@@ -37,26 +38,28 @@ impl DisplayNames {
         max_age_ms: u64,
         now_ms: u64,
     ) {
+        let is_wanted = |person: &&String| {
+            person.len() <= HANDLE_BYTES
+                && self.known.get(*person).is_none_or(|it| now_ms.abs_diff(it.1) >= max_age_ms)
+                && self.asked.values().all(|(others, _)| !others.contains(person))
+        };
         // With more than the cache holds, each answer would evict a name that is wanted.
-        for person in people.iter().take(CAPACITY / 2) {
-            let is_fresh =
-                self.known.get(person).is_some_and(|it| now_ms.abs_diff(it.1) < max_age_ms);
-            let is_asked = self.asked.values().any(|(other, _)| other == person);
-            if !is_fresh && !is_asked && self.asked.len() < LOOKUPS {
-                self.asked.insert(device.lookup(person, false, now_ms), (person.clone(), now_ms));
-            }
+        let (shown, mut seen) = (people.iter().take(CAPACITY / 2), BTreeSet::new());
+        let wanted = Vec::from_iter(shown.filter(is_wanted).filter(|it| seen.insert(*it)).cloned());
+        for batch in wanted.chunks(LOOKUP_NAMES).take(LOOKUPS - self.asked.len()) {
+            self.asked.insert(device.lookup_names(batch.into(), now_ms), (batch.into(), now_ms));
         }
     }
 
     /// Takes each [`Found`](hawser_device::Event::Found), and returns whether it answers a lookup of its own.
     pub fn handle_found(&mut self, id: LookupId, listing: Option<&Listing>) -> bool {
-        let Some((person, time_ms)) = self.asked.remove(&id) else { return false };
-        let known = self.known.entry(person).or_default();
-        known.1 = time_ms;
-        if let Some(listing) = listing {
-            known.0 = listing.display_names.values().next().cloned().unwrap_or_default();
+        let Some((people, time_ms)) = self.asked.remove(&id) else { return false };
+        for person in people {
+            let name = listing.and_then(|it| it.names.get(&person)).cloned();
+            let known = self.known.entry(person).or_default();
+            *known = (name.unwrap_or_else(|| std::mem::take(&mut known.0)), time_ms);
         }
-        if self.known.len() > CAPACITY {
+        while self.known.len() > CAPACITY {
             let oldest = self.known.iter().max_by_key(|(_, it)| time_ms.abs_diff(it.1));
             oldest.map(|(person, _)| person.clone()).and_then(|it| self.known.remove(&it));
         }

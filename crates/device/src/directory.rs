@@ -109,6 +109,9 @@ impl Directory {
         if self.end_validation(&lookup, cx) {
             return drop(read(found, &lookup.handle, false, cx));
         }
+        if !lookup.names.is_empty() {
+            return self.answered(found.id, Ok(read_names(found, &lookup.names, cx)), cx);
+        }
         let latest = cx.revoked.latest();
         let Answer { listing, is_false, .. } = read(found, &lookup.handle, lookup.prefix, cx);
         match self.checks.get(&found.id) {
@@ -158,6 +161,17 @@ impl Directory {
             cx.output.event(Event::Found { id, result });
         }
     }
+}
+
+/// The display names in one relay's answer. Their owners have signed them, but the lists may be old or
+/// forked, so nothing is learnt from those.
+fn read_names(found: &Found, handles: &[String], cx: &Context) -> Listing {
+    let lists = found.lists.iter().take(handles.len());
+    let accounts = lists.filter_map(|list| Account::verify(list, &cx.trust).ok());
+    let sound = accounts.filter(|it| !it.valid_devices().any(|it| cx.revoked.contains(&it.id)));
+    let names = sound.map(|it| (it.handle().to_owned(), it.display_name().to_owned()));
+    let names = names.filter(|(handle, _)| handles.contains(handle)).collect();
+    Listing { names, ..Listing::default() }
 }
 
 /// What a Found comes to.
@@ -232,6 +246,7 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         absence: (devices.is_empty() && !prefix).then_some(absence),
         devices,
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
+        names: BTreeMap::new(),
         more: found.more,
         administered: found.administered.clone(),
         next_place: found.next_place.clone(),

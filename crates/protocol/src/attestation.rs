@@ -17,7 +17,7 @@ impl Lookup {
 
     /// Whether a node answers it only once it has applied all that was committed before.
     pub fn is_linearizable(&self) -> bool {
-        !self.prefix && self.handle.len() <= TYPED_HANDLE_BYTES
+        !self.prefix && self.names.is_empty() && self.handle.len() <= TYPED_HANDLE_BYTES
     }
 
     /// Whether one node's answer is not to be believed.

@@ -191,6 +191,9 @@ pub const ASK_ADDITIONS: usize = 16;
 
 /// The most accounts in a Found.
 pub const FOUND_ACCOUNTS: usize = 200;
+
+/// The most people whose display names one Lookup asks for.
+pub const LOOKUP_NAMES: usize = 32;
 /// The most devices that one Lookup asks about.
 pub const LOOKUP_DEVICES: usize = 512;
 

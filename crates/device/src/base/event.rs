@@ -390,7 +390,7 @@ impl From<Certificate> for Peer {
 }
 
 /// What the directory holds for a search.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Listing {
     /// The valid devices, in order of handle.
     pub devices: Vec<Peer>,
@@ -398,6 +398,9 @@ pub struct Listing {
     pub awaited: Vec<Person>,
     /// What their owners call themselves, if they have said. Anyone may take any such name.
     pub display_names: BTreeMap<AccountId, String>,
+    /// The answer to [`Device::lookup_names`](crate::Device::lookup_names), by handle. A name is empty
+    /// for one who has none.
+    pub names: BTreeMap<String, String>,
     /// Whether there were too many to list.
     pub more: bool,
     /// Why there is no device, if a whole handle was asked for.

@@ -206,6 +206,15 @@ impl Device {
         id
     }
 
+    /// Asks one relay for the display names of [a few](hawser_protocol::limits::LOOKUP_NAMES) people, by
+    /// their handles. It ends as a [lookup](Self::lookup) does. A name may be out of date.
+    pub fn lookup_names(&mut self, names: Vec<String>, now_ms: u64) -> LookupId {
+        self.set_time(now_ms);
+        let id = self.directory.ask(Lookup { names, ..Lookup::default() }, &mut self.cx);
+        self.hurry();
+        id
+    }
+
     /// Asks for a page of the groups that this person is an admin of, which this device need not be in.
     /// It ends as a [lookup](Self::lookup) does, and the answer is only the relay's word.
     pub fn lookup_administered(&mut self, from: PlaceCursor, now_ms: u64) -> LookupId {

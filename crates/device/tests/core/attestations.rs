@@ -120,7 +120,7 @@ fn a_minority_of_the_nodes_seats_nobody_by_a_revoked_clerks_key() {
 }
 
 /// Ana has revoked a phone, and the relay has gone back to before that. Returns that phone.
-fn with_revived_phone() -> (World, GroupId, usize) {
+pub(crate) fn with_revived_phone() -> (World, GroupId, usize) {
     let (mut world, group) = World::with_group(2);
     let ana = world.enrol("ana");
     world.settle();

@@ -8,6 +8,7 @@ mod aftermath;
 mod attestations;
 mod connection;
 mod crashes;
+mod display_names;
 mod doubts;
 mod epoch_recovery;
 mod escrow;

@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
-use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, LOOKUP_DEVICES, TYPED_HANDLE_BYTES};
+use hawser_protocol::limits::{
+    FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES, LOOKUP_DEVICES, LOOKUP_NAMES, TYPED_HANDLE_BYTES,
+};
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
@@ -52,6 +54,9 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     if lookup.devices.len() > LOOKUP_DEVICES {
         return Err(Reason::TooLarge.because("a Lookup asks about too many devices"));
     }
+    if !lookup.names.is_empty() {
+        return Ok(Found { lists: named_lists(state, &lookup.names)?, ..found });
+    }
     let is_revoked =
         |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
     found.revoked = lookup.devices.iter().copied().filter(is_revoked).collect();
@@ -67,19 +72,18 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     }
     let (key, folded) = (search_key(&lookup.handle), fold_handle(&lookup.handle));
     let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold_handle(&it) == folded);
-    let onward = |key: &str| merge(state.directories().map(|it| it.search_from(key)).collect());
     let accounts: Vec<_> = if lookup.prefix {
-        let named = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
+        let by_name = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
         let (begins, mut seen) = (|it: &(&str, AccountId)| it.0.starts_with(&key), BTreeSet::new());
-        let all = onward(&key).take_while(begins).chain(named.take_while(begins));
+        let all = onward(state, &key).take_while(begins).chain(by_name.take_while(begins));
         all.filter(|(_, id)| seen.insert(*id)).take(FOUND_ACCOUNTS + 1).collect()
     } else {
         // Failing the very name, it is the only handle that differs from that in its dots.
         let key = HandleKey::of(&lookup.handle);
-        let named = onward(key.whole()).take_while(|(other, _)| *other == key.whole());
-        let mut accounts = Vec::from_iter(named.take(FOUND_ACCOUNTS + 1));
+        let mut accounts = Vec::from_iter(named(state, &key).take(FOUND_ACCOUNTS + 1));
         if accounts.is_empty() {
-            let alike = onward(key.first_alike()).take_while(|(other, _)| key.is_alike(other));
+            let alike =
+                onward(state, key.first_alike()).take_while(|(other, _)| key.is_alike(other));
             if let [only] = Vec::from_iter(alike.take(2))[..] {
                 accounts.push(only);
             }
@@ -101,6 +105,33 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
+}
+
+/// These people's lists, for as long as they are together no larger than one list may be.
+fn named_lists(state: &State, handles: &[String]) -> Result<Vec<DeviceList>, Denial> {
+    if handles.len() > LOOKUP_NAMES || handles.iter().any(|it| it.len() > HANDLE_BYTES) {
+        return Err(Reason::TooLarge.because("a Lookup asks for too many names, or too long a one"));
+    }
+    let (mut lists, mut room) = (Vec::new(), LIST_BYTES);
+    for handle in handles {
+        let key = HandleKey::of(handle);
+        let Some((_, id)) = named(state, &key).next() else { continue };
+        let entries = state.directory(id).entries(id);
+        let Some(left) = room.checked_sub(entries.iter().map(Bytes::len).sum()) else { break };
+        lists.push(list_from(id, entries, 0));
+        room = left;
+    }
+    Ok(lists)
+}
+
+/// The accounts of all shards in the order of their [keys](HandleKey), from this one on.
+fn onward<'a>(state: &'a State, key: &str) -> impl Iterator<Item = (&'a str, AccountId)> {
+    merge(state.directories().map(|it| it.search_from(key)).collect())
+}
+
+/// Those that have just this key.
+fn named<'a>(state: &'a State, key: &HandleKey) -> impl Iterator<Item = (&'a str, AccountId)> {
+    onward(state, key.whole()).take_while(|(other, _)| *other == key.whole())
 }
 
 /// The groups in one page of the asker's account's places that it is an admin of, and that are not over.
