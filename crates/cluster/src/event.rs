@@ -30,6 +30,13 @@ pub enum Event {
         /// What some node gave to `save_snapshot`.
         snapshot: Bytes,
     },
+    /// The events before this one have all that was committed when a read began.
+    Readable {
+        /// The shard that may be read.
+        shard: ShardId,
+        /// What was given to `begin_read`.
+        id: u64,
+    },
     /// The shard's snapshot cannot be read. Save another soon, even if nothing has been applied since.
     SnapshotDamaged(ShardId),
     /// This node leads the shard, and every application entry in its log has been applied.

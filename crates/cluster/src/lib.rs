@@ -79,6 +79,7 @@ mod status;
 mod storage;
 mod sync_times;
 mod traffic;
+mod urgency;
 mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
@@ -97,3 +98,4 @@ pub use replica::{MAX_ENTRY_BYTES, ProposeError, Round};
 pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
 pub use storage::{DiskError, Done, Job, LogReader, Read, Write};
 pub use traffic::{PeerTraffic, Sent};
+pub use urgency::Urgency;

@@ -24,6 +24,7 @@ use crate::payload::{Leader, Payload, PayloadId, Reference};
 use crate::promise::{Answer, Question};
 use crate::request::Request;
 use crate::restart_marker::Tenure;
+use crate::urgency::Urgency;
 
 /// Nodes refuse to link with any other version.
 pub(crate) const VERSION: u8 = 18;
@@ -69,6 +70,10 @@ pub(crate) enum ShardItem {
         founding: bool,
     },
     Fetch(Leader, FetchItem),
+    /// Asks a leader which index the read with this id must wait for.
+    Read(u64, Urgency),
+    /// That id, and the index.
+    ReadIndex(u64, u64),
     /// Asks a follower whether it is still in the sender's term, and to confirm what that has proposed.
     Confirm(Envelope, Question),
     Confirmed(Envelope, Answer),
@@ -311,6 +316,8 @@ impl ShardItem {
             Self::Report(_) => 5,
             Self::RecoveryVoteRequest { .. } => 6,
             Self::Fetch(..) => 7,
+            Self::Read(..) => 30,
+            Self::ReadIndex(..) => 31,
             Self::AbridgedAppend(..) => 9,
             Self::Payload(_) => 10,
             Self::PayloadRequest(_) => 11,
@@ -347,6 +354,11 @@ impl ShardItem {
                 leader.encode(out);
                 item.encode(out);
             }
+            Self::Read(id, urgency) => {
+                out.varint(*id);
+                out.byte((*urgency == Urgency::Prompt).into());
+            }
+            Self::ReadIndex(id, index) => [id, index].into_iter().for_each(|it| out.varint(*it)),
             Self::Raft(message) => encode_raft(message, out),
             Self::AbridgedAppend(append, references) => {
                 encode_raft(append, out);
@@ -369,6 +381,11 @@ impl ShardItem {
                 founding: input.flag()?,
             },
             7 => Self::Fetch(Leader::decode(input)?, FetchItem::decode(input)?),
+            30 => Self::Read(
+                input.varint()?,
+                if input.flag()? { Urgency::Prompt } else { Urgency::Lazy },
+            ),
+            31 => Self::ReadIndex(input.varint()?, input.varint()?),
             9 => {
                 let append = decode_raft(MessageType::MsgAppend, input, route)?;
                 let references: Vec<_> =

@@ -17,6 +17,19 @@ pub struct DirectoryKey {
     endorsement: Bytes,
 }
 
+/// What a node is to sign of its answer to a Lookup. It keeps none of the lists.
+pub struct UnsignedAttestation {
+    id: u64,
+    statement: Statement,
+}
+
+impl UnsignedAttestation {
+    /// See [`DirectoryKey::attest`].
+    pub fn new(lookup: &Lookup, found: &Found) -> Self {
+        Self { id: lookup.id, statement: Statement::attestation(lookup, found) }
+    }
+}
+
 impl DirectoryKey {
     pub(crate) fn endorsed_by(authority: &SigningKey, key: SigningKey) -> Self {
         Self { endorsement: Statement::endorsement(&public_key(&key)).sign(authority), key }
@@ -40,12 +53,13 @@ impl DirectoryKey {
     /// Vouches that this answers a Lookup. The node must have applied all that was committed
     /// before it was asked.
     pub fn attest(&self, lookup: &Lookup, found: &Found) -> Attestation {
-        Attestation {
-            id: lookup.id,
-            key: public_key(&self.key),
-            endorsement: self.endorsement.clone(),
-            signature: Statement::attestation(lookup, found).sign(&self.key),
-        }
+        self.sign_attestation(UnsignedAttestation::new(lookup, found))
+    }
+
+    /// The slow half of that.
+    pub fn sign_attestation(&self, unsigned: UnsignedAttestation) -> Attestation {
+        let Countersignature { key, endorsement, signature } = self.sign(unsigned.statement);
+        Attestation { id: unsigned.id, key, endorsement, signature }
     }
 
     /// Vouches for an amendment. The result must be shown to nobody unless the list takes it.

@@ -56,7 +56,7 @@ pub use attachment::{BadPart, digest_number};
 pub use authority::{Authority, Terms};
 pub use certificate::BadCredential;
 pub use clerk::{BadClerkKey, Clerk};
-pub use directory_key::DirectoryKey;
+pub use directory_key::{DirectoryKey, UnsignedAttestation};
 pub use id::BadId;
 pub use identity::Identity;
 pub use invitation::{BadInvitation, BadPasscode, LockedInvitation};

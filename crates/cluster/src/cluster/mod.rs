@@ -30,6 +30,7 @@ use crate::restart_marker::Tenure;
 use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
+use crate::urgency::Urgency;
 
 /// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
 /// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
@@ -187,6 +188,12 @@ impl Cluster {
     /// Whether a quorum has answered that round, so that no successor had been elected when it began.
     pub fn is_confirmed(&self, shard: ShardId, round: Round) -> bool {
         self.shards[usize::from(shard.0)].is_confirmed(round)
+    }
+
+    /// Begins a linearizable read, which ends in [`Event::Readable`]. No earlier read of this node's
+    /// may have had this id, even in another process.
+    pub fn begin_read(&mut self, shard: ShardId, id: u64, urgency: Urgency) {
+        self.shards[usize::from(shard.0)].begin_read(id, urgency, &mut self.context);
     }
 
     /// Says how many more bytes of a shard's entries the application can take, in place of any

@@ -15,6 +15,7 @@
 //! - `reservations`, `confirmation`: how a quorum confirms a leader and its entries, before they are logged;
 //! - `equivocation`: what else keeps a leader that is put back with its memory from forking its term;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
+//! - `read_index`: linearizable reads;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
 
@@ -34,6 +35,7 @@ mod health;
 mod leader;
 mod overdue;
 mod read_ahead;
+mod read_index;
 mod ready;
 mod reassembly;
 mod reconfiguration;
@@ -59,6 +61,7 @@ use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::read_ahead::ReadAhead;
+use self::read_index::Reads;
 use self::ready::Writes;
 use self::snapshot::Snapshots;
 use crate::context::Context;
@@ -95,6 +98,7 @@ pub(crate) struct Replica {
     writes: Writes,
     delayed_ack: DelayedAck,
     read_ahead: ReadAhead,
+    reads: Reads,
     /// From the last leader that it has had, which may be itself.
     feed: Option<Feed>,
     snapshots: Snapshots,
@@ -152,6 +156,7 @@ impl Replica {
             writes: Writes::new(state),
             delayed_ack: DelayedAck::default(),
             read_ahead: ReadAhead::default(),
+            reads: Reads::default(),
             feed: None,
             snapshots: Snapshots::new(shard, snapshot, context),
             election: Election::default(),
@@ -209,8 +214,11 @@ impl Replica {
             ShardItem::Confirm(envelope, it) => self.answer_round(envelope, &it, context),
             ShardItem::Confirmed(envelope, it) => self.note_confirmation(envelope, it, context),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
+            ShardItem::Read(id, urgency) => self.take_read_request(from, (id, urgency), context),
+            ShardItem::ReadIndex(id, index) => self.take_read_index(from, id, index),
         }
         self.step_feed(context);
+        self.step_reads(context);
     }
 
     /// Does whatever goes by the clock.
@@ -222,6 +230,7 @@ impl Replica {
         self.advance(context);
         self.trim(context);
         self.scrub_snapshot(context);
+        self.beat_reads(context);
         if context.disk_is_full {
             // No election has been tried meanwhile, so none has failed.
             return self.election.lack_quorum(context);

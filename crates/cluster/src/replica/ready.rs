@@ -160,6 +160,7 @@ impl Replica {
         self.node.log_mut().evict(durable, keep_bytes);
         self.freshness.reach(self.delivered, context.now);
         self.open_if_applied(context);
+        self.step_reads(context);
         self.want_frames(context);
     }
 

@@ -168,3 +168,22 @@ fn a_candidate_gets_a_vote_only_once_in_a_term() {
         assert_eq!(shard.node.take_messages()[0].reject, is_refused);
     }
 }
+
+/// Voter 1 leads, and is captured.
+#[test]
+fn a_leader_that_names_an_old_index_hides_nothing_that_the_reader_has_logged() {
+    let (mut shard, mut context, _) = restarted(1);
+    let append = Message { index: 1, log_term: 1, commit: 1, ..message(MessageType::MsgAppend, 1) };
+    shard.step(Message { entries: vec![entry(2)].into(), ..append }, &mut context);
+    shard.advance(&mut context);
+    shard.begin_read(7, crate::Urgency::Prompt, &mut context);
+    let readable = crate::Event::Readable { shard: ShardId(0), id: 7 };
+    for commit in [1, 2] {
+        shard.step(Message { commit, ..message(MessageType::MsgHeartbeat, 1) }, &mut context);
+        shard.take_read_index(NodeId(1), 7, 1);
+        shard.take_write();
+        shard.written(&mut context);
+        shard.advance(&mut context);
+        assert_eq!(context.events.contains(&readable), commit == 2);
+    }
+}

@@ -37,6 +37,8 @@ pub(crate) struct Process {
     run: u64,
     /// What it was last told that a majority takes to sync.
     pub(crate) sync_time: Duration,
+    /// For each read that has ended, the index that had then been applied.
+    pub(crate) reads: BTreeMap<u64, u64>,
 }
 
 pub(crate) struct World {
@@ -145,8 +147,17 @@ impl World {
         }
         let replicas = self.histories.iter().map(|_| Replica::default()).collect();
         let (received, run) = (BTreeMap::new(), self.rng.u64(..));
-        self.processes
-            .insert(id, Process { cluster, replicas, received, run, sync_time: Duration::ZERO });
+        self.processes.insert(
+            id,
+            Process {
+                cluster,
+                replicas,
+                received,
+                run,
+                sync_time: Duration::ZERO,
+                reads: BTreeMap::new(),
+            },
+        );
         // Machines that start together do not beat together.
         self.hardware.freeze(id, ms(self.rng.u64(0..100)));
     }
@@ -320,6 +331,9 @@ impl World {
                 let (run, number) = (bytes.get_u64(), bytes.get_u64());
                 let last = process.received.insert(run, number);
                 assert!(last < Some(number), "a datagram came twice, or out of order");
+            }
+            Event::Readable { shard, id } => {
+                process.reads.insert(id, process.replicas[usize::from(shard.0)].index);
             }
             Event::SyncTimeChanged(time) => process.sync_time = time,
             Event::SnapshotDamaged(shard) => {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{
-    Cluster, Completeness, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall,
+    Cluster, Completeness, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall, Urgency,
 };
 use hawser_sequencer::Now;
 
@@ -199,6 +199,7 @@ impl Merge for Commands {
 /// One that rests on something that the node believed names that, and is void if it no longer holds.
 pub(super) enum Command {
     Propose(Leadership, Bytes, Fence),
+    Read(ShardId, u64, Urgency),
     Send(NodeId, Lane, Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_cluster::{
     Completeness, Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError,
-    SendQueue, ShardId, Stall,
+    SendQueue, ShardId, Stall, Urgency,
 };
 use hawser_sequencer::Now;
 
@@ -184,6 +184,11 @@ impl Handle {
     /// The size of that leadership's proposals that have not been polled as applied, wherever they are.
     pub fn uncommitted_bytes(&self, shard: ShardId) -> usize {
         self.shards[usize::from(shard.0)].uncommitted_bytes.unwrap_or(0)
+    }
+
+    /// Begins a linearizable read.
+    pub fn begin_read(&mut self, shard: ShardId, id: u64, urgency: Urgency) {
+        self.commands.push(Command::Read(shard, id, urgency));
     }
 
     /// Says how many bytes of a shard's entries the node can take beyond those that it has polled.

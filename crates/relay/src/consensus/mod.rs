@@ -187,6 +187,7 @@ impl Consensus {
             Command::Propose(Leadership { shard, .. }, entry, fence) => {
                 self.propose(shard, entry, fence)
             }
+            Command::Read(shard, id, urgency) => self.cluster.begin_read(shard, id, urgency),
             Command::Send(to, lane, bytes) => {
                 self.handed_bytes.entry(to).or_default()[lane as usize] += bytes.len() as u64;
                 let outcome = self.cluster.send(to, lane, bytes);
@@ -227,7 +228,10 @@ impl Consensus {
                 Event::NodesChanged => self.node_lists += 1,
                 _ => {}
             }
-            if !matches!(event, Event::Applied { .. } | Event::Received { .. }) {
+            if !matches!(
+                event,
+                Event::Applied { .. } | Event::Received { .. } | Event::Readable { .. }
+            ) {
                 self.peers = None;
             }
             match self.window.admit(&event, self.clock.awake()) {

@@ -29,11 +29,6 @@ pub(crate) enum Datagram {
     /// To every node: whether any device is due a seat in a group that the sender leads.
     SeatsDue(GroupId, bool),
     Archive(Bytes),
-    /// To a shard's leader: put this number in the log.
-    Mark {
-        shard: u16,
-        mark: u64,
-    },
     /// To every node: the sender's load.
     Report(Report),
     /// To every node: the sender's disk, and what else is wrong with it.
@@ -76,11 +71,6 @@ impl Datagram {
                 out.put_u8(4);
                 out.put_slice(&group.to_bytes());
                 callers.iter().for_each(|caller| put_caller(caller, &mut out));
-            }
-            Self::Mark { shard, mark } => {
-                out.put_u8(6);
-                out.put_u16(*shard);
-                out.put_u64(*mark);
             }
             Self::Report(Report { devices, delay_ms, room, intake }) => {
                 out.put_u8(7);
@@ -140,10 +130,6 @@ impl Datagram {
                 bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
             ),
             5 => Self::Archive(bytes),
-            6 => Self::Mark {
-                shard: bytes.try_get_u16().map_err(|_| Unreadable)?,
-                mark: bytes.try_get_u64().map_err(|_| Unreadable)?,
-            },
             7 => Self::Report(Report {
                 devices: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 delay_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
@@ -237,7 +223,6 @@ mod tests {
             Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),
             Datagram::Count(SignedCount { nodes: 3, issued_ms: 7, ..SignedCount::default() }),
             Datagram::ChangeBlocks,
-            Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),
         ] {

@@ -16,8 +16,14 @@ const PREFETCHED_POSTS: usize = 512;
 pub struct Deferred {
     pub(crate) origin: Origin,
     pub(super) request: Request,
-    /// It needs only its answer.
-    pub(super) is_admitted: bool,
+    pub(super) stage: Stage,
+}
+
+#[derive(Debug)]
+pub(super) enum Stage {
+    New,
+    /// It needs only its answer, as this shard has been read, or else all have.
+    Read(Option<u16>),
 }
 
 impl Deferred {
@@ -42,10 +48,12 @@ impl Node {
     }
 
     /// Takes back one of those that [`take_deferred`](Self::take_deferred) gave.
-    pub fn handle_deferred(&mut self, Deferred { origin, request, is_admitted }: Deferred) {
-        match request.kind {
-            Some(Kind::Lookup(lookup)) if is_admitted => self.answer_lookup(origin, lookup),
-            _ => self.route(origin, request),
+    pub fn handle_deferred(&mut self, Deferred { origin, request, stage }: Deferred) {
+        match (request.kind, stage) {
+            (Some(Kind::Lookup(lookup)), Stage::Read(shard)) => {
+                self.answer_lookup(origin, lookup, shard)
+            }
+            (kind, _) => self.route(origin, Request { kind }),
         }
     }
 

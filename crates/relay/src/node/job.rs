@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_archive::{BlobName, Disk};
-use hawser_protocol::DeviceId;
+use hawser_protocol::wire::Attestation;
+use hawser_protocol::{AccountId, DeviceId, DirectoryKey, UnsignedAttestation};
+use hawser_sequencer::Origin;
 
 use super::error::NodeError;
 use super::shard_snapshot::ShardSnapshot;
@@ -13,6 +15,9 @@ use crate::history::{Finding, Report};
 
 /// A part of a file, and who is sending it. Nobody can spoil another's upload.
 pub(super) type UploadId = (BlobName, DeviceId);
+
+/// Who has made a Lookup, and whose quota that counts against.
+pub(super) type Asker = (Origin, Option<AccountId>);
 
 /// Work to run on any thread, in any order. Every job's result must be handed back.
 pub struct Job(pub(super) Work);
@@ -50,6 +55,7 @@ pub(super) enum Work {
     Discard(Box<dyn Send>),
     /// Hashes a part of a file.
     Digest(UploadId, Bytes),
+    Sign(DirectoryKey, Vec<(Asker, UnsignedAttestation)>),
 }
 
 pub(super) enum Outcome {
@@ -58,6 +64,7 @@ pub(super) enum Outcome {
     Snapshot { shard: u16, index: u64, bytes: Bytes },
     Decoded { shard: u16, index: u64, capture: Result<Box<ShardSnapshot>, NodeError> },
     Digest(UploadId, Bytes, [u8; 32]),
+    Signed(Vec<(Asker, Attestation)>),
     History(Finding),
     Nothing,
 }
@@ -100,7 +107,9 @@ impl Job {
         match &self.0 {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
             Work::Sequencer(job) if job.is_background() => Class::Storing,
-            Work::Sequencer(_) | Work::Digest(..) | Work::Decode { .. } => Class::Checking,
+            Work::Sequencer(_) | Work::Digest(..) | Work::Decode { .. } | Work::Sign(..) => {
+                Class::Checking
+            }
             Work::Archive(_, job) if job.is_decoding() => Class::Checking,
             Work::Archive(_, job) if job.is_urgent() => Class::Reading,
             Work::Archive(..) | Work::Snapshot { .. } | Work::Discard(_) => Class::Storing,
@@ -123,6 +132,9 @@ impl Job {
                 let digest = hawser_mls::hash(&[&part]);
                 Outcome::Digest(id, part, digest)
             }
+            Work::Sign(key, unsigned) => Outcome::Signed(
+                unsigned.into_iter().map(|(to, it)| (to, key.sign_attestation(it))).collect(),
+            ),
             Work::Decode { shard, index, bytes } => {
                 let capture = ShardSnapshot::decode(shard, index, &bytes).map(Box::new);
                 Outcome::Decoded { shard, index, capture }

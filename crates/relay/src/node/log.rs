@@ -28,7 +28,7 @@ use crate::overload::Overload;
 /// Only release 0.1.0 wrote these.
 const UNPACKED_SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
-/// It changes nothing, but shows the node that asked for it that it has caught up.
+/// Only earlier releases wrote these, and they change nothing.
 const MARK: u8 = 3;
 const SEQUENCER: u8 = 4;
 /// A batch is appended early, rather than grow beyond this. One node forwards it to a whole region.
@@ -63,7 +63,7 @@ impl Node {
                 let applied = self.archive.apply(hawser_archive::ShardId(shard), &entry[1..]);
                 applied.map_err(|error| NodeError::unreadable(shard, error))?;
             }
-            Some(&MARK) => self.mark_applied(shard, &entry[1..]),
+            Some(&MARK) => {}
             _ => return Err(NodeError::unreadable(shard, "an entry is of an unknown kind")),
         }
         self.consider_snapshot(shard, index, entry.len());
@@ -256,15 +256,6 @@ impl Node {
             tracing::info!(shard, %error, "a proposal was not taken");
             (state.leading, state.interrupted) = (false, true);
             self.sequencer.resign(shard);
-        }
-    }
-
-    /// Puts some node's mark in a log, if this node leads there. One whose leadership is
-    /// interrupted waits for its log to be idle, which a stream of marks would never let it be.
-    pub(super) fn log_mark(&mut self, shard: u16, mark: u64) {
-        if self.shards.get(usize::from(shard)).is_some_and(|state| state.leading) {
-            let entry = [&[MARK], &mark.to_be_bytes()[..]].concat();
-            _ = self.cluster.propose(ShardId(shard), entry.into());
         }
     }
 

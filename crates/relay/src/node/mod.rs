@@ -298,6 +298,7 @@ impl Node {
             Outcome::Decoded { shard, index, capture } => {
                 self.snapshot_decoded(shard, index, capture);
             }
+            Outcome::Signed(signed) => self.send_attestations(signed),
             Outcome::History(finding) => self.handle_finding(finding),
             Outcome::Nothing => {}
         }
@@ -326,7 +327,7 @@ impl Node {
         }
         (0..self.settings.layout.shards()).for_each(|shard| self.admit_queued(shard));
         self.continue_offers();
-        self.ask_for_marks();
+        self.advance_lookups();
         if self.next_append().is_some_and(|due| due <= self.now.instant) {
             self.batch_timer.spend();
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
@@ -346,7 +347,7 @@ impl Node {
             return self.now.instant;
         }
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
-        let wanted = self.next_append().into_iter().chain(self.lookups.deadline(self.now.instant));
+        let wanted = self.next_append().into_iter().chain(self.lookups.deadline());
         timers
             .into_iter()
             .chain(wanted)
@@ -388,10 +389,12 @@ impl Node {
     fn drain_events(&mut self) -> Result<(), NodeError> {
         loop {
             self.drain_archive()?;
-            let Some(event) = self.cluster.poll_event() else { return Ok(()) };
+            let Some(event) = self.cluster.poll_event() else { break };
             self.handle_event(event)?;
             self.drain_sequencer();
         }
+        self.release_lookups();
+        Ok(())
     }
 
     fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {
@@ -405,6 +408,7 @@ impl Node {
             Event::Restore { shard, index, snapshot } => {
                 self.begin_restore(shard.0, index, snapshot);
             }
+            Event::Readable { shard, id } => self.lookups.note_readable(shard.0, id),
             Event::Leading(ShardId(shard)) if self.may_lead() => self.lead(shard),
             Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].interrupted = true,
             Event::NotLeading(ShardId(shard)) => {
@@ -475,7 +479,7 @@ impl Node {
                     Duration::from_millis(took_ms.unsigned_abs().into()),
                 );
                 let origin = self.origin(from, caller);
-                self.defer(Deferred { origin, request, is_admitted: false });
+                self.defer(Deferred { origin, request, stage: deferred::Stage::New });
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
             Ok(Datagram::PresenceQuery { group, is_repeat }) => {
@@ -495,7 +499,6 @@ impl Node {
                     callers.into_iter().map(|caller| self.origin(from, caller)).collect();
                 self.sequencer.handle_present(self.now, group, &origins);
             }
-            Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
             Ok(Datagram::Count(count)) => self.log_peers_count(count),

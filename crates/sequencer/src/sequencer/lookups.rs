@@ -4,14 +4,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
+use hawser_protocol::handle::{partition, selected_skeleton};
 use hawser_protocol::limits::{
     FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES, LOOKUP_DEVICES, LOOKUP_NAMES, TYPED_HANDLE_BYTES,
 };
 use hawser_protocol::text::{fold_handle, search_key};
-use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
-use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{DeviceList, Found, Lookup, PlaceCursor, Reason};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, UnsignedAttestation};
 
 use super::Sequencer;
+use crate::layout::ShardId;
 use crate::origin::Origin;
 use crate::state::handle_key::HandleKey;
 use crate::state::{Span, State};
@@ -24,20 +26,37 @@ const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 const PAGE_PLACES: usize = 128;
 
 impl Sequencer {
-    /// This node's signature on its answer to a Lookup, if that wants one. The node must have applied
-    /// all that was committed before it got the Lookup.
-    pub fn attest(&self, lookup: &Lookup) -> Option<Attestation> {
+    /// The one shard that decides a Lookup, if one does. A name that is nobody's own may still mean a
+    /// handle of any shard.
+    pub fn shard_to_read(&self, lookup: &Lookup) -> Option<ShardId> {
+        let handle = (lookup.is_exact() && lookup.devices.is_empty()).then_some(&lookup.handle)?;
+        let shard = partition(&selected_skeleton(handle)) % self.state.layout.shards();
+        let key = HandleKey::of(handle);
+        let (first, _) = self.state.shard(shard).directory.search_from(key.whole()).next()?;
+        (first == key.whole()).then_some(shard)
+    }
+
+    /// What this node will sign of its answer to a Lookup, if that wants a signature. The node must have
+    /// applied all that was committed before the Lookup was made: in this `shard`, or else in all.
+    pub fn draft_attestation(
+        &self,
+        lookup: &Lookup,
+        shard: Option<ShardId>,
+    ) -> Option<UnsignedAttestation> {
         let find = || look_up(&self.state, DeviceId::default(), lookup);
         let found = lookup.wants_attestations().then(find)?.ok()?;
+        let is_read = |it: &DeviceList| Some(self.state.layout.account_shard(it.account)) == shard;
+        if shard.is_some() && (found.lists.is_empty() || !found.lists.iter().all(is_read)) {
+            return None;
+        }
         let is_doubted = |list: &DeviceList| {
             let shard = self.state.shard(self.state.layout.account_shard(list.account));
             self.rewinds.cast_doubt_on(list, &shard.revoked_clerks)
         };
         let is_sound =
             !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
-        // The entries that this node has waited for are later than the Lookup.
         (is_sound && lookup.passed_ms <= self.logged_ms())
-            .then(|| self.keys.key.attest(lookup, &found))
+            .then(|| UnsignedAttestation::new(lookup, &found))
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {

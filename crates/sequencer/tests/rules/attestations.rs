@@ -1,14 +1,19 @@
 //! A node does not vouch for what a snapshot has brought back to life.
 
-use hawser_protocol::wire::{Federation, Found, Lookup};
+use hawser_protocol::wire::{Attestation, Federation, Found, Lookup};
 use hawser_protocol::{AccountId, Clerk, Terms};
-use hawser_sequencer::Snapshot;
+use hawser_sequencer::{DirectoryKeys, Snapshot};
 
 use crate::dock::Dock;
 
 fn attests(dock: &Dock, phone: usize) -> bool {
     let handle = dock.phones[phone].identity.handle().into();
-    dock.node.host.sequencer.attest(&Lookup { handle, nonce: 1, ..Lookup::default() }).is_some()
+    attest(dock, &Lookup { handle, nonce: 1, ..Lookup::default() }).is_some()
+}
+
+fn attest(dock: &Dock, lookup: &Lookup) -> Option<Attestation> {
+    let unsigned = dock.node.host.sequencer.draft_attestation(lookup, None)?;
+    Some(DirectoryKeys::from(&dock.authority).key.sign_attestation(unsigned))
 }
 
 fn install(dock: &mut Dock, snapshot: Snapshot) {
@@ -59,16 +64,13 @@ fn a_node_attests_which_devices_are_revoked_and_no_time_that_is_still_to_come() 
     let sequencer = &dock.node.host.sequencer;
     let lookup =
         Lookup { devices, nonce: 1, passed_ms: sequencer.logged_ms(), ..Lookup::default() };
-    let attestation = sequencer.attest(&lookup).unwrap();
+    let attestation = attest(&dock, &lookup).unwrap();
     assert!(attestation.covers(&lookup, &found) && !attestation.covers(&lookup, &Found::default()));
-    assert_eq!(
-        sequencer.attest(&Lookup { passed_ms: lookup.passed_ms + 1, ..lookup.clone() }),
-        None
-    );
+    assert_eq!(attest(&dock, &Lookup { passed_ms: lookup.passed_ms + 1, ..lookup.clone() }), None);
     // A search is answered without waiting for the logs.
-    assert_eq!(sequencer.attest(&Lookup { prefix: true, ..lookup.clone() }), None);
+    assert_eq!(attest(&dock, &Lookup { prefix: true, ..lookup.clone() }), None);
     install(&mut dock, before);
-    assert_eq!(dock.node.host.sequencer.attest(&lookup), None);
+    assert_eq!(attest(&dock, &lookup), None);
 }
 
 /// Bug A25. The other nodes logged the revocation while this one was down, and a captured leader
