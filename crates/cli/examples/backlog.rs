@@ -133,10 +133,13 @@ impl Crowd {
         let mut additions = Vec::new();
         for device in account.valid_devices() {
             let id = rand::random();
-            let package = self.ask(Claim { id, device: device.id }.into(), |it| match it {
-                Kind::Claimed(it) if it.id == id => Some(it.key_package),
-                _ => None,
-            })?;
+            let package = self.ask(
+                Claim { id, device: device.id, ..<_>::default() }.into(),
+                |it| match it {
+                    Kind::Claimed(it) if it.id == id => Some(it.key_package),
+                    _ => None,
+                },
+            )?;
             additions.push(Proposal::Add(KeyPackage::from_bytes(&package)?));
         }
         self.commit(additions)

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use hawser_mls::{KeyPackage, Unverified};
 use hawser_protocol::wire::{
-    Certificate, CommitBody, Entry, Lookup, MessageBody, NodeCount, Refusal, Request, Retention,
+    Certificate, Claim, CommitBody, Entry, Lookup, MessageBody, NodeCount, Refusal, Request,
+    Retention,
 };
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
@@ -138,6 +139,17 @@ impl Context {
         let lookup = self.lookups.ask(lookup, &mut self.rng, self.now_ms);
         let node_count = Some(self.node_count.clone().into());
         self.output.request(Lookup { node_count, ..lookup }.into());
+    }
+
+    /// Sends a Claim for a device that is to be added, or repeats it. Unless that is known to be valid,
+    /// the nodes are to attest its owner's list too.
+    pub(crate) fn claim(&mut self, id: u64, device: DeviceId) {
+        let mut claim = Claim { id, device, ..Claim::default() };
+        if !self.verdicts.has_cleared(device, self.now_ms) {
+            claim.nonce = self.lookups.ask_with_claim(id, &mut self.rng, self.now_ms);
+            claim.node_count = Some(self.node_count.clone().into());
+        }
+        self.output.request(claim.into());
     }
 
     /// Whether a majority of the nodes has lately shown this package's device as valid. `None` until

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::FOUND_ACCOUNTS;
 use hawser_protocol::text::{name_keys, search_key};
-use hawser_protocol::wire::{Found, Lookup, Refusal, Reservation};
+use hawser_protocol::wire::{Certificate, Found, Lookup, Refusal, Reservation};
 use hawser_protocol::{Account, Denial, DeviceId, GroupId, handle};
 
 use crate::base::absence::Absence;
@@ -20,6 +20,8 @@ use crate::trust::lists::Suspicion;
 
 /// The most Lookups for verdicts that are unanswered at once.
 pub(crate) const VALIDATIONS: usize = 128;
+/// The same with those that Claims have made, whose answers are on their way already.
+const ADOPTED_VALIDATIONS: usize = 4 * VALIDATIONS;
 /// How long each device in a Lookup may take to leave, which is 20 bytes at 16 kbit/s.
 const UPLOAD_MS: u64 = 10;
 
@@ -52,6 +54,21 @@ impl Directory {
         let id = cx.rng.number();
         self.lookups.insert(id, (Lookup { id, ..lookup }, false));
         id
+    }
+
+    /// Takes over a Claim's Lookup, for a verdict on this device. Returns whether that is of any use.
+    pub(crate) fn adopt(&mut self, id: LookupId, owner: &Certificate, cx: &Context) -> bool {
+        let (device, handle) = (owner.device(), owner.handle());
+        let lookup = Lookup { id, handle: handle.into(), ..Lookup::default() };
+        let is_wanted = lookup.is_exact()
+            && self.validations.len() < ADOPTED_VALIDATIONS
+            && !self.validations.contains_key(handle)
+            && !cx.verdicts.has_cleared(device, cx.now_ms);
+        if is_wanted {
+            self.validations.insert(handle.into(), (id, [device].into()));
+            self.lookups.insert(id, (lookup, true));
+        }
+        is_wanted
     }
 
     pub(crate) fn rewind(&mut self) {

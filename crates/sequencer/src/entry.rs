@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{BlockList, Policy, PushCursor, PushSubscription, Retention};
+use hawser_protocol::wire::{
+    BlockList, NodeCount, Policy, PushCursor, PushSubscription, Retention,
+};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,7 @@ use crate::continuity::StampKey;
 use crate::decree::Decree;
 use crate::ending_mark::EndingMark;
 use crate::layout::ShardId;
+use crate::origin::Origin;
 use crate::places::PlaceUpdates;
 use crate::reseats::Reseats;
 
@@ -118,6 +121,14 @@ pub(crate) enum Action {
         group: GroupId,
         epoch: u64,
         checkpoint: Bytes,
+    },
+    /// A Claim's Lookup. It changes nothing, but a node that applies it has missed nothing that this
+    /// shard had committed when the nonce was drawn.
+    LookUpOwner {
+        asker: Origin,
+        device: DeviceId,
+        nonce: u64,
+        node_count: Option<NodeCount>,
     },
 }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Addition, GapAnswer, Notice};
+use hawser_protocol::wire::{Addition, GapAnswer, Lookup, Notice};
 use hawser_protocol::{About, DeviceId, Ending, GroupId};
 
 use crate::history::Stream;
@@ -41,6 +41,8 @@ pub enum Output {
     Publish(Published),
     /// Tell a device, wherever it is connected. Losing this costs only a retry.
     Notify { to: Origin, notice: Box<Notice> },
+    /// Answer this Lookup as any other for which this shard has been read. Every node is told the same.
+    Lookup { origin: Origin, lookup: Box<Lookup>, shard: ShardId },
     /// Read these items of a stream, and answer with `handle_read` or `handle_failed_read`.
     Read { ticket: Ticket, shard: ShardId, stream: Stream, numbers: RangeInclusive<u64> },
     /// Run this off the node's thread, and answer with `handle_done`.

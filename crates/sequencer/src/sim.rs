@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Notice, Who};
+use hawser_protocol::wire::{Lookup, Notice, Who};
 use hawser_protocol::{Authority, DeviceId, GroupId};
 
 pub use self::entries::{Entries, Entry};
@@ -41,6 +41,8 @@ pub struct Host {
     pub marks_deferrals: bool,
     /// The groups in which the nodes have been told that a device is due a seat.
     pub seats_due: BTreeSet<GroupId>,
+    /// The Lookups that Claims have made, by id.
+    pub claims_lookups: BTreeMap<u64, Lookup>,
     page_items: usize,
     keys: DirectoryKeys,
 }
@@ -75,6 +77,7 @@ impl Host {
             version: crate::format::VERSION,
             marks_deferrals: false,
             seats_due: BTreeSet::new(),
+            claims_lookups: BTreeMap::new(),
             page_items,
             keys,
         }
@@ -148,6 +151,10 @@ impl Host {
                     .flat_map(|it| it.range(numbers.start()..));
                 let page = items.map(|(number, (_, bytes))| (*number, bytes.clone()));
                 self.sequencer.handle_read(self.now, ticket, page.take(self.page_items).collect());
+            }
+            Output::Lookup { origin, lookup, .. } => {
+                self.claims_lookups.insert(lookup.id, (*lookup).clone());
+                self.sequencer.handle_request(self.now, origin, (*lookup).into());
             }
             Output::Job(job) => self.sequencer.handle_done(self.now, job.run()),
             Output::Expire { before_ms, key_history_before_ms, .. } => {

@@ -284,7 +284,9 @@ impl Attacker {
         {
             self.claim_ms = now_ms + CLAIM_EVERY_MS;
             let victims = self.shared.victims.keys().take(CLAIMED_VICTIMS);
-            let claim = |&device: &DeviceId| wire::Claim { id: now_ms ^ device.low, device }.into();
+            let claim = |&device: &DeviceId| {
+                wire::Claim { id: now_ms ^ device.low, device, ..<_>::default() }.into()
+            };
             let claims: Vec<Request> = victims.map(claim).collect();
             self.send(device, claims);
         }
@@ -398,7 +400,10 @@ impl Attacker {
             Action::Claim(whom, most) => {
                 let devices = forge.choose(whom, most, public).into_iter();
                 devices
-                    .map(|device| wire::Claim { id: forge.shared.rng.u64(..), device }.into())
+                    .map(|device| {
+                        wire::Claim { id: forge.shared.rng.u64(..), device, ..<_>::default() }
+                            .into()
+                    })
                     .collect()
             }
             Action::Amend(amend) => Vec::from_iter(forge.amend(amend, public)),

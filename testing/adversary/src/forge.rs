@@ -85,7 +85,11 @@ impl Forge<'_> {
         let additions = Vec::from_iter(devices.into_iter().flatten().map(|device| {
             wire::Addition { claim: device.low, ..self.me.addition(group, epoch, device, leaf_key) }
         }));
-        let claims = additions.iter().map(|it| wire::Claim { id: it.claim, device: it.device });
+        let claims = additions.iter().map(|it| wire::Claim {
+            id: it.claim,
+            device: it.device,
+            ..<_>::default()
+        });
         let mut requests = Vec::from_iter(claims.map(Request::from));
         let (need, unreadable) = (ask.need.into(), if ask.unreadable { epoch } else { 0 });
         requests.push(

@@ -193,7 +193,7 @@ impl Phone {
 
     pub(crate) fn add(&mut self, devices: &[DeviceId]) {
         let adds = devices.iter().map(|&device| {
-            self.ask(Claim { id: device.high, device }, |notice| match notice {
+            self.ask(Claim { id: device.high, device, ..<_>::default() }, |notice| match notice {
                 Kind::Claimed(it) if it.id == device.high => {
                     Some(KeyPackage::from_bytes(&it.key_package).unwrap())
                 }

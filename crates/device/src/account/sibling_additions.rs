@@ -123,7 +123,7 @@ impl Shares {
             }
             if order.stage == Stage::AwaitingPackages && order.claim.is_none() {
                 let id = *order.claim.insert(cx.rng.number());
-                cx.request(Claim { id, device }, &mut self.repeat);
+                cx.request(Claim { id, device, ..<_>::default() }, &mut self.repeat);
             }
             true
         });

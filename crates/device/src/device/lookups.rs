@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use hawser_protocol::wire::{Attestation, Found, SignedCount};
+use hawser_mls::KeyPackage;
+use hawser_protocol::wire::{Attestation, Certificate, Claimed, Found, SignedCount};
 
 use super::Device;
 use crate::store::Key;
@@ -24,6 +25,16 @@ impl Device {
     pub(super) fn handle_attestation(&mut self, attestation: &Attestation) {
         self.cx.lookups.handle_attestation(attestation, &self.cx.trust);
         self.pass_on_answer(attestation.id);
+    }
+
+    /// A key package shows whose list the nodes have attested as they applied its Claim.
+    pub(super) fn adopt_lookup(&mut self, claimed: &Claimed) {
+        let Some(id) = self.cx.lookups.made_by(claimed.id) else { return };
+        let package = KeyPackage::from_bytes(&claimed.key_package).ok();
+        let owner = package.map(|it| Certificate::in_leaf(&it.leaf_node));
+        let owner = owner.filter(|it| self.directory.adopt(id, it, &self.cx));
+        self.cx.lookups.set_handle(id, owner.as_ref().map(Certificate::handle));
+        self.pass_on_answer(id);
     }
 
     fn pass_on_answer(&mut self, id: u64) {

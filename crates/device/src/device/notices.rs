@@ -134,6 +134,7 @@ impl Device {
             Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
             Kind::Claimed(claimed) => {
                 self.account.shares.handle_claimed(claimed.id);
+                self.adopt_lookup(&claimed);
                 if let Some(id) = self.asker(claimed.id) {
                     self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
                 }

@@ -42,6 +42,8 @@ pub(crate) struct OpenLookups {
 struct Open {
     lookup: Lookup,
     asked_ms: u64,
+    /// The id of the Claim that made it, until that is answered and shows whose handle it is of.
+    claim: Option<u64>,
     found: Option<Found>,
     /// By key, each with whether it covers `found`, if that has been checked.
     attestations: BTreeMap<Bytes, (Attestation, Option<bool>)>,
@@ -54,9 +56,39 @@ impl OpenLookups {
         let open = self.open.entry(lookup.id).or_insert_with(|| {
             let nonce = if lookup.needs_majority() { rng.number().max(1) } else { 0 };
             let lookup = Lookup { nonce, ..lookup };
-            Open { lookup, asked_ms: now_ms, found: None, attestations: BTreeMap::new() }
+            Open::new(lookup, None, now_ms)
         });
         open.lookup.clone()
+    }
+
+    /// The nonce for a Claim, which is also its Lookup's id. A repeat keeps it.
+    pub(crate) fn ask_with_claim(
+        &mut self,
+        claim: u64,
+        rng: &mut DeviceRng,
+        now_ms: u64,
+    ) -> LookupId {
+        self.open.retain(|_, it| it.is_fresh(now_ms));
+        self.made_by(claim).unwrap_or_else(|| {
+            let id = rng.number().max(1);
+            self.open.insert(
+                id,
+                Open::new(Lookup { id, nonce: id, ..Lookup::default() }, Some(claim), now_ms),
+            );
+            id
+        })
+    }
+
+    pub(crate) fn made_by(&self, claim: u64) -> Option<LookupId> {
+        self.open.iter().find(|(_, it)| it.claim == Some(claim)).map(|(id, _)| *id)
+    }
+
+    /// Makes a Claim's Lookup one of this handle, or else ends it.
+    pub(crate) fn set_handle(&mut self, id: LookupId, handle: Option<&str>) {
+        if let Some((open, handle)) = self.open.remove(&id).zip(handle) {
+            let lookup = Lookup { handle: handle.into(), ..open.lookup };
+            self.open.insert(id, Open { lookup, claim: None, ..open });
+        }
     }
 
     /// It replaces an earlier answer, as the list may have changed between two nodes' signatures.
@@ -81,8 +113,8 @@ impl OpenLookups {
 
     /// Takes a Lookup's answer, once it needs no further signature.
     pub(crate) fn take(&mut self, id: LookupId, quorum: usize, now_ms: u64) -> Option<Found> {
-        let open = self.open.get_mut(&id).filter(|it| it.is_fresh(now_ms))?;
-        let needed = if open.lookup.needs_majority() { quorum } else { 0 };
+        let open = self.open.get_mut(&id).filter(|it| it.is_fresh(now_ms) && it.claim.is_none())?;
+        let needed = if open.lookup.nonce != 0 { quorum } else { 0 };
         let found = open.found.as_ref()?;
         let checks = open.attestations.values_mut();
         let checks = checks
@@ -95,6 +127,10 @@ impl OpenLookups {
 }
 
 impl Open {
+    fn new(lookup: Lookup, claim: Option<u64>, asked_ms: u64) -> Self {
+        Self { lookup, asked_ms, claim, found: None, attestations: BTreeMap::new() }
+    }
+
     fn is_fresh(&self, now_ms: u64) -> bool {
         now_ms.abs_diff(self.asked_ms) < FRESH_MS
     }
@@ -138,6 +174,12 @@ impl Verdicts {
             self.wanted.entry(key.1).or_default().insert(key.0);
         }
         verdict.map(|(is_valid, _)| *is_valid)
+    }
+
+    /// Whether a device has lately been found valid, under any handle.
+    pub(crate) fn has_cleared(&self, device: DeviceId, now_ms: u64) -> bool {
+        let mut own = self.given.range((device, String::new())..).take_while(|it| it.0.0 == device);
+        own.any(|(_, verdict)| verdict.0 && is_fresh(*verdict, now_ms))
     }
 
     /// Takes back any verdict that a device is valid.

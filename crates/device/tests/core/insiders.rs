@@ -262,7 +262,7 @@ fn a_stranger_cannot_make_a_device_drop_the_secret_of_a_welcome_that_waits() {
         for round in 0..rounds {
             world.grant(MALLORY, junk, Intent::Remove(vec![victim]));
             for id in 8 * round..8 * round + 8 {
-                request_as(&mut world, MALLORY, Claim { id, device: victim });
+                request_as(&mut world, MALLORY, Claim { id, device: victim, ..<_>::default() });
             }
             world.grant(MALLORY, junk, Intent::Add(vec![victim]));
         }

@@ -126,7 +126,8 @@ fn a_member_cannot_keep_another_out_of_a_reseat_by_copying_its_public_key() {
         world.go_offline(VICTIM);
         // Anyone is handed a device's last resort after claiming their share of its packages.
         let (device, copied) = (world.id(VICTIM), last_resort(&world, owner));
-        (1..4).for_each(|id| request_as(&mut world, MALLORY, Claim { id, device }));
+        (1..4)
+            .for_each(|id| request_as(&mut world, MALLORY, Claim { id, device, ..<_>::default() }));
         let (own, key) = (last_resort(&world, MALLORY), world.key(MALLORY));
         let last_resort = with_leaf_key(own, copied.leaf_node.encryption_key(), &key);
         request_as(&mut world, MALLORY, Stock { batch: 100, one_time: Vec::new(), last_resort });
@@ -314,7 +315,7 @@ fn assert_that_an_honest_addition_reaches_phone_7(world: &mut World, shelved: u6
     world.go_offline(7);
     let device = world.id(7);
     for (phone, claims) in [(2, shelved - 8), (3, 4), (4, 2), (5, 1)] {
-        (0..claims).for_each(|id| request_as(world, phone, Claim { id, device }));
+        (0..claims).for_each(|id| request_as(world, phone, Claim { id, device, ..<_>::default() }));
         world.run(1000);
     }
     let honest = add_to_new_group(world, 6, 7);

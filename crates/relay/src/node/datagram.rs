@@ -200,7 +200,7 @@ mod tests {
         let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
         let caller = Caller { session: SessionId(7 << 56 | 5), device };
         for datagram in [
-            Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
+            Datagram::Request(caller, 7, Claim { id: 4, device, ..<_>::default() }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::SeatsDue(group, true),

@@ -186,6 +186,9 @@ impl Node {
                     }
                     self.notify(to, *notice);
                 }
+                Output::Lookup { origin, lookup, shard } => {
+                    self.defer_answer(origin, *lookup, Some(shard))
+                }
                 Output::Read { ticket, shard, stream, numbers } => {
                     self.read(shard, stream, numbers, ticket);
                 }

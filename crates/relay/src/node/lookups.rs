@@ -5,7 +5,8 @@
 //! to mean that it has been offered all its groups.
 //!
 //! A device does not take one node's word for the answer. So the node passes the Lookup to all the
-//! others, each of which makes a read of its own, and then has a worker sign its answer.
+//! others, each of which makes a read of its own, and then has a worker sign its answer. The Lookup that
+//! goes with a Claim needs neither step, as it reaches every node through the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -192,8 +193,12 @@ impl Node {
         for Read { shard, lookups, .. } in std::mem::take(&mut self.lookups.ended) {
             for ((origin, person), lookup) in lookups {
                 self.lookups.reading.give_back(person);
-                self.defer(Deferred { origin, request: lookup.into(), stage: Stage::Read(shard) });
+                self.defer_answer(origin, lookup, shard);
             }
         }
+    }
+
+    pub(super) fn defer_answer(&mut self, origin: Origin, lookup: Lookup, shard: Option<u16>) {
+        self.defer(Deferred { origin, request: lookup.into(), stage: Stage::Read(shard) });
     }
 }

@@ -118,7 +118,9 @@ fn costliest(
             let one_time = vec![last_resort.clone(); STOCK_PACKAGES];
             ("Stock", 2, Stock { batch: id + 1, one_time, last_resort }.into())
         }
-        Kind::Claim(_) => ("Claim", MANY, Claim { id: 0, device: me.device() }.into()),
+        Kind::Claim(_) => {
+            ("Claim", MANY, Claim { id: 0, device: me.device(), ..<_>::default() }.into())
+        }
         Kind::Lookup(_) => {
             // Eve's first device has made all her groups.
             let places = PlaceCursor { device: eve[0].device(), ..<_>::default() };

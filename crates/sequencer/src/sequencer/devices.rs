@@ -11,7 +11,8 @@ use hawser_mls::KeyPackage;
 use hawser_protocol::limits::{GROUP_MEMBERS, KEY_PACKAGE_BYTES, STOCK_PACKAGES};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Stock,
+    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready, Reason,
+    Stock,
 };
 use hawser_protocol::{About, Denial, DeviceId, Ending};
 
@@ -143,6 +144,7 @@ impl Sequencer {
         }
         claims.charge(person, CLAIM, CLAIM_BURST + CLAIM, now);
         self.check_unblocked(self.state.person(claim.device), origin.device)?;
+        self.note_devices_count(claim.node_count.as_deref());
         self.log(origin, about, DeviceRequest::Claim(claim))
     }
 
@@ -254,9 +256,18 @@ impl Sequencer {
                 let action = Action::Stock { device, batch, one_time, last_resort, expires_ms };
                 (layout.device_shard(device), action)
             }
-            DeviceRequest::Claim(Claim { id, device }) => {
+            DeviceRequest::Claim(Claim { id, device, nonce, node_count }) => {
                 let (claimer, person) = (origin.device, self.owner(origin.device)?);
-                (layout.device_shard(device), Action::Claim { device, claimer, person, id })
+                let shard = layout.device_shard(device);
+                if nonce != 0 {
+                    let node_count =
+                        node_count.map(|it| NodeCount { signature: Bytes::new(), ..*it });
+                    self.propose(
+                        shard,
+                        Action::LookUpOwner { asker: origin, device, nonce, node_count },
+                    );
+                }
+                (shard, Action::Claim { device, claimer, person, id })
             }
         };
         self.propose(shard, action);
@@ -309,7 +320,7 @@ impl Sequencer {
             DeviceRequest::Stock(stock, _) => {
                 self.answer_stock(to, !stock.last_resort.is_empty())?
             }
-            DeviceRequest::Claim(Claim { id, device }) => {
+            DeviceRequest::Claim(Claim { id, device, .. }) => {
                 self.state.active(device)?;
                 let claim = ClaimId { device, claimer: to.device, id };
                 let Some(number) = self.state.claimed(claim, self.now.wall_ms) else {

@@ -15,6 +15,7 @@ use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, UnsignedAttestation}
 use super::Sequencer;
 use crate::layout::ShardId;
 use crate::origin::Origin;
+use crate::output::Output;
 use crate::state::handle_key::HandleKey;
 use crate::state::{Span, State};
 
@@ -24,6 +25,9 @@ const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 
 /// How many of an account's places one answer covers.
 const PAGE_PLACES: usize = 128;
+
+/// A node that applies a Claim later than this is replaying its log, and nobody waits for its answer.
+const CLAIM_LOOKUP_MS: u64 = 10_000;
 
 impl Sequencer {
     /// The one shard that decides a Lookup, if one does. A name that is nobody's own may still mean a
@@ -57,6 +61,23 @@ impl Sequencer {
             !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
         (is_sound && lookup.passed_ms <= self.logged_ms())
             .then(|| UnsignedAttestation::new(lookup, &found))
+    }
+
+    /// A Claim's Lookup has been applied.
+    pub(super) fn look_up_owner(
+        &mut self,
+        shard: ShardId,
+        origin: Origin,
+        device: DeviceId,
+        mut lookup: Box<Lookup>,
+    ) {
+        let is_recent =
+            self.now.wall_ms.abs_diff(self.state.shard(shard).time_ms) < CLAIM_LOOKUP_MS;
+        let owner = self.state.person(device).filter(|_| is_recent);
+        if let Some(handle) = owner.and_then(|it| self.state.directory(it).handle(it)) {
+            lookup.handle = handle;
+            self.out.push_back(Output::Lookup { origin, lookup, shard });
+        }
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {

@@ -353,6 +353,9 @@ impl Sequencer {
                 self.push.note_sent(device, group, serial, now.instant)
             }
             Applied::Blocked(account, list) => self.announce_block_list(account, &list),
+            Applied::OwnerWanted(to, device, lookup) => {
+                self.look_up_owner(shard, to, device, lookup)
+            }
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::limits::KEY_HISTORY_MS;
-use hawser_protocol::wire::{BlockList, Hold, ListEntry, Message, Reason, Record, record::Body};
+use hawser_protocol::wire::{
+    BlockList, Hold, ListEntry, Lookup, Message, Reason, Record, record::Body,
+};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::checkpoints::{Checkpoints, MarkKind};
@@ -16,6 +18,7 @@ use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
 use crate::history::{EpochStart, PREVIOUS_TREE, Stream};
 use crate::layout::ShardId;
+use crate::origin::Origin;
 use crate::output::{Output, Published};
 
 /// What an entry did, as far as a leader cares.
@@ -45,6 +48,8 @@ pub(crate) enum Applied {
     PushSent(DeviceId, GroupId, u64),
     /// An account has a new block list.
     Blocked(AccountId, Arc<BlockList>),
+    /// This Lookup is of the owner of that device, whose handle it still lacks.
+    OwnerWanted(Origin, DeviceId, Box<Lookup>),
 }
 
 /// Where an entry's effects go.
@@ -222,6 +227,11 @@ impl StateMachine {
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
             Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
+            Action::LookUpOwner { asker, device, nonce, node_count } => {
+                let node_count = node_count.map(Box::new);
+                let lookup = Lookup { id: nonce, nonce, node_count, ..Lookup::default() };
+                return Ok(Applied::OwnerWanted(asker, device, Box::new(lookup)));
+            }
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),
             Action::Lead(key) => {

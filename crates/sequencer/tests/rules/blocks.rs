@@ -21,8 +21,9 @@ fn only_a_blocked_persons_claim_is_refused() {
     let mut dock = Dock::open(3);
     let sibling = dock.sponsor(1);
     [1, 0].into_iter().for_each(|other| block(&mut dock, 0, other));
-    let claim = Claim { id: 1, device: dock.id(0) };
-    let is_refused = [0, 1, sibling, 2].map(|it| dock.refusal(it, claim) == Some(Reason::Blocked));
+    let claim = Claim { id: 1, device: dock.id(0), ..<_>::default() };
+    let is_refused =
+        [0, 1, sibling, 2].map(|it| dock.refusal(it, claim.clone()) == Some(Reason::Blocked));
     assert_eq!(is_refused, [false, true, true, false]);
 }
 

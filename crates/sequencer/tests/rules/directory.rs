@@ -121,7 +121,9 @@ fn a_device_sponsors_its_owners_next_until_it_is_revoked() {
 #[test]
 fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     let mut dock = Dock::open(2);
-    let claim = |dock: &mut Dock, id| match &dock.send(0, Claim { id, device: dock.id(1) })[..] {
+    let claim = |dock: &mut Dock, id| match &dock
+        .send(0, Claim { id, device: dock.id(1), ..<_>::default() })[..]
+    {
         [Kind::Claimed(claimed)] => Ok(claimed.key_package.clone()),
         [Kind::Refusal(refusal)] => Err(refusal.reason()),
         other => panic!("{other:?}"),
@@ -139,7 +141,7 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     dock.send(1, stock);
     assert_eq!(claim(&mut dock, 1), Ok(a));
     // One person may not have both.
-    let others = dock.send(1, Claim { id: 2, device: dock.id(1) });
+    let others = dock.send(1, Claim { id: 2, device: dock.id(1), ..<_>::default() });
     assert!(matches!(&others[..], [Kind::Claimed(claimed)] if claimed.key_package == b));
     assert_eq!(claim(&mut dock, 3), Ok(last.clone()));
 
@@ -155,8 +157,8 @@ fn a_leader_that_cannot_commit_calls_no_device_unknown_or_unstocked() {
     let absent = dock.unbox(&invitation);
     // Another leader may have enrolled the one and stocked the other since.
     dock.node.host.stalled = true;
-    assert_eq!(dock.send(0, Claim { id: 1, device: dock.id(absent) }), []);
-    assert_eq!(dock.send(0, Claim { id: 2, device: dock.id(1) }), []);
+    assert_eq!(dock.send(0, Claim { id: 1, device: dock.id(absent), ..<_>::default() }), []);
+    assert_eq!(dock.send(0, Claim { id: 2, device: dock.id(1), ..<_>::default() }), []);
     assert_eq!(dock.send(0, dock.phones[0].identity.revoke(dock.id(absent))), []);
 
     dock.node.resume();
@@ -188,7 +190,7 @@ fn a_package_that_was_stocked_late_in_its_life_is_not_handed_out_once_it_has_exp
     dock.send(1, Stock { batch: 1, one_time: one_time.clone(), last_resort: last_resort.clone() });
     for (id, days, expected) in [(1, 9.0, &one_time[0]), (2, 2.0, &last_resort)] {
         dock.node.skip_days(days);
-        let answer = dock.send(0, Claim { id, device: dock.id(1) });
+        let answer = dock.send(0, Claim { id, device: dock.id(1), ..<_>::default() });
         assert!(matches!(&answer[..], [Kind::Claimed(it)] if it.key_package == expected));
     }
 }

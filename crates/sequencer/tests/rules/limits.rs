@@ -44,7 +44,7 @@ fn a_person_gets_half_of_the_packages_that_are_left_whatever_their_devices() {
         for (phone, share) in [(1, 8), (twin, 0), (2, 4)] {
             let packages = (0..20).map(|_| {
                 id += 1;
-                match &dock.send(phone, Claim { id, device: dock.id(0) })[..] {
+                match &dock.send(phone, Claim { id, device: dock.id(0), ..<_>::default() })[..] {
                     [Kind::Claimed(claimed)] => claimed.key_package.clone(),
                     other => panic!("{other:?}"),
                 }

@@ -213,7 +213,9 @@ fn one_persons_claims_enter_the_log_at_a_bounded_rate_whatever_their_devices() {
     dock.node.host.stalled = true;
     let mut logged = |phone: usize, count: u64| {
         let (before, device) = (dock.node.host.uncommitted.len(), dock.id(0));
-        (0..count).for_each(|id| dock.node.request(dock.id(phone), Claim { id, device }));
+        (0..count).for_each(|id| {
+            dock.node.request(dock.id(phone), Claim { id, device, ..<_>::default() })
+        });
         dock.node.host.uncommitted.len() - before
     };
     let entries: usize = devices.into_iter().map(|phone| logged(phone, 10_000)).sum();

@@ -323,7 +323,7 @@ fn costly(me: &Identity, groups: &[GroupId], nth: u64) -> Vec<(&'static str, Req
         ("Propose", Propose { group, epoch: 1, proposals: vec![vec![0; 100].into()] }.into()),
         ("Commit", Commit { group, epoch: 1, ..Commit::default() }.into()),
         ("Stock", Stock { batch: nth, ..Stock::default() }.into()),
-        ("Claim", Claim { id: nth, device }.into()),
+        ("Claim", Claim { id: nth, device, ..<_>::default() }.into()),
         ("Lookup", Lookup { id: nth, handle: "eve".into(), ..Lookup::default() }.into()),
         ("search", Lookup { id: nth, prefix: true, ..Lookup::default() }.into()),
         ("Amend", me.revoke(<_>::default()).into()),

@@ -173,7 +173,7 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
     for victim in [&ana, &ben] {
         let device = text(&victim.ok(&["status"])[0]["device"]).parse().unwrap();
         let claimed = eventually("a key package", || {
-            line.send(vec![Claim { id: 1, device }.into()]);
+            line.send(vec![Claim { id: 1, device, ..<_>::default() }.into()]);
             match std::iter::from_fn(|| line.wait()).find(|it| !matches!(it, Kind::Busy(_))) {
                 Some(Kind::Claimed(claimed)) => Some(claimed),
                 Some(Kind::Retry(_)) => None,

@@ -77,7 +77,9 @@ fn claiming_without_end_leaves_half_of_a_devices_packages_for_others() {
     let (one_time, device) = (stock.unwrap().one_time, quay.id(victim));
     let take = |quay: &Quay, at: usize, claims: usize| {
         let mut line = quay.line(at);
-        line.send((0..claims as u64).map(|id| Claim { id, device }.into()).collect());
+        line.send(
+            (0..claims as u64).map(|id| Claim { id, device, ..<_>::default() }.into()).collect(),
+        );
         let answers = std::iter::from_fn(|| line.wait()).filter_map(|notice| match notice {
             Kind::Claimed(claimed) => Some(claimed.key_package),
             _ => None,

@@ -19,7 +19,7 @@ const VICTIM: usize = 1;
 /// Founds as many groups as one person may, with the lowest ids, each with the victim in it.
 fn flood(quay: &mut Quay, attacker: usize) {
     let (me, mut line) = (quay.handsets[attacker].identity.mls(), quay.line(attacker));
-    line.send(vec![Claim { id: 1, device: quay.id(VICTIM) }.into()]);
+    line.send(vec![Claim { id: 1, device: quay.id(VICTIM), ..<_>::default() }.into()]);
     let package = loop {
         if let Some(Kind::Claimed(claimed)) = line.wait() {
             break KeyPackage::from_bytes(&claimed.key_package).unwrap();

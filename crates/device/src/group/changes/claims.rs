@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_mls::KeyPackage;
 use hawser_protocol::limits::{ASK_ADDITIONS, CLAIM_USE_MS};
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Addition, Certificate, Claim, Lookup, Reservation};
+use hawser_protocol::wire::{Addition, Certificate, Lookup, Reservation};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
 use super::intents::Intents;
@@ -229,7 +229,7 @@ pub(in crate::group) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
 
 fn put(id: u64, question: &Question, cx: &mut Scope) {
     match question {
-        Question::Package(device) => cx.device.output.request(Claim { id, device: *device }.into()),
+        Question::Package(device) => cx.device.claim(id, *device),
         Question::Devices(person) => {
             cx.device.look_up(Lookup { id, handle: person.clone(), ..Lookup::default() });
         }

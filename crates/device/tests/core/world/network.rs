@@ -290,6 +290,7 @@ impl World {
             let due_ms = last_down_ms.max(self.now_ms + self.one_way_ms(phone, node) + late_ms);
             let due_ms = due_ms + notices.iter().map(self.transfer_ms).sum::<u64>();
             self.links.get_mut(&session).unwrap().last_down_ms = due_ms;
+            self.attesters.lookups.append(&mut self.relay.host.claims_lookups);
             let notices = notices.into_iter().flat_map(|n| (self.tamper)(phone, n));
             let notices = Vec::from_iter(notices.flat_map(|n| self.attesters.accompany(n)));
             for notices in notices.chunks(if phone == self.witness { 1 } else { 100 }) {
