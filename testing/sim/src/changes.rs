@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_client::{Event, GroupEvent, Intent, Outcome};
+use hawser_protocol::wire::Invitation;
 use hawser_protocol::{DeviceId, GroupId};
 use hawser_relay::Layout;
 
 use crate::dice::{Dice, ms};
 use crate::overload::pass;
 use crate::shape::Shape;
-use crate::users::{accept_requests, open_policy};
+use crate::users::{accept_requests, is_stocked, open_policy};
 use crate::world::World;
 
 /// The phones that stay online. Each founds a group in its own region, and adds the next few.
@@ -50,6 +51,9 @@ pub struct Churn {
     /// Have so many people added singly to one group of all the phones, which gets a tenth of the messages.
     #[arg(long, default_value_t = 0)]
     pub joiners: usize,
+    /// They are on that group's roll already, and each joins by enrolling her first phone.
+    #[arg(long)]
+    pub enrolling: bool,
     /// How many of that group's members do the adding.
     #[arg(long, default_value_t = PHONES)]
     pub adders: usize,
@@ -60,7 +64,7 @@ pub struct Churn {
 
 /// What is timed, from a user's command to its end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-#[expect(missing_docs, reason = "they are the names of commands")]
+#[expect(missing_docs, reason = "most are the names of commands")]
 pub enum Command {
     Message,
     Join,
@@ -70,6 +74,8 @@ pub enum Command {
     Barrier,
     CrowdJoin,
     CrowdMessage,
+    /// One that must wait for its sender's own addition, as the newcomer is to read it.
+    AddersMessage,
 }
 
 /// What a [`Churn`] showed.
@@ -118,6 +124,8 @@ struct Bench {
     /// By phone, each with the time at which it was given.
     open: BTreeMap<(usize, Ticket), (Command, u64)>,
     timings: Timings,
+    /// Of those who have yet to enrol.
+    invitations: Vec<Invitation>,
 }
 
 impl Churn {
@@ -153,9 +161,18 @@ impl Churn {
                 bench.change(command, phone, groups[founder], intent);
             }
             for (nth, hall) in due(self.joiners as u64).zip(hall.into_iter().cycle()) {
-                let (phone, guest) =
-                    (bench.world.dice.between(0, self.adders - 1), PHONES + GUESTS + nth);
-                bench.change(Command::CrowdJoin, phone, hall, Intent::Add(vec![bench.id(guest)]));
+                if let Some(invitation) = bench.invitations.pop() {
+                    bench.world.enrol(invitation);
+                } else {
+                    let (phone, guest) =
+                        (bench.world.dice.between(0, self.adders - 1), PHONES + GUESTS + nth);
+                    bench.change(
+                        Command::CrowdJoin,
+                        phone,
+                        hall,
+                        Intent::Add(vec![bench.id(guest)]),
+                    );
+                }
             }
             for nth in due(self.lookups * self.seconds) {
                 let person = format!("person{}", bench.world.dice.between(0, PHONES / 2));
@@ -178,16 +195,23 @@ impl Churn {
     /// A world that is at rest, each phone's group, and the crowd's if there is one.
     fn prepare(self) -> (Bench, Vec<GroupId>, Option<GroupId>) {
         let layout = Layout { regions: 3, shards_per_region: self.nodes.div_ceil(3) as u16 };
-        let shape =
-            Shape { layout, ..Shape::production(self.nodes, PHONES + GUESTS + self.joiners) };
-        let (open, timings) = Default::default();
-        let mut bench = Bench { world: World::new(shape, Dice::new(self.seed)), open, timings };
+        let enrolling = if self.enrolling { self.joiners } else { 0 };
+        let phones = PHONES + GUESTS + self.joiners - enrolling;
+        let world = World::new(
+            Shape { layout, ..Shape::production(self.nodes, phones) },
+            Dice::new(self.seed),
+        );
+        let (open, timings, invitations) = Default::default();
+        let mut bench = Bench { world, open, timings, invitations };
         pass(&mut bench.world, 10_000);
         (PHONES..bench.world.phones.len()).for_each(|phone| bench.world.set_online(phone, false));
         let groups =
             (0..PHONES).map(|it| bench.found(it, (1..MEMBERS).map(|nth| member_of(it, nth))));
         let groups = Vec::from_iter(groups);
         let hall = (self.joiners > 0).then(|| bench.found(0, 1..PHONES));
+        if let Some(hall) = hall.filter(|_| self.enrolling) {
+            bench.reserve_places(hall, enrolling);
+        }
         for _ in 0..2 {
             pass(&mut bench.world, 3000);
             (0..PHONES).for_each(|phone| accept_requests(&mut bench.world, phone));
@@ -216,7 +240,30 @@ impl Bench {
         })
     }
 
-    fn send(&mut self, command: Command, phone: usize, group: GroupId) {
+    fn reserve_places(&mut self, group: GroupId, count: usize) {
+        let people = Vec::from_iter((0..count).map(|it| format!("newcomer{it}")));
+        for person in &people {
+            let invitation = self.world.invite_with(person.clone(), 1, false);
+            self.world
+                .with_node(0, |node| node.submit_for_operator(invitation.grant.clone().into()));
+            self.invitations.push(invitation);
+            pass(&mut self.world, STEP_MS);
+        }
+        pass(&mut self.world, 1000);
+        let added = self.world.with_device(0, |it, now| {
+            it.device.request_change(group, Intent::AddPeople(people), now)
+        });
+        added.expect("it is the admin");
+        pass(&mut self.world, 3000);
+    }
+
+    fn send(&mut self, mut command: Command, phone: usize, group: GroupId) {
+        let mut own = self
+            .open
+            .range((phone, Ticket::Intent(group, 0))..(phone, Ticket::Intent(group, u64::MAX)));
+        if command == Command::CrowdMessage && own.next().is_some() {
+            command = Command::AddersMessage;
+        }
         let payload = Bytes::from(vec![0; 100]);
         let id = self.world.with_device(phone, |it, now| it.device.send(group, payload, now));
         self.begin(command, phone, Ticket::Message(group, id.expect("it is a member")));
@@ -239,6 +286,11 @@ impl Bench {
 
     fn step(&mut self) {
         pass(&mut self.world, STEP_MS);
+        for phone in PHONES..self.world.phones.len() {
+            if self.world.phones[phone].online && is_stocked(&self.world, phone) {
+                self.world.set_online(phone, false);
+            }
+        }
         for (phone, it) in self.world.phones[..PHONES].iter_mut().enumerate() {
             for (at_ms, event) in it.diary.events.drain(..) {
                 let (ticket, is_done) = match event {
