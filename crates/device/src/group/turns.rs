@@ -1,13 +1,14 @@
 //! Asking for a share in the next commit, and answering the relay's invitations.
 //!
-//! Nothing is built until the relay invites it, so a storm costs each device one proposal or one
-//! commit, and never a lost race.
+//! Outside a [lull](super::changes::lull), nothing is built until the relay invites it, so a storm costs each
+//! device one proposal or one commit, and never a lost race.
 
 use hawser_mls::{Error, Violation};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Addition, Ask, Need, Propose, SeatList, Turn};
 
 use super::changes::agenda::Agenda;
+use super::changes::lull::{Lull, is_small};
 use super::changes::newcomers::{is_clock_in_the_way, keep_attested, keep_owed};
 use super::changes::targets::sign_removal;
 use super::draft::{Pass, external_commit};
@@ -37,6 +38,7 @@ pub(super) struct Turns {
     pub(super) summons: Option<Option<u64>>,
     /// Whether an operator's suspension has barred a rejoin in this epoch, since a leave was asked for.
     pub(super) must_leave_without_keys: bool,
+    lull: Lull,
     pub(super) repeat: RetryTimer,
 }
 
@@ -92,6 +94,14 @@ impl Turns {
             self.asked = Some((need, agenda.removals.clone()));
         }
         if idle { self.next_epoch() } else { cx.device.arm(&mut self.repeat) }
+    }
+
+    /// Whether the group seems quiet, and this device has yet to ask for anything in this epoch.
+    fn may_go_first(&mut self, epoch: u64, now_ms: u64) -> bool {
+        self.lull.review(epoch, now_ms)
+            && !self.is_asking()
+            && self.repeat.tries() == 0
+            && !self.repeat.is_barred()
     }
 
     /// Takes the invitations for this epoch, and drops those for earlier ones.
@@ -217,6 +227,7 @@ impl Group {
                 false => (self.turns.turn, self.turns.awaits_verdicts) = (Some(offered), true),
             }
         }
+        let may_go_first = self.turns.may_go_first(epoch, cx.device.now_ms);
         if let Some(turn) = turn {
             // A lost phone's replacement is seated by the commit after its removal.
             if let Some(offered_in) =
@@ -272,6 +283,23 @@ impl Group {
                 .output
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
             self.turns.rewind();
+        } else if may_go_first
+            && !(has_departure || cx.device.has_slow_link || self.seating.is_under_way())
+            && (!agenda.intents.is_empty() || self.outbox.first().is_some())
+            && self.pending_commits.is_empty()
+            && is_small(&agenda, &member.roster, cx)
+        {
+            let welcome = self.mark_request(self.mark_checked());
+            let welcome = self.escrow.add_to_welcome(welcome, &member.keys);
+            let turn = Turn { group: cx.group, epoch, ..Turn::default() };
+            // Whatever is wrong with it shows again in its Turn.
+            _ = member.commit(
+                (&welcome, &self.name),
+                &agenda,
+                &turn,
+                &mut self.pending_commits,
+                cx,
+            );
         }
         self.turns.held = if has_departure { self.outbox.pending_messages.len() as u32 } else { 0 };
         self.turns.ask(need, &agenda, additions, epoch, cx);

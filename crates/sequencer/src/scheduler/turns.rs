@@ -395,7 +395,8 @@ impl Turns {
             }
             (None, _) => {
                 if !self.is_waiting(member.device()) {
-                    self.ask(member, Need::Turn, now);
+                    // An Ask may follow, and must still be able to join a fold.
+                    self.ask(member, Need::Proposal, now);
                 }
                 return None;
             }
