@@ -23,6 +23,7 @@ mod dice;
 pub mod failover;
 mod faults;
 mod files;
+mod geography;
 mod harsh;
 mod operator;
 mod overload;

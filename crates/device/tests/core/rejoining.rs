@@ -169,7 +169,7 @@ fn a_commit_that_only_members_can_fault_leads_to_a_rejoin() {
 #[test]
 fn an_intent_that_was_granted_during_a_gap_still_ends() {
     let (mut world, group) = World::with_group(3);
-    world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
+    world.lose_changes();
     let intent = world.request_change(1, group, Intent::Remove(vec![world.id(2)]));
     world.run(100);
     world.go_offline(1);
@@ -260,14 +260,14 @@ fn an_intent_that_a_gap_cut_in_two_is_not_done_before_its_second_half() {
     let (mut world, group) = World::with_group(2);
     let [first, second] = ["first", "second"].map(|person| world.enrol(person));
     world.settle();
-    world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
+    world.lose_changes();
     let both = [first, second].map(|phone| world.id(phone));
     let intent = world.request_change(1, group, Intent::Add(both.into()));
     world.run(100);
     world.go_offline(1);
     world.intercept = Box::new(|_| None);
     world.grant(0, group, Intent::Add(vec![both[0]]));
-    world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
+    world.lose_changes();
     world.go_online(1);
     world.run(1000);
     assert_eq!(world.view(1, group).epoch(), Some(2));

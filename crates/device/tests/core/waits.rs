@@ -60,7 +60,7 @@ fn for_the_daily_check_of_the_members() {
 #[test]
 fn for_a_restored_devices_key_change() {
     let (mut world, group) = World::with_group(2);
-    ignore(&mut world, Subject::Ask);
+    world.lose_changes();
     world.restore(0, world.phones[0].disk.clone());
     assert_waits(world, group, Wait::KeyUpdate);
 }

@@ -4,8 +4,6 @@
 //! follows it at once. So if the group is not quiet after all, the device has lost only the work of one
 //! small commit, and a removal stands whatever becomes of that.
 
-use hawser_protocol::wire::Need;
-
 use super::agenda::Agenda;
 use crate::context::Scope;
 use crate::trust::roster::Roster;
@@ -33,15 +31,22 @@ impl Lull {
     }
 }
 
-/// Whether this makes a small commit. The removal of one's own devices is left to an Ask, which is charged for it.
-pub(in crate::group) fn is_small(agenda: &Agenda, roster: &Roster, cx: &Scope) -> bool {
+/// Whether this makes a small commit that somebody is waiting for. Rotations come in storms, in which
+/// such commits would be wasted. The removal of one's own devices is left to an Ask, which is charged for it.
+pub(in crate::group) fn is_worth_trying(
+    agenda: &Agenda,
+    has_messages: bool,
+    roster: &Roster,
+    cx: &Scope,
+) -> bool {
     let is_own =
         |it: &_| roster.peer(*it).is_none_or(|it| it.account == cx.device.identity.account());
     let own_leaf = roster.member(cx.device.id).map(|it| it.leaf());
-    (agenda.need() != Need::Nothing || !agenda.removals.is_empty())
-        && agenda.add.len() + agenda.remove.len() + agenda.strike.len() + agenda.reserve.len()
-            <= DEVICES
-        && !agenda.alone
+    let changes =
+        agenda.add.len() + agenda.reserve.len() + agenda.remove.len().max(agenda.strike.len());
+    (changes > 0 || agenda.rotate && has_messages)
+        && changes <= DEVICES
+        && !(agenda.alone || cx.device.link.has_slow_link)
         && !agenda.remove.iter().any(is_own)
         && own_leaf.is_some_and(|it| roster.public().path_cost(it) <= ENCRYPTIONS)
 }
