@@ -46,6 +46,7 @@ mod retention;
 mod rfc9420;
 mod roll;
 mod roll_limits;
+mod round_trips;
 mod sent_ahead;
 mod sharing;
 mod silence;

@@ -1,6 +1,7 @@
 //! A group's roll: membership that outlasts a person's devices, or comes before the first.
 
 mod changing_phones;
+mod crowds;
 mod owed_seats;
 mod seating_first;
 mod succession;

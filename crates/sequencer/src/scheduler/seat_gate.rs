@@ -23,6 +23,7 @@ impl CommitScheduler {
         &self,
         sender: Origin,
         header: PostHeader,
+        in_grace: &BTreeSet<DeviceId>,
         state: &State,
         now: Now,
     ) -> bool {
@@ -32,7 +33,8 @@ impl CommitScheduler {
         let is_able = !self.is_suspended(sender.device, state, now);
         let may_add = may_add(sender.device, &self.tip, state);
         let can_seat = |ground| is_able && (may_add || ground == Ground::Due);
-        !self.seat_offers.admits((sender, may_add), header, &self.seatings, can_seat)
+        let due = self.seatings.due_but(in_grace).filter(|(_, ground)| can_seat(*ground));
+        !self.seat_offers.admits((sender, may_add), header, due.map(|(ticket, _)| ticket))
     }
 
     fn is_suspended(&self, member: DeviceId, state: &State, now: Now) -> bool {
@@ -106,12 +108,12 @@ impl CommitScheduler {
         adds
     }
 
-    /// A commit has been proposed.
-    pub(crate) fn note_seated(&mut self, change: &Change) {
+    /// A commit has been proposed. All the devices that it adds may be in their grace.
+    pub(crate) fn note_seated(&mut self, change: &Change, is_in_grace: bool) {
         let epoch = self.tip.epoch();
         let mut devices = change.roll.places.iter().flat_map(|place| &place.devices);
         if devices.any(|device| change.added.binary_search(device).is_ok()) {
-            self.seat_offers.note_seated(epoch);
+            self.seat_offers.note_seated(epoch, is_in_grace.then(|| change.added.clone()));
         }
         self.seatings.forget_seated(&change.added);
     }

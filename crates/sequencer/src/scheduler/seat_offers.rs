@@ -7,8 +7,9 @@
 //! Only its own failures release a sender early. Another member's wasted turns cannot make a message
 //! pass somebody by, and nor can failures from an earlier connection, whose cause may have gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::OfferSeats;
@@ -20,10 +21,18 @@ use crate::state::{Group, State};
 
 /// A member that has failed so often to seat a device no longer waits for it.
 const FAILURES: u8 = 2;
+/// A group that has had a message and another newcomer within this time is taking in a crowd.
+const LATELY: Duration = Duration::from_secs(10);
 
 pub(crate) struct SeatOffers {
     /// The latest epoch that gave a device a place which its owner had already.
     seated_epoch: u64,
+    /// The latest such epoch that messages must have reached, and each later one with its devices, all
+    /// of which were in their grace at the last message.
+    required_epoch: u64,
+    in_grace: Vec<(u64, Vec<DeviceId>)>,
+    last_message: Option<Instant>,
+    last_newcomer: Option<Instant>,
     /// Each member's latest.
     offers: BTreeMap<DeviceId, Offer>,
     /// How many turns they have had.
@@ -109,25 +118,54 @@ impl SeatOffers {
             seats.map(|seat| seat.epoch).filter(|epoch| *epoch > place.since)
         });
         let seated_epoch = seated.max().unwrap_or(0);
-        Self { seated_epoch, offers: BTreeMap::new(), turns: 0, has_gone_first: false }
+        Self {
+            seated_epoch,
+            required_epoch: seated_epoch,
+            in_grace: Vec::new(),
+            last_message: None,
+            last_newcomer: None,
+            offers: BTreeMap::new(),
+            turns: 0,
+            has_gone_first: false,
+        }
     }
 
     /// A commit that begins this epoch has been proposed, and fills a place.
-    pub(super) fn note_seated(&mut self, epoch: u64) {
+    pub(super) fn note_seated(&mut self, epoch: u64, in_grace: Option<Vec<DeviceId>>) {
         self.seated_epoch = epoch;
+        match in_grace {
+            Some(devices) => self.in_grace.push((epoch, devices)),
+            None => (self.required_epoch, self.in_grace) = (epoch, Vec::new()),
+        }
+    }
+
+    /// A message has come to the gate, while these devices are in their grace.
+    pub(crate) fn note_message(&mut self, in_grace: &BTreeSet<DeviceId>, now: Instant) {
+        self.last_message = Some(now);
+        let is_over =
+            |(_, devices): &(u64, Vec<_>)| !devices.iter().all(|it| in_grace.contains(it));
+        if let Some(last) = self.in_grace.iter().rposition(is_over) {
+            self.required_epoch = self.in_grace[last].0;
+            self.in_grace.drain(..=last);
+        }
+    }
+
+    /// A new device is owed a seat here. Returns whether it is one of a crowd that would hold up messages.
+    pub(crate) fn note_newcomer(&mut self, now: Instant) -> bool {
+        let times = [self.last_newcomer.replace(now), self.last_message];
+        times.iter().all(|time| time.is_some_and(|it| now < it + LATELY))
     }
 
     pub(crate) fn seated_epoch(&self) -> u64 {
         self.seated_epoch
     }
 
-    /// Whether a message may enter the log. `can_seat` says which devices its sender could seat.
+    /// Whether a message may enter the log. The `due` devices are those that its sender could seat.
     pub(super) fn admits(
         &self,
         (sender, may_add): (Origin, bool),
         header: PostHeader,
-        seatings: &Seatings,
-        can_seat: impl Fn(Ground) -> bool,
+        mut due: impl Iterator<Item = Ticket>,
     ) -> bool {
         let offer = self.offers.get(&sender.device);
         let covering =
@@ -136,8 +174,7 @@ impl SeatOffers {
             return epoch <= header.epoch;
         }
         let first = offer.filter(|it| it.excuses(sender, may_add)).map_or(0, Offer::first_ticket);
-        self.seated_epoch <= header.epoch
-            && !seatings.due().any(|(ticket, ground)| first <= ticket && can_seat(ground))
+        self.required_epoch <= header.epoch && !due.any(|ticket| first <= ticket)
     }
 
     /// Takes an offer to seat the devices before this ticket, or none if its maker is not able to.

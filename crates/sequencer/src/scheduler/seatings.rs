@@ -93,6 +93,15 @@ impl Seatings {
         self.due.values().map(|(ticket, seating)| (*ticket, seating.ground))
     }
 
+    /// The same, without these devices.
+    pub(super) fn due_but(
+        &self,
+        spared: &BTreeSet<DeviceId>,
+    ) -> impl Iterator<Item = (Ticket, Ground)> {
+        let due = self.due.values().filter(|(_, it)| !spared.contains(&it.add.device));
+        due.map(|(ticket, seating)| (*ticket, seating.ground))
+    }
+
     /// One that is here already keeps its ticket.
     pub(crate) fn add(&mut self, seating: Seating) {
         let grant = &seating.add.certificate.grant;

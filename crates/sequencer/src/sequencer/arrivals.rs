@@ -9,14 +9,20 @@ use hawser_protocol::wire::{Awaited, AwaitedGroup, Shelf};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
+use crate::ending_mark::EndingMark;
 use crate::origin::Origin;
 
 impl Sequencer {
-    pub(super) fn last_resort_stocked(&mut self, device: DeviceId, is_first: bool) {
+    pub(super) fn last_resort_stocked(
+        &mut self,
+        device: DeviceId,
+        first_after: Option<EndingMark>,
+    ) {
         let Some(account) = self.state.person(device) else { return };
         self.visit_places_of(account);
-        self.visit_for_latecomer(account, device, is_first);
-        if is_first {
+        self.visit_for_latecomer(account, device, first_after.is_some());
+        if let Some(previous) = first_after {
+            self.give_grace(device, previous);
             self.acknowledge_endings_everywhere();
         }
     }

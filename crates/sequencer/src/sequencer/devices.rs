@@ -178,6 +178,7 @@ impl Sequencer {
             self.out.push_back(Output::Push { to, notice: Box::new(news.clone().into()) });
         }
         if !ended.is_empty() {
+            self.end_grace_of(self.state.layout.account_shard(news.account));
             self.acknowledge_endings_everywhere();
         }
         for &device in &ended {
@@ -198,7 +199,8 @@ impl Sequencer {
         let Some(leadership) = leadership.filter(|leadership| !leadership.is_acknowledging) else {
             return;
         };
-        let marks = self.state.unacknowledged_endings(shard);
+        let marks =
+            self.state.unacknowledged_endings(shard, |source| leadership.grace.limit(source));
         if !marks.is_empty() {
             leadership.is_acknowledging = true;
             self.propose(shard, Action::AcknowledgeEndings(marks));

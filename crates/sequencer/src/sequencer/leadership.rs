@@ -8,6 +8,7 @@ use hawser_protocol::{About, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::expulsions::Expulsion;
+use super::grace::Grace;
 use super::list_gate::ListGate;
 use super::seatings::PlaceVisits;
 use crate::ending_mark::EndingMark;
@@ -38,6 +39,7 @@ pub(super) struct LeaderState {
     pub(super) has_caught_up: bool,
     /// The devices whose Stocks are answered once every shard has acknowledged these marks.
     pub(super) arrivals: BTreeMap<(EndingMark, DeviceId), Origin>,
+    pub(super) grace: Grace,
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,

@@ -10,6 +10,7 @@ mod devices;
 mod entries;
 mod expulsions;
 mod gap_notes;
+mod grace;
 mod halts;
 mod holds;
 mod inspection;
@@ -326,10 +327,10 @@ impl Sequencer {
                 return Ok(());
             }
             Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
-            Applied::Stocked { device, has_last_resort, is_first } => {
+            Applied::Stocked { device, has_last_resort, first_after } => {
                 self.charge(time_ms, device, entry.len());
                 if has_last_resort {
-                    self.last_resort_stocked(device, is_first);
+                    self.last_resort_stocked(device, first_after);
                 }
             }
             Applied::Epoch(group, author, added, accounts) => {

@@ -6,9 +6,11 @@
 use hawser_protocol::wire::{OfferSeats, Reason, Seated};
 use hawser_protocol::{Denial, GroupId, PostHeader};
 
-use super::Sequencer;
+use super::leadership::LeaderState;
+use super::{Sequencer, not_leading};
 use crate::origin::Origin;
 use crate::output::Output;
+use crate::state::stranger;
 use crate::trees::Tree;
 
 impl Sequencer {
@@ -24,9 +26,14 @@ impl Sequencer {
             return Ok(());
         }
         self.find_due_devices(group)?;
-        let now = self.now;
-        let (scheduler, state) = self.scheduler_and_state(group)?;
-        match !scheduler.tip.is_halted() && scheduler.awaits_seats(sender, header, state, now) {
+        let (now, state) = (self.now, &self.state);
+        let leadership = self.leaderships[usize::from(state.layout.group_shard(group))].as_mut();
+        let LeaderState { schedulers, grace, .. } = leadership.ok_or_else(not_leading)?;
+        let scheduler = schedulers.get_mut(&group).ok_or_else(stranger)?;
+        scheduler.seat_offers.note_message(grace.devices(), now.instant);
+        match !scheduler.tip.is_halted()
+            && scheduler.awaits_seats(sender, header, grace.devices(), state, now)
+        {
             true => Err(Reason::Seating.because("new members must be seated first")),
             false => Ok(()),
         }

@@ -14,6 +14,7 @@ use super::checkpoints::{Checkpoints, MarkKind};
 use super::group::Seat;
 use super::push::AlertRecord;
 use super::{Appended, ClaimId, Device, Group, PushState, Shard, StateMachine, Swept};
+use crate::ending_mark::EndingMark;
 use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
 use crate::history::{EpochStart, PREVIOUS_TREE, Stream};
@@ -32,7 +33,8 @@ pub(crate) enum Applied {
     Stocked {
         device: DeviceId,
         has_last_resort: bool,
-        is_first: bool,
+        /// If it is the first, the mark before the one that it took.
+        first_after: Option<EndingMark>,
     },
     /// A device began a group's epoch, with these new members, and changed these accounts' places.
     Epoch(GroupId, DeviceId, Vec<DeviceId>, Vec<AccountId>),
@@ -179,10 +181,11 @@ impl StateMachine {
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
+                let first_after = is_first.then_some(state.directory.last_ending);
                 if is_first && version > format::V14 {
                     state.directory.last_ending = state.directory.last_ending.next(time_ms);
                 }
-                return Ok(Applied::Stocked { device: id, has_last_resort, is_first });
+                return Ok(Applied::Stocked { device: id, has_last_resort, first_after });
             }
             Action::Claim { device, claimer, person, id } => {
                 let claim = ClaimId { device, claimer, id };

@@ -33,11 +33,22 @@ impl KnownEndings {
 }
 
 impl State {
-    /// The endings that this node has applied, and that a shard's log has yet to acknowledge.
-    pub(crate) fn unacknowledged_endings(&self, shard: ShardId) -> Vec<(ShardId, EndingMark)> {
+    /// The endings that this node has applied, and that a shard's log has yet to acknowledge, up to
+    /// each source's `limit`.
+    pub(crate) fn unacknowledged_endings(
+        &self,
+        shard: ShardId,
+        limit: impl Fn(ShardId) -> Option<EndingMark>,
+    ) -> Vec<(ShardId, EndingMark)> {
         let known = &self.shard(shard).known_endings;
         let latest = self.directories().map(|directory| directory.last_ending);
-        (0..).zip(latest).filter(|(source, mark)| known.of(*source) < *mark).collect()
+        let marks = (0..).zip(latest).map(|(source, mark)| (source, limit(source).unwrap_or(mark)));
+        marks.filter(|(source, mark)| known.of(*source) < *mark).collect()
+    }
+
+    /// The latest of a source's marks that this shard's log has acknowledged.
+    pub(crate) fn known_ending(&self, shard: ShardId, source: ShardId) -> EndingMark {
+        self.shard(shard).known_endings.of(source)
     }
 
     /// The latest of a shard's marks that every shard's log has acknowledged.

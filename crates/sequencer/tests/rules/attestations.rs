@@ -1,6 +1,6 @@
 //! A node does not vouch for what a snapshot has brought back to life.
 
-use hawser_protocol::wire::{Attestation, Federation, Found, Lookup};
+use hawser_protocol::wire::{Attestation, Claim, Federation, Found, Lookup};
 use hawser_protocol::{AccountId, Clerk, Terms};
 use hawser_sequencer::{DirectoryKeys, Snapshot};
 
@@ -83,4 +83,30 @@ fn a_node_that_never_saw_a_revocation_does_not_attest_a_snapshot_that_lacks_it()
     others.send(0, others.revocation(1));
     install(&mut down, before);
     assert!(!attests(&down, 1), "the revoked phone is attested");
+}
+
+/// That shard's leader may be captured, and may have logged a Claim for another's account.
+#[test]
+fn a_node_that_has_read_one_shard_attests_only_that_shards_lists() {
+    let dock = Dock::open(1);
+    let (sequencer, handle) = (&dock.node.host.sequencer, dock.phones[0].identity.handle());
+    for (handle, shard) in [(handle, Some(0)), ("nobody", None)] {
+        let lookup = Lookup { handle: handle.into(), nonce: 1, ..Lookup::default() };
+        assert_eq!(sequencer.shard_to_read(&lookup), shard);
+        let drafts = [None, Some(0), Some(1)].map(|it| sequencer.draft_attestation(&lookup, it));
+        assert_eq!(drafts.map(|it| it.is_some()), [true, shard.is_some(), false]);
+    }
+}
+
+#[test]
+fn a_claim_that_is_applied_long_after_it_was_logged_makes_no_lookup() {
+    for (late_ms, lookups) in [(1000, 1), (60_000, 0)] {
+        let mut dock = Dock::open(2);
+        dock.node.host.stalled = true;
+        dock.send(0, Claim { id: 1, device: dock.id(1), nonce: 7, node_count: None });
+        let host = &mut dock.node.host;
+        (host.stalled, host.now.wall_ms) = (false, host.now.wall_ms + late_ms);
+        while host.poll().is_some() {}
+        assert_eq!(host.claims_lookups.len(), lookups);
+    }
 }

@@ -16,7 +16,7 @@ use crate::roll::{closed_group, inject, invite, is_in, lose};
 use crate::world::{World, account};
 
 /// Phone 0 reserves places for so many people.
-fn reserve(world: &mut World, group: GroupId, count: usize) -> Vec<Invitation> {
+pub(super) fn reserve(world: &mut World, group: GroupId, count: usize) -> Vec<Invitation> {
     let people = Vec::from_iter((0..count).map(|it| format!("worker{it}")));
     let invitations = people.iter().map(|person| invite(world, person, 1)).collect();
     world.grant(0, group, Intent::AddPeople(people));
@@ -24,7 +24,7 @@ fn reserve(world: &mut World, group: GroupId, count: usize) -> Vec<Invitation> {
 }
 
 /// Enrols a phone, which goes offline as soon as its key packages are confirmed.
-fn enrol_briefly(world: &mut World, invitation: Invitation) -> usize {
+pub(super) fn enrol_briefly(world: &mut World, invitation: Invitation) -> usize {
     let phone = world.unbox(invitation);
     world.go_online(phone);
     while !world.phones[phone].history.contains(&Event::Stocked) {
@@ -44,7 +44,7 @@ fn enrolled_unseen(count: usize) -> (World, GroupId, Vec<usize>) {
 }
 
 /// As a node does that has just restarted.
-fn hide_hints(world: &mut World) {
+pub(super) fn hide_hints(world: &mut World) {
     world.tamper = Box::new(|_, mut notice| {
         if let Some(notice::Kind::Head(head)) = &mut notice.kind {
             head.has_seats_due = false;
