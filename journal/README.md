@@ -51,6 +51,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
+- [Lookups write nothing, and a join is a Claim and a commit](decisions/lookups-write-nothing.md)
+- [A crowd is seated before its enrolments are confirmed](decisions/a-crowd-is-seated-before-it-is-confirmed.md)
 - [The gate keeps a message out until whoever is due has a seat](decisions/seating-comes-before-sending.md)
 - [A revocation is confirmed once every shard has acknowledged it](decisions/shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](decisions/revocations-are-countersigned.md)

@@ -97,7 +97,7 @@ fn snapshots_do_not_pile_up_behind_a_slow_disk_and_the_next_needs_no_new_entry()
     assert_eq!((run(&mut node, 10, 100).0.len(), node.stats().entries), (1, entries));
 }
 
-/// Such a leader waits for its log to be idle, so the marks of lookups must not keep it busy.
+/// Such a leader waits for its log to be idle, so lookups must not keep it busy.
 #[test]
 fn a_leader_elected_before_the_time_is_known_begins_its_leadership_under_constant_lookups() {
     let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(75));

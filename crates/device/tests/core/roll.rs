@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_device::{GroupEvent, Intent, Outcome, PolicyEdit, Quota, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
-    Ask, Close, Invitation, Policy, Request, Revocation, Who, amendment::Action, notice,
+    Ask, Close, Invitation, Policy, Request, Revocation, Subject, Who, amendment::Action, notice,
 };
 use hawser_sequencer::Origin;
 
@@ -301,17 +301,27 @@ fn a_relay_has_nobody_seated_by_a_spent_invitation_or_off_the_roll_even_by_a_new
 
 #[test]
 fn a_relay_cannot_keep_a_place_by_saying_that_a_removed_device_has_ended() {
-    let (mut world, group) = closed_group();
-    let device = world.id(3);
-    world.tamper = Box::new(move |_, mut notice| {
-        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
-            (turn.remove, turn.warrants.removals) = Default::default();
-            turn.warrants.revocations = vec![Revocation { device, ..Revocation::default() }];
-        }
-        vec![notice]
-    });
-    assert!(matches!(world.grant(0, group, Intent::Remove(vec![device])), Outcome::Done { .. }));
-    assert_eq!(awaited(&world, 1, group), [""; 0]);
+    for mut lost in [false, true] {
+        let (mut world, group) = closed_group();
+        let device = world.id(3);
+        world.run(5000);
+        // The commit that goes ahead of the Ask answers no Turn.
+        world.intercept = Box::new(move |it| {
+            (it.about().subject == Subject::Commit && std::mem::take(&mut lost)).then(Vec::new)
+        });
+        world.tamper = Box::new(move |_, mut notice| {
+            if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+                (turn.remove, turn.warrants.removals) = Default::default();
+                turn.warrants.revocations = vec![Revocation { device, ..Revocation::default() }];
+            }
+            vec![notice]
+        });
+        assert!(matches!(
+            world.grant(0, group, Intent::Remove(vec![device])),
+            Outcome::Done { .. }
+        ));
+        assert_eq!(awaited(&world, 1, group), [""; 0]);
+    }
 }
 
 /// The admin adds and removes five people, who meanwhile lose, replace and link phones, leave, sleep and

@@ -21,7 +21,9 @@ use crate::state::{Group, State};
 
 /// A member that has failed so often to seat a device no longer waits for it.
 const FAILURES: u8 = 2;
-/// A group that has had a message and another newcomer within this time is taking in a crowd.
+/// A message is likely to come during a seating if one has come just now, or if one has lately and so has
+/// another newcomer.
+const JUST_NOW: Duration = Duration::from_secs(1);
 const LATELY: Duration = Duration::from_secs(10);
 
 pub(crate) struct SeatOffers {
@@ -150,10 +152,10 @@ impl SeatOffers {
         }
     }
 
-    /// A new device is owed a seat here. Returns whether it is one of a crowd that would hold up messages.
+    /// A new device is owed a seat here. Returns whether it is likely to hold up messages.
     pub(crate) fn note_newcomer(&mut self, now: Instant) -> bool {
-        let times = [self.last_newcomer.replace(now), self.last_message];
-        times.iter().all(|time| time.is_some_and(|it| now < it + LATELY))
+        let is_crowd = self.last_newcomer.replace(now).is_some_and(|it| now < it + LATELY);
+        self.last_message.is_some_and(|it| now < it + if is_crowd { LATELY } else { JUST_NOW })
     }
 
     pub(crate) fn seated_epoch(&self) -> u64 {

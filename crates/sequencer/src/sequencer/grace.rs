@@ -1,4 +1,4 @@
-//! Seating a crowd of newcomers without holding up their group's messages.
+//! Seating newcomers without holding up their group's messages.
 //!
 //! A newcomer must be able to read what is written after her enrolment is [confirmed](super::arrivals), and
 //! that waits for every leader's acknowledgement. So the leader of a busy group puts its own off for a
