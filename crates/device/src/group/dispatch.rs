@@ -5,6 +5,7 @@
 mod answers;
 mod backlog;
 mod consent;
+mod direct;
 mod records;
 mod seats;
 mod sending;
