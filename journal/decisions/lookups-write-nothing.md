@@ -14,8 +14,8 @@ Every entry still waited a round for confirmation. The times are virtual, so a r
 |---|---|---|---|
 | Before | 984 / 1,079 ms | 537 / 542 ms | 520 / 536 ms |
 | ReadIndex for marks | 742 / 715 | 527 / 532 | 249 / 247 |
-| Nodes attest as they apply the Claim | 486 / J3 | 534 / R3 | |
-| A small commit goes ahead of its Ask | 458 / J4 | 358 / R4 | |
+| Nodes attest as they apply the Claim | 486 / 518 | 534 / 536 | |
+| A small commit goes ahead of its Ask | 458 / 523 | 358 / 359 | |
 
 | Frames a second between forty nodes | Marks | ReadIndex |
 |---|---|---|
