@@ -28,7 +28,8 @@ the seating under way, its own with a Lookup in it, and a second Post. Even with
 The promise begins when an enrolment is confirmed, and that already waits for every leader's acknowledgement. So a leader that withholds its own may let messages pass her by meanwhile. It also lets through those
 of the epochs before her seating, or each seating would refuse every message in flight. No format changes, and a new leader knows of no grace, so it errs by holding messages.
 
-RESULT
+With a grace for all but the first of a crowd, the p50 fell to 255 ms and the p99 to 1,267. Twenty newcomers in one second gave the same tail, 1,305 ms, so it was the first one's doing.
+A lone newcomer now has a grace too, if the group has had a message in the last second. That last step was not timed.
 
 ## What it costs
 
