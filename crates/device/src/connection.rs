@@ -11,6 +11,7 @@ mod keepalive;
 mod route;
 mod search;
 mod stall;
+mod standby;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) use keepalive::Wait;
 use route::Routes;
 use search::{Conditions, Search};
 use stall::Stall;
+use standby::Standby;
 
 const DIAL_MS: u64 = 15_000;
 /// A dial whose relay has shown that it is running gets this long in all. No other races it for about
@@ -109,6 +111,7 @@ pub(crate) struct Connection {
     /// Whether the current link has answered it.
     ready: bool,
     dials: Vec<Link>,
+    standby: Option<Standby>,
     /// Goes on from the loss, silence or stall of a link until a Ready, or until that has passed.
     search: Option<Search>,
     /// Set while the current link's relay says that it is out of touch.
@@ -133,6 +136,7 @@ impl Connection {
             challenged_ms: 0,
             ready: false,
             dials: Vec::new(),
+            standby: None,
             search: None,
             stall: None,
             homing_ms: None,
@@ -255,6 +259,7 @@ impl Connection {
         for outrun in self.dials[..index].iter().chain(&silent) {
             self.routes.shun(outrun.relay, now_ms);
         }
+        self.routes.note_alive(&self.federation.relays, winner.relay);
         self.close_all();
         (self.current, self.challenged_ms) = (Some(winner), now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
@@ -399,7 +404,7 @@ impl Connection {
 
     pub(crate) fn deadline(&self) -> Option<u64> {
         let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
-        [self.keepalive_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
+        [self.keepalive_ms(), self.hedge_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
             .flatten()
             .min()
@@ -414,7 +419,15 @@ impl Connection {
         if due(self.keepalive_ms()) {
             self.check_keepalive(now_ms);
         }
+        if due(self.hedge_ms()) {
+            self.keepalive.hedge(now_ms);
+            self.look_beyond_current();
+        }
         if due(self.next_dial_ms()) {
+            let unanswered = self.dials.iter().filter(|dial| dial.answered.is_none());
+            for link in unanswered.chain(self.current.iter().filter(|_| self.stall.is_none())) {
+                self.routes.note_silent(link.relay, now_ms);
+            }
             let suggested = self.search.as_mut().and_then(Search::take_suggestion);
             let suggested = suggested.filter(|relay| self.free_relays().any(|it| it == *relay));
             let relay = suggested.or_else(|| self.choose(self.free_relays(), rng, now_ms));
@@ -479,10 +492,11 @@ impl Connection {
     }
 
     fn next_dial_ms(&self) -> Option<u64> {
-        let due_ms = self.search.as_ref()?.next_dial_ms(self.conditions());
+        let due_ms =
+            self.search.as_ref().filter(|_| !self.has_standby())?.next_dial_ms(self.conditions());
         let urgent = self.keepalive.is_urgent();
         let due_ms = due_ms.max(self.head_start_ends_ms(urgent));
-        match self.current.is_none() || self.keepalive.is_overdue() {
+        match self.current.is_none() || self.keepalive.is_overdue() || self.is_hedging() {
             true => Some(due_ms),
             false => self.stall.as_ref().map(|stall| stall.next_dial_ms(urgent).max(due_ms)),
         }
