@@ -36,6 +36,11 @@ impl Candidate {
     pub(super) fn new(now: Instant) -> Self {
         Self { home: None, askable_at: now, times_asked: 0 }
     }
+
+    fn note_asked(&mut self, now: Instant) {
+        self.askable_at = now + ASK_AGAIN.0 * (1 << self.times_asked);
+        self.times_asked = ASK_AGAIN.1.min(self.times_asked + 1);
+    }
 }
 
 /// The latest advice, and what is left of its quotas. Those are indices of its destinations.
@@ -47,6 +52,8 @@ pub(super) struct Referrer {
     returns: Vec<Returns>,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
+    /// Whether a late relay has let a newcomer in since that advice.
+    has_admitted: bool,
     /// When a newcomer first found no room, since this relay last had any, and when one last did.
     full_between: Option<(Instant, Instant)>,
 }
@@ -69,6 +76,7 @@ impl Referrer {
             referrals,
             returns,
             redirects,
+            has_admitted: false,
             full_between: None,
         }
     }
@@ -77,7 +85,7 @@ impl Referrer {
     /// as a sweep takes to find its devices. While those wait to return, no others are sent there.
     pub(super) fn follow(&mut self, advice: Arc<Advice>) {
         self.full_between.take_if(|_| advice.has_room);
-        self.advice = advice;
+        (self.advice, self.has_admitted) = (advice, false);
         let earlier = std::mem::take(&mut self.returns);
         let reserved = |to: &Destination| {
             let is_awaited = earlier.iter().any(|it| it.region == to.region && it.has_run_out);
@@ -125,15 +133,29 @@ impl Referrer {
             home.quota.pop()
         });
         let index = homeward.or_else(|| self.referrals.pop())?;
-        device.askable_at = now + ASK_AGAIN.0 * (1 << device.times_asked);
-        device.times_asked = ASK_AGAIN.1.min(device.times_asked + 1);
+        device.note_asked(now);
         Some(referral(&self.advice.destinations[index]))
     }
 
-    /// Where a newcomer should go instead, if this relay is too slow to take it.
+    /// Where a device should move whose history this relay cannot read. Any other is worth a try.
+    pub(super) fn rescue(&mut self, now: Instant, device: &mut Candidate) -> Option<Referral> {
+        let referral = (device.askable_at <= now).then(|| self.alternative())??;
+        device.note_asked(now);
+        Some(Referral { gain_ms: u32::MAX, ..referral })
+    }
+
+    /// Where a newcomer should go instead, if this relay is too slow to take it. A late one goes
+    /// by no quota, as a newcomer that it took would cost another relay a handshake all the same.
     pub(super) fn redirect(&mut self) -> Option<Referral> {
-        let index = self.redirects.pop().filter(|_| self.rng.random_bool(TURNED_AWAY))?;
-        Some(referral(&self.advice.destinations[index]))
+        let Advice { is_late, delay_ms, ref destinations, .. } = *self.advice;
+        let quota = self.redirects.pop();
+        let is_lucky = (is_late || quota.is_some()) && !self.rng.random_bool(TURNED_AWAY);
+        if is_lucky && !(is_late && std::mem::replace(&mut self.has_admitted, true)) {
+            return None;
+        }
+        let weight = |to: &Destination| if to.gain_ms > delay_ms / 2 { to.weight } else { 0.0 };
+        let better = || destinations.choose_weighted(&mut self.rng, weight).ok();
+        quota.map(|index| &destinations[index]).or(is_late.then(better).flatten()).map(referral)
     }
 
     pub(super) fn has_room_elsewhere(&self) -> bool {

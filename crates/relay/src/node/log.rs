@@ -19,6 +19,7 @@ use super::batch_timer::Batch;
 use super::datagram::Datagram;
 use super::job::{Job, Work};
 use super::reads::archived;
+use super::role::Role;
 use super::service::Service;
 use super::{Node, NodeError};
 use crate::latency::Stage;
@@ -77,7 +78,7 @@ impl Node {
         entries: Option<Vec<&[u8]>>,
     ) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
-        if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
+        if let Some(at) = state.role.note_applied() {
             self.record_latency(Stage::Quorum, self.now.instant - at);
         }
         let entries =
@@ -225,39 +226,26 @@ impl Node {
 
     /// Keeps the sequencer's entry for the next pulse.
     fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
-        if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
+        if self.shards[usize::from(shard)].role.batched_bytes() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
-        let state = &mut self.shards[usize::from(shard)];
-        if state.leading {
-            if state.batch.is_empty() {
-                state.batched_at = Some(self.now.instant);
-            }
-            state.batch.push(SEQUENCER, entry);
-            state.fence = state.fence.max(fence);
-        }
+        self.shards[usize::from(shard)].role.push(SEQUENCER, entry, fence, self.now.instant);
     }
 
     /// When the entries that are being kept should be appended, if there are any.
     pub(super) fn next_append(&self) -> Option<Instant> {
-        self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.batch_timer.due())
+        self.shards.iter().any(|shard| shard.role.has_batch()).then(|| self.batch_timer.due())
     }
 
     /// Ends a shard's batch, and proposes it. The sequencer has gated later entries on it, so if it
     /// is refused, the leadership is interrupted.
     pub(super) fn append(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
-        if let Some(at) = state.batched_at.take().filter(|_| !state.batch.is_empty()) {
-            self.stats.latencies.record(Stage::Batch, self.now.instant - at);
-        }
-        if state.batch.is_empty() {
-            return;
-        }
-        state.appended_at.push_back(self.now.instant);
-        let (batch, fence) = (state.batch.take(), std::mem::take(&mut state.fence));
+        let Some((batch, fence, at)) = state.role.close_batch(self.now.instant) else { return };
+        self.stats.latencies.record(Stage::Batch, self.now.instant - at);
         if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fence) {
             tracing::info!(shard, %error, "a proposal was not taken");
-            (state.leading, state.interrupted) = (false, true);
+            state.role = Role::Resuming;
             self.sequencer.resign(shard);
         }
     }
