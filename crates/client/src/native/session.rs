@@ -459,7 +459,7 @@ impl Question {
             | Self::Revoke(_, reply)
             | Self::Overdue(_, reply)
             | Self::Name(reply) => drop(reply.send(result)),
-            Self::Lookup(_, reply) => drop(result.err().map(|error| reply.send(Err(error)))),
+            Self::Lookup(_, reply) => result.unwrap_or_else(|error| drop(reply.send(Err(error)))),
             Self::Fetch(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
         }
     }
