@@ -13,12 +13,13 @@ use crate::ending_mark::EndingMark;
 use crate::origin::Origin;
 
 impl Sequencer {
-    pub(super) fn last_resort_stocked(
+    pub(super) fn stocked(
         &mut self,
         device: DeviceId,
+        has_last_resort: bool,
         first_after: Option<EndingMark>,
     ) {
-        let Some(account) = self.state.person(device) else { return };
+        let Some(account) = self.state.person(device).filter(|_| has_last_resort) else { return };
         self.visit_places_of(account);
         self.visit_for_latecomer(account, device, first_after.is_some());
         if let Some(previous) = first_after {

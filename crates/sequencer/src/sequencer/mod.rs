@@ -330,9 +330,7 @@ impl Sequencer {
             Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
             Applied::Stocked { device, has_last_resort, first_after } => {
                 self.charge(time_ms, device, entry.len());
-                if has_last_resort {
-                    self.last_resort_stocked(device, first_after);
-                }
+                self.stocked(device, has_last_resort, first_after);
             }
             Applied::Epoch(group, author, added, accounts) => {
                 self.charge(time_ms, author, entry.len());
