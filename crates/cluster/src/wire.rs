@@ -160,14 +160,14 @@ pub(crate) struct Report {
     /// As of the end of the log.
     pub(crate) branch: Branch,
     pub(crate) whole: bool,
-    /// Whether its application knows that it lacks something.
-    pub(crate) lacking: bool,
     /// Whether its log has held anything of the application's.
     pub(crate) used: bool,
     /// Whether it started with no log, which can be no old image.
     pub(crate) started_empty: bool,
     /// Whether its node has caught up with the leaders since it started, or has an operator's word.
     pub(crate) vouched_for: bool,
+    /// Whether its node's list has a cap, and has not expired.
+    pub(crate) may_start_unaided: bool,
     /// Whether it hears every node, and its cold start lacks nothing but an operator's word.
     pub(crate) awaits_operator: bool,
     /// Whether it means to stand in its turn.
@@ -458,7 +458,11 @@ impl Envelope {
 
 impl Report {
     fn encode(&self, out: &mut Writer) {
-        out.byte(u8::from(self.vouched_for) | u8::from(self.awaits_operator) << 1);
+        out.byte(
+            u8::from(self.vouched_for)
+                | u8::from(self.awaits_operator) << 1
+                | u8::from(self.may_start_unaided) << 2,
+        );
         out.nonce(self.id);
         out.varint(self.term);
         out.byte(self.syncing.into());
@@ -468,7 +472,6 @@ impl Report {
         out.varint(self.lineage);
         self.branch.encode(out);
         out.byte(self.whole.into());
-        out.byte(self.lacking.into());
         out.byte(self.used.into());
         out.byte(self.started_empty.into());
         out.byte(self.eager.into());
@@ -491,11 +494,11 @@ impl Report {
             lineage: input.varint()?,
             branch: Branch::decode(input)?,
             whole: input.flag()?,
-            lacking: input.flag()?,
             used: input.flag()?,
             started_empty: input.flag()?,
             vouched_for: flags & 1 != 0,
             awaits_operator: flags & 2 != 0,
+            may_start_unaided: flags & 4 != 0,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{
-    Cluster, Completeness, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall, Urgency,
+    Cluster, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall, Urgency,
 };
 use hawser_sequencer::Now;
 
@@ -128,7 +128,7 @@ pub(super) struct Peers {
     pub(super) members: BTreeMap<NodeId, Member>,
     /// By shard, as is the next.
     pub(super) leaders: Vec<Option<NodeId>>,
-    pub(super) cold_starts: Vec<Duration>,
+    pub(super) cold_starts: Vec<(Duration, Duration)>,
     pub(super) round_trip: Duration,
     pub(super) commit_delay: Duration,
     pub(super) egress_delay: Duration,
@@ -156,7 +156,10 @@ impl Peers {
         Self {
             members: cluster.members().map(|node| (node.id, member(node))).collect(),
             leaders: cluster.shards().map(|shard| cluster.leader(shard)).collect(),
-            cold_starts: cluster.shards().map(|shard| cluster.last_cold_start(shard)).collect(),
+            cold_starts: cluster
+                .shards()
+                .map(|it| (cluster.last_cold_start(it), cluster.cold_start_hold(it)))
+                .collect(),
             round_trip: cluster.round_trip(),
             commit_delay: cluster.commit_delay(),
             egress_delay: cluster.egress_delay(),
@@ -222,7 +225,6 @@ pub(super) struct Progress {
     pub(super) logged_ms: u64,
     /// The latest time that the node would go by, if it can tell.
     pub(super) time_limit: Option<Duration>,
-    pub(super) completeness: Completeness,
     pub(super) is_storage_slow: bool,
     pub(super) is_late: bool,
 }
@@ -237,7 +239,6 @@ impl Progress {
             delivery_limits: vec![0; shards],
             logged_ms: 0,
             time_limit: None,
-            completeness: Completeness::Unknown,
             is_storage_slow: false,
             is_late: false,
         }
