@@ -5,17 +5,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::limits::KEY_HISTORY_MS;
-use hawser_protocol::wire::{BlockList, Hold, ListEntry, Message, Reason, Record, record::Body};
+use hawser_protocol::wire::{
+    BlockList, Hold, ListEntry, Lookup, Message, Reason, Record, record::Body,
+};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::checkpoints::{Checkpoints, MarkKind};
 use super::group::Seat;
 use super::push::AlertRecord;
 use super::{Appended, ClaimId, Device, Group, PushState, Shard, StateMachine, Swept};
+use crate::ending_mark::EndingMark;
 use crate::entry::{Action, Alert, LogEntry, PushAction, Transition};
 use crate::format;
 use crate::history::{EpochStart, PREVIOUS_TREE, Stream};
 use crate::layout::ShardId;
+use crate::origin::Origin;
 use crate::output::{Output, Published};
 
 /// What an entry did, as far as a leader cares.
@@ -29,7 +33,8 @@ pub(crate) enum Applied {
     Stocked {
         device: DeviceId,
         has_last_resort: bool,
-        is_first: bool,
+        /// If it is the first, the mark before the one that it took.
+        first_after: Option<EndingMark>,
     },
     /// A device began a group's epoch, with these new members, and changed these accounts' places.
     Epoch(GroupId, DeviceId, Vec<DeviceId>, Vec<AccountId>),
@@ -45,6 +50,8 @@ pub(crate) enum Applied {
     PushSent(DeviceId, GroupId, u64),
     /// An account has a new block list.
     Blocked(AccountId, Arc<BlockList>),
+    /// This Lookup is of the owner of that device, whose handle it still lacks.
+    OwnerWanted(Origin, DeviceId, Box<Lookup>),
 }
 
 /// Where an entry's effects go.
@@ -170,10 +177,11 @@ impl StateMachine {
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
+                let first_after = is_first.then_some(state.directory.last_ending);
                 if is_first && version > format::V14 {
                     state.directory.last_ending = state.directory.last_ending.next(time_ms);
                 }
-                return Ok(Applied::Stocked { device: id, has_last_resort, is_first });
+                return Ok(Applied::Stocked { device: id, has_last_resort, first_after });
             }
             Action::Claim { device, claimer, person, id } => {
                 let claim = ClaimId { device, claimer, id };
@@ -218,6 +226,11 @@ impl StateMachine {
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
             Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
+            Action::LookUpOwner { asker, device, nonce, node_count } => {
+                let node_count = node_count.map(Box::new);
+                let lookup = Lookup { id: nonce, nonce, node_count, ..Lookup::default() };
+                return Ok(Applied::OwnerWanted(asker, device, Box::new(lookup)));
+            }
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),
             Action::Lead(key) => {
