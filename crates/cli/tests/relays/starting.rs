@@ -89,6 +89,24 @@ fn one_command_starts_a_federation_with_the_app_that_is_installed_beside_it() {
 }
 
 #[test]
+fn it_starts_again_with_its_messages_and_invites_only_somebody_who_has_not_enrolled() {
+    let hawser = Installation::new(7620);
+    drop(hawser.start());
+    let started = hawser.start();
+    assert_eq!(started.1["link"], Value::Null, "there is no app");
+    hawser.ok(&["enrol", text(&started.1["code"])]);
+    hawser.ok(&["create", "Notes"]);
+    hawser.ok(&["send", "Notes", "Berth 4"]);
+    drop(started);
+
+    let started = hawser.start();
+    assert_eq!(started.1["code"], Value::Null);
+    hawser.ok(&["send", "Notes", "Berth 5"]);
+    let read = hawser.ok(&["read", "Notes"]);
+    assert!(read.contains("Berth 4") && read.contains("Berth 5"), "{read}");
+}
+
+#[test]
 fn a_start_that_cannot_work_says_why_and_makes_nothing() {
     let hawser = Installation::new(7630);
     let _taken = TcpListener::bind("127.0.0.1:7631").unwrap();
