@@ -16,6 +16,7 @@
 //! - `quorum_regions`, `offers`, `collector`: how distant regions learn of that without a second round trip;
 //! - `equivocation`: what else keeps a leader that is put back with its memory from forking its term;
 //! - `snapshot`, `snapshot_transfer`: saving, sending and installing snapshots, and trimming;
+//! - `read_index`: linearizable reads;
 //! - `health`: how up to date this replica is;
 //! - `adapter`: all that touches the `raft` crate's state.
 
@@ -38,6 +39,7 @@ mod offers;
 mod overdue;
 mod quorum_regions;
 mod read_ahead;
+mod read_index;
 mod ready;
 mod reassembly;
 mod reconfiguration;
@@ -64,6 +66,7 @@ use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::read_ahead::ReadAhead;
+use self::read_index::Reads;
 use self::ready::Writes;
 use self::snapshot::Snapshots;
 use crate::context::Context;
@@ -98,6 +101,7 @@ pub(crate) struct Replica {
     writes: Writes,
     delayed_ack: DelayedAck,
     read_ahead: ReadAhead,
+    reads: Reads,
     /// From the last leader that it has had, which may be itself.
     feed: Option<Feed>,
     snapshots: Snapshots,
@@ -158,6 +162,7 @@ impl Replica {
             writes: Writes::new(state),
             delayed_ack: DelayedAck::default(),
             read_ahead: ReadAhead::default(),
+            reads: Reads::default(),
             feed: None,
             snapshots: Snapshots::new(shard, snapshot, context),
             election: Election::default(),
@@ -219,8 +224,11 @@ impl Replica {
             ShardItem::Witness(id, by) => self.receive_witness(id, by, context),
             ShardItem::Cleared(id) => self.receive_clearance(id, context),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),
+            ShardItem::Read(id, urgency) => self.take_read_request(from, (id, urgency), context),
+            ShardItem::ReadIndex(id, index) => self.take_read_index(from, id, index),
         }
         self.step_feed(context);
+        self.step_reads(context);
     }
 
     /// Does whatever goes by the clock.
@@ -233,6 +241,7 @@ impl Replica {
         self.advance(context);
         self.trim(context);
         self.scrub_snapshot(context);
+        self.beat_reads(context);
         if context.disk_is_full {
             // No election has been tried meanwhile, so none has failed.
             return self.election.lack_quorum(context);

@@ -294,7 +294,7 @@ fn claim_and_go_offline(
     group: GroupId,
     added: &[usize],
 ) -> IntentId {
-    world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
+    world.lose_changes();
     let intent = world.request_change(
         phone,
         group,

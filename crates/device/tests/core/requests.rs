@@ -451,8 +451,11 @@ fn nothing_is_found_to_be_so_already_by_a_roster_that_is_older_than_the_request(
 fn an_addition_that_is_on_its_way_when_its_asker_declines_ends_as_unknown() {
     let (mut world, group) = scene();
     let intent = world.request_change(1, group, add("p4"));
-    while world.requests.last().is_none_or(|(_, it)| it.about().subject != Subject::Commit)
-        || world.requests.last().is_some_and(|(phone, _)| *phone != 1)
+    world.requests.clear();
+    while !world
+        .requests
+        .iter()
+        .any(|(phone, it)| *phone == 1 && it.about().subject == Subject::Commit)
     {
         world.run(1);
     }

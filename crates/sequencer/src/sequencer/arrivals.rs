@@ -9,14 +9,21 @@ use hawser_protocol::wire::{Awaited, AwaitedGroup, Shelf};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
+use crate::ending_mark::EndingMark;
 use crate::origin::Origin;
 
 impl Sequencer {
-    pub(super) fn last_resort_stocked(&mut self, device: DeviceId, is_first: bool) {
-        let Some(account) = self.state.person(device) else { return };
+    pub(super) fn stocked(
+        &mut self,
+        device: DeviceId,
+        has_last_resort: bool,
+        first_after: Option<EndingMark>,
+    ) {
+        let Some(account) = self.state.person(device).filter(|_| has_last_resort) else { return };
         self.visit_places_of(account);
-        self.visit_for_latecomer(account, device, is_first);
-        if is_first {
+        self.visit_for_latecomer(account, device, first_after.is_some());
+        if let Some(previous) = first_after {
+            self.give_grace(device, previous);
             self.acknowledge_endings_everywhere();
         }
     }

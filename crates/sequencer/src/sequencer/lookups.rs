@@ -4,13 +4,18 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use bytes::Bytes;
-use hawser_protocol::limits::{FOUND_ACCOUNTS, LIST_BYTES, LOOKUP_DEVICES, TYPED_HANDLE_BYTES};
+use hawser_protocol::handle::{partition, selected_skeleton};
+use hawser_protocol::limits::{
+    FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES, LOOKUP_DEVICES, LOOKUP_NAMES, TYPED_HANDLE_BYTES,
+};
 use hawser_protocol::text::{fold_handle, search_key};
-use hawser_protocol::wire::{Attestation, DeviceList, Found, Lookup, PlaceCursor, Reason};
-use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{DeviceList, Found, Lookup, PlaceCursor, Reason};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, UnsignedAttestation};
 
 use super::Sequencer;
+use crate::layout::ShardId;
 use crate::origin::Origin;
+use crate::output::Output;
 use crate::state::handle_key::HandleKey;
 use crate::state::{Span, State};
 
@@ -21,21 +26,58 @@ const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
 /// How many of an account's places one answer covers.
 const PAGE_PLACES: usize = 128;
 
+/// A node that applies a Claim later than this is replaying its log, and nobody waits for its answer.
+const CLAIM_LOOKUP_MS: u64 = 10_000;
+
 impl Sequencer {
-    /// This node's signature on its answer to a Lookup, if that wants one. The node must have applied
-    /// all that was committed before it got the Lookup.
-    pub fn attest(&self, lookup: &Lookup) -> Option<Attestation> {
+    /// The one shard that decides a Lookup, if one does. A name that is nobody's own may still mean a
+    /// handle of any shard.
+    pub fn shard_to_read(&self, lookup: &Lookup) -> Option<ShardId> {
+        let handle = (lookup.is_exact() && lookup.devices.is_empty()).then_some(&lookup.handle)?;
+        let shard = partition(&selected_skeleton(handle)) % self.state.layout.shards();
+        let key = HandleKey::of(handle);
+        let (first, _) = self.state.shard(shard).directory.search_from(key.whole()).next()?;
+        (first == key.whole()).then_some(shard)
+    }
+
+    /// What this node will sign of its answer to a Lookup, if that wants a signature. The node must have
+    /// applied all that was committed before the Lookup was made: in this `shard`, or else in all.
+    pub fn draft_attestation(
+        &self,
+        lookup: &Lookup,
+        shard: Option<ShardId>,
+    ) -> Option<UnsignedAttestation> {
         let find = || look_up(&self.state, DeviceId::default(), lookup);
         let found = lookup.wants_attestations().then(find)?.ok()?;
+        let is_read = |it: &DeviceList| Some(self.state.layout.account_shard(it.account)) == shard;
+        if shard.is_some() && (found.lists.is_empty() || !found.lists.iter().all(is_read)) {
+            return None;
+        }
         let is_doubted = |list: &DeviceList| {
             let shard = self.state.shard(self.state.layout.account_shard(list.account));
             self.rewinds.cast_doubt_on(list, &shard.revoked_clerks)
         };
         let is_sound =
             !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
-        // The entries that this node has waited for are later than the Lookup.
         (is_sound && lookup.passed_ms <= self.logged_ms())
-            .then(|| self.keys.key.attest(lookup, &found))
+            .then(|| UnsignedAttestation::new(lookup, &found))
+    }
+
+    /// A Claim's Lookup has been applied.
+    pub(super) fn look_up_owner(
+        &mut self,
+        shard: ShardId,
+        origin: Origin,
+        device: DeviceId,
+        mut lookup: Box<Lookup>,
+    ) {
+        let is_recent =
+            self.now.wall_ms.abs_diff(self.state.shard(shard).time_ms) < CLAIM_LOOKUP_MS;
+        let owner = self.state.person(device).filter(|_| is_recent);
+        if let Some(handle) = owner.and_then(|it| self.state.directory(it).handle(it)) {
+            lookup.handle = handle;
+            self.out.push_back(Output::Lookup { origin, lookup, shard });
+        }
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
@@ -53,6 +95,9 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     if lookup.devices.len() > LOOKUP_DEVICES {
         return Err(Reason::TooLarge.because("a Lookup asks about too many devices"));
     }
+    if !lookup.names.is_empty() {
+        return Ok(Found { lists: named_lists(state, &lookup.names)?, ..found });
+    }
     let is_revoked =
         |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
     found.revoked = lookup.devices.iter().copied().filter(is_revoked).collect();
@@ -68,19 +113,18 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     }
     let (key, folded) = (search_key(&lookup.handle), fold_handle(&lookup.handle));
     let is_named = |id| state.directory(id).handle(id).is_some_and(|it| fold_handle(&it) == folded);
-    let onward = |key: &str| merge(state.directories().map(|it| it.search_from(key)).collect());
     let accounts: Vec<_> = if lookup.prefix {
-        let named = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
+        let by_name = merge(state.directories().map(|it| it.search_names_from(&key)).collect());
         let (begins, mut seen) = (|it: &(&str, AccountId)| it.0.starts_with(&key), BTreeSet::new());
-        let all = onward(&key).take_while(begins).chain(named.take_while(begins));
+        let all = onward(state, &key).take_while(begins).chain(by_name.take_while(begins));
         all.filter(|(_, id)| seen.insert(*id)).take(FOUND_ACCOUNTS + 1).collect()
     } else {
         // Failing the very name, it is the only handle that differs from that in its dots.
         let key = HandleKey::of(&lookup.handle);
-        let named = onward(key.whole()).take_while(|(other, _)| *other == key.whole());
-        let mut accounts = Vec::from_iter(named.take(FOUND_ACCOUNTS + 1));
+        let mut accounts = Vec::from_iter(named(state, &key).take(FOUND_ACCOUNTS + 1));
         if accounts.is_empty() {
-            let alike = onward(key.first_alike()).take_while(|(other, _)| key.is_alike(other));
+            let alike =
+                onward(state, key.first_alike()).take_while(|(other, _)| key.is_alike(other));
             if let [only] = Vec::from_iter(alike.take(2))[..] {
                 accounts.push(only);
             }
@@ -102,6 +146,33 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
+}
+
+/// These people's lists, for as long as they are together no larger than one list may be.
+fn named_lists(state: &State, handles: &[String]) -> Result<Vec<DeviceList>, Denial> {
+    if handles.len() > LOOKUP_NAMES || handles.iter().any(|it| it.len() > HANDLE_BYTES) {
+        return Err(Reason::TooLarge.because("a Lookup asks for too many names, or too long a one"));
+    }
+    let (mut lists, mut room) = (Vec::new(), LIST_BYTES);
+    for handle in handles {
+        let key = HandleKey::of(handle);
+        let Some((_, id)) = named(state, &key).next() else { continue };
+        let entries = state.directory(id).entries(id);
+        let Some(left) = room.checked_sub(entries.iter().map(Bytes::len).sum()) else { break };
+        lists.push(list_from(id, entries, 0));
+        room = left;
+    }
+    Ok(lists)
+}
+
+/// The accounts of all shards in the order of their [keys](HandleKey), from this one on.
+fn onward<'a>(state: &'a State, key: &str) -> impl Iterator<Item = (&'a str, AccountId)> {
+    merge(state.directories().map(|it| it.search_from(key)).collect())
+}
+
+/// Those that have just this key.
+fn named<'a>(state: &'a State, key: &HandleKey) -> impl Iterator<Item = (&'a str, AccountId)> {
+    onward(state, key.whole()).take_while(|(other, _)| *other == key.whole())
 }
 
 /// The groups in one page of the asker's account's places that it is an admin of, and that are not over.

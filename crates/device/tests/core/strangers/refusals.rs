@@ -39,7 +39,7 @@ fn a_key_package_that_was_claimed_before_the_block_adds_nobody() {
     let (mut world, _) = scene(1);
     let group = create(&mut world, PEST, Policy::open());
     world.settle();
-    world.intercept = Box::new(|it| (it.about().subject == Subject::Ask).then(Vec::new));
+    world.lose_changes();
     let intent = world.request_change(PEST, group, people(&["p0", "p1"]));
     world.run(1000);
     block(&mut world, VICTIM, "stranger0");
