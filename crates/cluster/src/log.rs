@@ -185,6 +185,12 @@ impl Log {
         &self.memberships[run_at(&self.memberships, index)].1
     }
 
+    /// The last index that the memberships alone show to be committed. A leader proposes one only once
+    /// it has applied the one before, except in a cold start.
+    pub(crate) fn implied_commit(&self) -> u64 {
+        self.memberships.windows(2).rfind(|pair| !pair[1].1.cold).map_or(0, |pair| pair[0].0)
+    }
+
     /// The membership in force at `index`, and all later ones.
     pub(crate) fn memberships_from(
         &self,

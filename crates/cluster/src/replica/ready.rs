@@ -128,6 +128,11 @@ impl Replica {
             || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
         self.node.log_mut().append(&entries);
         self.writes.append(entries, self.ack_deadline(context));
+        if reconfigured {
+            // A collector's entries come with no commit index. Without this, the replica could stand
+            // by voters that are two steps old, whose majority need share nobody with its leader's.
+            self.dirty |= self.node.commit(self.node.position(self.log().implied_commit()));
+        }
         if self.state.term != self.node.term() {
             self.writes.next();
         }

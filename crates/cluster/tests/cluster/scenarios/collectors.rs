@@ -74,14 +74,12 @@ fn no_disk_gets_what_a_deposed_leader_proposes() {
     assert!(stale_proposals > 500, "only {stale_proposals} proposals were at risk");
 }
 
-/// The collector's disk holds it back among three voters, of which it and the leader are a majority.
-#[test]
-fn a_collector_counts_by_its_leaders_voters() {
-    let (layout, collector) = (Layout { regions: &[2, 3], ..NINE }, NodeId(2));
-    let [first, added] =
-        [&[0, 2, 3][..], &[1, 4]].map(|it| it.iter().map(|id| layout.node(NodeId(*id))));
-    let mut world = WideArea::new(1, layout, 1);
-    world.config.nodes = first.collect();
+/// Three voters, and two nodes that have caught up and are held back from voting.
+fn growing(seed: u64, layout: Layout, first: [u16; 3]) -> WideArea {
+    let (first, added): (Vec<_>, Vec<_>) =
+        layout.nodes().map(|id| layout.node(id)).partition(|it| first.contains(&it.id.0));
+    let mut world = WideArea::new(seed, layout, 1);
+    world.config.nodes = first;
     world = world.founded();
     world.holds_changes = true;
     for node in added {
@@ -91,6 +89,40 @@ fn a_collector_counts_by_its_leaders_voters() {
         world.clusters.get_mut(&LEADER).unwrap().change_nodes(Change::Add(node)).unwrap();
     }
     world.run(secs(3));
+    world
+}
+
+/// One old voter hears only its collector while both steps are made. If it logged them without learning
+/// that the first was committed, the two distant nodes would be a majority of the voters that it goes by.
+#[test]
+fn a_follower_that_hears_only_its_collector_is_not_elected_by_former_voters() {
+    let shard = |world: &WideArea, id| world.clusters[&NodeId(id)].status().shards.remove(0);
+    for seed in 0..4 {
+        let mut world = growing(seed, Layout { regions: &[3, 2], ..NINE }, [0, 3, 4]);
+        world.holds_changes = false;
+        world.run(ms(25 * seed));
+        world.hardware.cut(LEADER, NodeId(4));
+        // The change is over once the leader commits what neither distant node has.
+        let deadline = world.hardware.now() + secs(2);
+        while [3, 4].iter().any(|id| shard(&world, *id).last_index >= shard(&world, 0).applied) {
+            assert!(world.hardware.now() < deadline, "the voters never changed");
+            world.run(ms(1));
+        }
+        cut_off(&mut world, &ids(3..5));
+        world.run(secs(2));
+        let commits = world.commits();
+        world.run(secs(3));
+        assert!(world.commits() > commits);
+        assert_eq!(world.leader(), LEADER, "seed {seed}: each side has had a leader");
+        assert_recovers(&mut world);
+    }
+}
+
+/// The collector's disk holds it back among three voters, of which it and the leader are a majority.
+#[test]
+fn a_collector_counts_by_its_leaders_voters() {
+    let (mut world, collector) =
+        (growing(1, Layout { regions: &[2, 3], ..NINE }, [0, 2, 3]), NodeId(2));
     world.hardware.disk(collector).sync_time = secs(4);
     world.run(ms(100));
     (world.hardware.disk(collector).sync_time, world.holds_changes) = (Duration::ZERO, false);
