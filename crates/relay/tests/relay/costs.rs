@@ -1,4 +1,4 @@
-//! Walks SECURITY.md's table of what each input can cost, and holds a flood of each to its row.
+//! Holds a flood of each input to its row of costs in audit/security-claims.md.
 //!
 //! Eve has the largest account that the limits allow. All her devices but two send the costliest form
 //! of one kind to a real gateway, in front of a real sequencer. The clock stands still, nobody reads,
@@ -32,7 +32,7 @@ use rand::RngExt;
 use crate::hoards::unread_bytes;
 use crate::rig::{GROUP, PLENTY, Rig};
 
-const SECURITY: &str = include_str!("../../../../SECURITY.md");
+const CLAIMS: &str = include_str!("../../../../audit/security-claims.md");
 const MIB: usize = 1 << 20;
 /// So many small requests from each device are more than a person may have waiting.
 const MANY: usize = 128;
@@ -53,7 +53,7 @@ struct Cost {
 }
 
 /// A kind's row, how many each device sends, and the costliest form of the `nth` from the device in
-/// this `place`. **A new kind needs an arm here, and a row in SECURITY.md.**
+/// this `place`. **A new kind needs an arm here, and a row in the table.**
 fn costliest(
     kind: &Kind,
     eve: &[Identity],
@@ -399,7 +399,7 @@ fn flood(kind: &Kind, eve: &[Identity], ana: &Identity, snapshot: &[u8]) -> (&'s
 
 #[test]
 fn no_flood_of_one_kind_from_the_largest_account_costs_more_than_its_row_says() {
-    let table = SECURITY.split("\n## ").find(|it| it.starts_with("What each input")).unwrap();
+    let table = CLAIMS.split("\n## ").find(|it| it.starts_with("What each input")).unwrap();
     let (eve, ana, snapshot) = population();
     // An empty field of each number gives every kind that the schema has.
     let kinds = (1..1000).filter_map(|number| {
@@ -412,7 +412,7 @@ fn no_flood_of_one_kind_from_the_largest_account_costs_more_than_its_row_says() 
         let (name, cost) = flood(&kind, &eve, &ana, &snapshot);
         println!("{name}: {cost:?}");
         let row = table.lines().find(|line| line.starts_with(&format!("| {name} |")));
-        let cells = row.unwrap_or_else(|| panic!("SECURITY.md has no row for {name}")).split('|');
+        let cells = row.unwrap_or_else(|| panic!("the table has no row for {name}")).split('|');
         let bounds = cells.rev().skip(1).map(|cell| cell.trim().replace(',', "").parse().unwrap());
         let [held, logged, operations, steps]: [usize; 4] =
             Vec::from_iter(bounds.take(4)).try_into().unwrap();

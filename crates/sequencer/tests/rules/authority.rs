@@ -1,4 +1,4 @@
-//! The table of who may do what, in `SECURITY.md`, over random histories of accounts.
+//! The table of who may do what, in `audit/security-claims.md`, over random histories.
 //!
 //! A plain model says which credentials are alive. After every step of a history the relay's device
 //! lists must match it, and an attacker tries the dead credentials in every role. The attacker has a
