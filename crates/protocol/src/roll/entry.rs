@@ -1,4 +1,4 @@
-//! What a group stores of one account's place. `docs/protocol.md` gives the encoding.
+//! What a group stores of one account's place. `proto/README.md` gives the encoding.
 
 use hawser_mls::Member;
 
