@@ -2,7 +2,7 @@
 """Runs the scripts that show particular bugs, from the repository's root.
 
 A script is named after its bugs' ids. It is expected to fail while README.md lists one of those
-under "Known issues", and must otherwise hold.
+under "Known issues", or docs/performance.md under "Missed goals", and must otherwise hold.
 """
 import argparse
 import contextlib
