@@ -261,6 +261,19 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
+## Details that left the guides
+
+The guides were halved for 0.2.0. These keep the reasons, rare limits and past runs that they no longer give.
+
+- [Architecture: the mechanisms in more detail](details/architecture.md)
+- [Security: the rarer cases, and what attacks cost](details/security.md)
+- [Operating: the rarer cases, and the measurements](details/operations.md)
+- [The command line: the rarer cases](details/cli.md)
+- [The web app: each screen, test and run](details/web.md)
+- [Reliability: the finer points, the audits and the soaks](details/reliability.md)
+- [Performance: the runs before 0.2.0](details/performance.md)
+- [Every change in 0.2.0](details/changes-in-0-2-0.md)
+
 ## Runs
 
 Measurements, soaks and independent checks.
