@@ -320,6 +320,7 @@ Measurements, soaks and independent checks.
 - [Trying to break "seating comes before sending"](runs/trying-to-break-seating.md)
 - [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
+- [Trying to break collectors, reads and attestations](runs/trying-to-break-collectors-and-reads.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
 
 ## Bugs
@@ -421,6 +422,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
 - [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
+- [CO1: A follower that heard only its collector was elected by former voters](bugs/co1-a-follower-was-elected-by-former-voters.md)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)
 - [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
