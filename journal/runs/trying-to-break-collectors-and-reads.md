@@ -8,7 +8,7 @@ It was mostly reading. Nothing was run on real relays.
 | What | How it is known | Outcome |
 |---|---|---|
 | [CO1](../bugs/co1-a-follower-was-elected-by-former-voters.md): two leaders after a change of voters | A scene | Fixed |
-| In the draft, nodes attested a newcomer's fellow members as valid from their own state. Only a leader checks a list entry's signatures, so a captured one could log a forged device, and every node would attest it. A device that fetches the list checks them itself | Reading | Reported to its author before it was merged |
+| In the draft, nodes attested a newcomer's fellow members as valid from their own state. Only a leader checks a list entry's signatures, so a captured one could log a forged device, and every node would attest it. A device that fetches the list checks them itself | Reading | Removed from the draft before it was merged |
 | With a revoked phone's keys, one relay can show a display name of the thief's choosing to a device that does not know of the revocation | Reading | SECURITY.md now says so |
 | A running follower that is put back with its memory panics in `raft` at a heartbeat that commits what it has forgotten | A scene: `put_back` of node 5 of ten, after one proposal | Left, within [N44](../bugs/n44-a-relay-resumed-with-its-memory.md) |
 
