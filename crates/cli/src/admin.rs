@@ -226,6 +226,20 @@ pub(crate) fn accounts(federation: &Path) -> Result<Accounts> {
     Accounts::new(Console::new(directory, false)?)
 }
 
+/// The same, for an operator who has just started the only relay on her own machine. It takes the
+/// time from her, as it cannot tell for how long it was stopped, and she is told of any hold.
+pub(crate) fn accounts_after_start(federation: &Path) -> Result<Accounts> {
+    let console = Console::new(open(federation)?, false)?;
+    // This comes before the relay takes devices, which would otherwise learn the old time.
+    time::tell_nodes(&console, &console.survey(&[]));
+    let accounts = accounts(federation)?;
+    time::end_any_leap(&console)?;
+    if let Some(warning) = resume::warning(console.survey(&[]).best()?.1) {
+        eprintln!("Warning: {warning}");
+    }
+    Ok(accounts)
+}
+
 fn open(federation: &Path) -> Result<Directory> {
     Directory::open(federation)
         .context("--federation must name the directory that `hawser init` made")

@@ -104,7 +104,7 @@ fn make_federation(dir: &Path, port: u16) -> Result<()> {
 
 /// Waits until the relay takes devices, and says how to join.
 fn greet(dir: &Path, person: &str, url: Option<&str>, json: bool) -> Result<()> {
-    let accounts = admin::accounts(dir)?;
+    let accounts = admin::accounts_after_start(dir)?;
     let mut object = json!({ "app": url, "person": person });
     let mut text = format!("The federation in {} is running. Ctrl-C stops it.\n\n", dir.display());
     if let Some(invitation) = accounts.invite_unless_enrolled(&invite::usual(person))? {

@@ -50,7 +50,7 @@ impl Accounts {
             let survey = console.reconcile(&[])?;
             let (node, status) =
                 survey.best().context("accounts are kept by the running cluster")?;
-            if status.ready {
+            if status.takes_devices() {
                 return Ok(Self { node: node.clone(), console });
             }
             console.check_deadline().context("no node is ready, so no account has been changed")?;

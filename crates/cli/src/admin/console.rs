@@ -181,7 +181,7 @@ impl Console {
     pub(super) fn ready_node(&self) -> Result<Member> {
         let survey = self.survey(&[]);
         let (node, status) = survey.best()?;
-        ensure!(status.ready, "no node is ready; see `hawser admin status`");
+        ensure!(status.takes_devices(), "no node is ready; see `hawser admin status`");
         Ok(node.clone())
     }
 
@@ -215,7 +215,7 @@ impl Survey {
             let nodes = view.nodes.iter().map(|node| (node.entry.uid, node.standing));
             (view.list_version, Vec::from_iter(nodes))
         };
-        let ready = || self.statuses().filter(|it| it.ready);
+        let ready = || self.statuses().filter(|it| it.takes_devices());
         let newest = ready().max_by_key(|view| view.list_version)?;
         let other = ready().filter(|view| list(view) != list(newest));
         Some([other.min_by_key(|view| view.list_version)?, newest])
@@ -234,7 +234,14 @@ impl Survey {
         let answers = answers.filter(|(node, status)| node.listed || status.list_version > 0);
         let best = answers.max_by_key(|(node, status)| {
             let applied: u64 = status.shards.iter().map(|shard| shard.applied).sum();
-            (status.ready, node.listed, status.list_version, status.spare_nodes, applied)
+            (
+                status.ready,
+                status.serving,
+                node.listed,
+                status.list_version,
+                status.spare_nodes,
+                applied,
+            )
         });
         best.ok_or_else(|| {
             let why = self

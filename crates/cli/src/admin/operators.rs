@@ -41,7 +41,7 @@ pub(super) fn revoke(mut console: Console, lifetime: Duration) -> Result<()> {
     let generation = loop {
         let survey = console.reconcile(&[])?;
         let (_, view) = survey.best()?;
-        if view.ready {
+        if view.takes_devices() {
             // A restore may have erased every record of a generation, but the cluster's time has passed it.
             let next = generation(&console.directory, &survey) + 1;
             break next.max(view.time_ms.min(MOST_AHEAD / 2));

@@ -140,7 +140,7 @@ fn end_hold(console: &Console, was_restored: bool) -> Result<()> {
 }
 
 pub(super) fn warning(view: &Status) -> Option<String> {
-    (view.ready && view.invitations_held).then(|| {
+    (view.takes_devices() && view.invitations_held).then(|| {
         format!(
             "the relays have all restarted, and earlier invitations and recovery codes wait for \
              `hawser admin resume`: {WERE_THEY_RESTORED}."

@@ -13,18 +13,24 @@ use super::console::{Console, Survey};
 const SKEW_MAX_MS: u64 = 5 * 60_000;
 
 pub(super) fn confirm(console: &Console) -> Result<()> {
+    let has_ordered = end_any_leap(console)?;
+    let text = match has_ordered {
+        true => format!("The cluster's time is now {}.", describe(own_ms())),
+        false => "The nodes' clocks have made no leap that needs your word.".into(),
+    };
+    console.say(json!({ "confirmed": has_ordered }), text)
+}
+
+/// Vouches for this machine's time until the ready nodes go by it. Says whether they needed that.
+pub(super) fn end_any_leap(console: &Console) -> Result<bool> {
     let mut has_ordered = false;
     loop {
         let survey = console.survey(&[]);
         survey.best()?;
-        let ready = || survey.statuses().filter(|it| it.ready);
+        let ready = || survey.statuses().filter(|it| it.takes_devices());
         ensure!(ready().next().is_some(), "no node is ready; see `hawser admin status`");
         let Some(view) = ready().find(|it| it.unconfirmed_leap_ms > 0) else {
-            let text = match has_ordered {
-                true => format!("The cluster's time is now {}.", describe(own_ms())),
-                false => "The nodes' clocks have made no leap that needs your word.".into(),
-            };
-            return console.say(json!({ "confirmed": has_ordered }), text);
+            return Ok(has_ordered);
         };
         let clocks_ms = view.time_ms + view.unconfirmed_leap_ms;
         ensure!(
@@ -47,7 +53,7 @@ pub(super) fn tell_nodes(console: &Console, survey: &Survey) {
 }
 
 pub(super) fn warning(view: &Status) -> Option<String> {
-    (view.ready && view.unconfirmed_leap_ms > 0).then(|| {
+    (view.takes_devices() && view.unconfirmed_leap_ms > 0).then(|| {
         format!(
             "most nodes' clocks have leapt {} ahead, to {}. The cluster has not followed, so nothing \
              has expired by that. If they are wrong, check NTP on every node. If they are right, \

@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 
 use crate::disks::await_status;
 use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::member::{Member, text};
 use crate::phone::{GROUP, Phone, texts};
 
 fn has_stored_all(fleet: &Fleet, node: usize) -> bool {
@@ -87,6 +88,36 @@ fn two_nodes_of_five_may_be_lost_the_moment_that_two_emptied_ones_are_ready() {
 }
 
 /// It can store no fragment, so its rebuild stands still.
+fn empty_the_first_of_three_for_good(fleet: &mut Fleet) {
+    fleet.end(0, "KILL");
+    fs::remove_dir_all(fleet.path(0, "data")).unwrap();
+    (1..3).for_each(|node| fleet.signal(node, "STOP"));
+    fleet.launch(0);
+    eventually("it to start", || fleet.get(0, "/healthz"));
+    fs::remove_dir(fleet.path(0, "data/archive/incoming")).unwrap();
+    (1..3).for_each(|node| fleet.signal(node, "CONT"));
+    eventually("it to serve", || (fleet.status(0)["serving"] == true).then_some(()));
+}
+
+/// Bug CS2.
+#[test]
+fn a_device_can_be_revoked_while_only_a_rebuilding_node_serves() {
+    let mut fleet = Fleet::start(3, &format!("{FORGETFUL}seal_kib = 64"));
+    let [mut ana, _ben] = Phone::crew(&fleet, [1, 0]);
+    let stolen = Member::enrol(&fleet, "cy", 0);
+    let device = stolen.ok(&["status"])[0]["device"].clone();
+    texts("line", 4, 50_000).chunks(2).for_each(|some| ana.say(some));
+    await_archived(&fleet, 0..3);
+    fleet.admin(&["drain", "n1"]);
+    empty_the_first_of_three_for_good(&mut fleet);
+    fleet.end(2, "KILL");
+    let is_ready = |node| fleet.status(node)["ready"] == true;
+    eventually("no node to be ready", || (!(0..2).any(is_ready)).then_some(()));
+    stolen.ok(&["status"]);
+    fleet.admin(&["revoke", text(&device)]);
+    stolen.fails(&["status"], 3, "revoked");
+}
+
 #[test]
 fn an_emptied_node_votes_and_serves_all_history_before_it_is_ready() {
     let mut fleet = Fleet::start(3, &format!("{FORGETFUL}seal_kib = 64"));
@@ -96,14 +127,7 @@ fn an_emptied_node_votes_and_serves_all_history_before_it_is_ready() {
     said.chunks(2).for_each(|some| ana.say(some));
     await_archived(&fleet, 0..3);
 
-    fleet.end(0, "KILL");
-    fs::remove_dir_all(fleet.path(0, "data")).unwrap();
-    (1..3).for_each(|node| fleet.signal(node, "STOP"));
-    fleet.launch(0);
-    eventually("it to start", || fleet.get(0, "/healthz"));
-    fs::remove_dir(fleet.path(0, "data/archive/incoming")).unwrap();
-    (1..3).for_each(|node| fleet.signal(node, "CONT"));
-    eventually("it to serve", || (fleet.status(0)["serving"] == true).then_some(()));
+    empty_the_first_of_three_for_good(&mut fleet);
     fleet.end(2, "KILL");
     ana.reconnect(&fleet, 1);
     ana.say(&["this needs its vote"]);

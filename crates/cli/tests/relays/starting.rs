@@ -9,12 +9,13 @@ use std::process::{Child, Command, Output, Stdio};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::fleet::HAWSER;
+use crate::fleet::{Fleet, HAWSER};
 use crate::member::text;
 
 struct Installation {
     dir: TempDir,
     port: u16,
+    environment: Vec<(&'static str, PathBuf)>,
 }
 
 /// A running `hawser start`, and what it said. Dropping it is `kill -9`.
@@ -32,7 +33,7 @@ impl Installation {
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         fs::create_dir(dir.path().join("bin")).unwrap();
         fs::hard_link(HAWSER, dir.path().join("bin/hawser")).unwrap();
-        Self { dir, port }
+        Self { dir, port, environment: Vec::new() }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -42,6 +43,7 @@ impl Installation {
     fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(self.path("bin/hawser"));
         command.args(args).env_clear().env("HOME", self.dir.path()).current_dir(&self.dir);
+        command.envs(self.environment.iter().cloned());
         command
     }
 
@@ -104,6 +106,30 @@ fn it_starts_again_with_its_messages_and_invites_only_somebody_who_has_not_enrol
     hawser.ok(&["send", "Notes", "Berth 5"]);
     let read = hawser.ok(&["read", "Notes"]);
     assert!(read.contains("Berth 4") && read.contains("Berth 5"), "{read}");
+}
+
+/// Bug CS1.
+#[test]
+fn after_a_night_or_a_month_it_dates_messages_truly_and_links_devices() {
+    let (clock, mut hawser) = (Fleet::init(1, "").with_wrong_clock(), Installation::new(7640));
+    hawser.environment.clone_from(&clock.environment);
+    let mut started = hawser.start();
+    hawser.ok(&["enrol", text(&started.1["code"])]);
+    hawser.ok(&["create", "Notes"]);
+    for (days, home) in [(0.5, "tablet"), (31.0, "laptop")] {
+        drop(started);
+        clock.skip_to(days);
+        let morning_ms = jiff::Timestamp::now().as_millisecond() + (days * 86_400e3) as i64;
+        started = hawser.start();
+        hawser.ok(&["send", "Notes", "Good morning"]);
+        let last = |args: &[&str]| {
+            serde_json::from_str::<Value>(hawser.ok(args).lines().last().unwrap()).unwrap()
+        };
+        let read = last(&["read", "Notes", "--json"]);
+        assert!(read["time_ms"].as_i64() >= Some(morning_ms), "{read}");
+        let link = last(&["devices", "link", "--no-wait", "--json"]);
+        hawser.ok(&["--home", home, "enrol", text(&link["code"])]);
+    }
 }
 
 #[test]

@@ -353,6 +353,12 @@ impl Status {
         self.nodes.iter().filter(move |it| it.standing.is_member() && it.standing != left_out)
     }
 
+    /// Whether it is up to date and takes orders, though it may still be rebuilding its history.
+    /// An earlier release says only whether it is ready.
+    pub fn takes_devices(&self) -> bool {
+        self.serving || self.ready
+    }
+
     /// Whether this node knows that some history cannot be read. One that is not ready may have old
     /// logs still to apply, and so be wrong about which nodes hold it.
     pub fn is_history_unreadable(&self) -> bool {
