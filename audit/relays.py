@@ -240,6 +240,9 @@ class Relays:
         for relay in self.all:
             relay.mend()
         wait_until(lambda: all(relay.ready() for relay in self.all), "all relays are ready")
+        # A cold start's hold outlasts it, and must not be put down to the next fault.
+        if self.operator:
+            wait_until(lambda: not any(relay.awaits_operator() for relay in self.all), "the operator has answered")
         self.last_ready = {relay: relay.process for relay in self.all}
 
     def torment(self, draw, rounds):
