@@ -321,6 +321,7 @@ Measurements, soaks and independent checks.
 - [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
+- [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
 
 ## Bugs
 
@@ -334,6 +335,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [BK5: A decline misses a device that is being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md) (not reached)
+- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (not reached)
+- [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
 - [EE3: A voiding that is dated ahead refuses new invitations](bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
@@ -421,6 +424,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CD4: A contact's addition brought no push if the group's admins were all blocked](bugs/cd4-no-push-for-a-contacts-group-with-blocked-admins.md)
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
 - [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
+- [CS1: `hawser start` lagged after a night](bugs/cs1-hawser-start-lagged-after-a-night.md)
+- [CS2: Nobody could be revoked while only a rebuilding node served](bugs/cs2-no-revocation-while-a-rebuilding-node-served.md)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)
 - [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)

@@ -37,7 +37,7 @@ That replaced a voiding in each node's memory, and with it [EE3](../bugs/ee3-a-v
 
 Growing past the cap waits a day, which is new from 3 nodes to 5, or from 9 to 11. So does adding back more than a node or two after `declare-dead`, unless `planned_nodes` kept the room.
 An outage of over a day still needs the operator, as K4's images are exactly that. After one of over two hours the cluster's time lags until she confirms it, and new links wait too.
-Images whose clocks have all been put back to the day of the image pass for new. A retired machine that is started within that day counts among the minority.
+Images whose clocks have all been put back to the day of the image pass for new, which is [CS3](../bugs/cs3-images-whose-clocks-went-back.md). A retired machine that is started within that day counts among the minority.
 
 **Tests.** [A model](../../crates/cluster/tests/cluster/list_model.rs) tries every short history of up to seven nodes and three days, and fails without any one of five rules.
 The scenarios are in `power_cuts.rs`, for the cluster and for real relays. The harness, the simulator and the audit run with the rule on.
