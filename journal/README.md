@@ -305,6 +305,7 @@ Measurements, soaks and independent checks.
 - [Changed checks and new proofs were reviewed](runs/changed-checks-and-new-proofs-were-reviewed.md)
 - [Why some checks failed now and then](runs/why-some-checks-failed-now-and-then.md)
 - [Trying to break "seating comes before sending"](runs/trying-to-break-seating.md)
+- [Trying to break direct conversations](runs/trying-to-break-direct-conversations.md)
 - [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
@@ -437,6 +438,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BK2, BK3: A request named the wrong person](bugs/bk2-a-request-named-the-wrong-person.md)
 - [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
 - [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
+- [DM2: A block left the direct conversation open](bugs/dm2-a-block-left-the-conversation-open.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)

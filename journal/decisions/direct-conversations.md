@@ -42,6 +42,8 @@ The first version had every device leave when it saw a block, and remembered dec
 | Each device leaves when it sees the block | A captured relay could end a conversation by inventing one |
 | **The device on which she blocks leaves, for all of hers, and the leader refuses his next Create** | |
 
+That device may not have the conversation, so [the others now leave too, if she has signed the block](../bugs/dm2-a-block-left-the-conversation-open.md).
+
 A Lookup says that he is blocked, so he makes no conversation that would only fail. He could learn that from a Claim already.
 
 ## What went wrong
@@ -61,5 +63,5 @@ The simulator found one more. A device whose addition of the other person was re
 - The home region comes from the hash, so it may be neither person's. That adds up to one wide-area round trip to a message. It was not measured.
 - An ended conversation stays in the list beside the next, under the same name. A message that was queued for it fails visibly, and is not moved.
 - A device with no seat waits for one that has. If the only such device is lost, that lasts until it is revoked. Letting the waiting device start the next generation would give the pair two, each with queued messages.
-- A linked device that was never added waits until its owner shares her groups with it. A block that she makes there does not end the conversation on her others.
+- A linked device that was never added waits until its owner shares her groups with it.
 - A declined stranger can start again until she blocks him, as with groups. His ended requests count against his quota.

@@ -453,6 +453,7 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         self.apply_answers(id);
         self.prepare_direct(id);
+        self.leave_if_blocked(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         if group.review_direct(&mut self.cx.scope(id)) {

@@ -41,6 +41,11 @@ impl Block {
         self.group.is_none().then_some(self.account)
     }
 
+    /// Whether this device made it, for its own account's list.
+    pub fn is_signed_by(&self, device: &Certificate) -> bool {
+        Statement::block(device.account(), self).is_signed_by(&device.device_key, &self.signature)
+    }
+
     /// What lifts it.
     pub fn lift(&self) -> Self {
         Self { signature: <_>::default(), ..self.clone() }

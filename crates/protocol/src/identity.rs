@@ -12,7 +12,7 @@ use crate::trust::Trust;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
-    AccountId, Addition, Amendment, Answer, Certificate, Challenge, DeviceId, Enrolment,
+    AccountId, Addition, Amendment, Answer, Block, Certificate, Challenge, DeviceId, Enrolment,
     Federation, GroupId, Hello, Invitation, Link, ListHead, Message, Removal,
 };
 
@@ -170,7 +170,12 @@ impl Identity {
         self.sign_removal(group, Removal { epoch, targets, accounts, ..Removal::default() })
     }
 
-    /// Signs an answer for its account's block list.
+    /// Signs an entry for its account's block list.
+    pub fn sign_block(&self, block: Block) -> Block {
+        Block { signature: Statement::block(self.account(), &block).sign(&self.key), ..block }
+    }
+
+    /// Signs an answer for that list.
     pub fn sign_answer(&self, answer: Answer) -> Answer {
         Answer { signature: Statement::answer(self.account(), &answer).sign(&self.key), ..answer }
     }

@@ -5,8 +5,8 @@ use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
 use crate::wire::amendment::Action;
 use crate::wire::{
-    AccountId, Addition, Amendment, Answer, Certificate, Challenge, Delegation, DeviceId, Found,
-    Grant, GroupId, GroupName, Link, ListHead, Lookup, NodeCount, Removal, Retention,
+    AccountId, Addition, Amendment, Answer, Block, Certificate, Challenge, Delegation, DeviceId,
+    Found, Grant, GroupId, GroupName, Link, ListHead, Lookup, NodeCount, Removal, Retention,
 };
 
 /// The bytes under a signature.
@@ -110,6 +110,14 @@ impl Statement {
             false => head("hawser removal of people").sized(&accounts),
         };
         removal.targets.iter().fold(head, |statement, target| statement.fixed(&target.to_bytes()))
+    }
+
+    pub(crate) fn block(owner: AccountId, block: &Block) -> Self {
+        Self::new("hawser block")
+            .fixed(&owner.to_bytes())
+            .fixed(&block.account.to_bytes())
+            .sized(&Vec::from_iter(block.group.iter().flat_map(|it| it.to_bytes())))
+            .number(block.id)
     }
 
     pub(crate) fn answer(owner: AccountId, answer: &Answer) -> Self {

@@ -19,7 +19,7 @@ export function Block({
     <Confirm
       className="quiet danger"
       title={`Block ${person}?`}
-      text="They cannot add you to any group or start a conversation with you, and are told so if they try. One that you have accepted ends. Their requests stay until you decline them, and you still see what they write in the groups that you are in."
+      text="They cannot add you to any group or start a conversation with you, and are told so if they try. One that you have ends. Their requests stay until you decline them, and you still see what they write in the groups that you are in."
       verb="Block them"
       onConfirm={block}
     >

@@ -22,7 +22,7 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
     let Some((hawser_client::Person { account, person }, _)) = listing.people().pop() else {
         return Err(usage(format!("\"{person}\" {}", listing.absence.unwrap_or(Absence::Unknown))));
     };
-    // The block ends their direct conversation only if this device has it.
+    // If this device has their direct conversation, the block need not wait for another to end it.
     session.try_catch_up(CatchUp::Welcomes).await?;
     session.client.block(account, person.clone()).await?;
     session.finish(session.client.catch_up_on(CatchUp::Account)).await?;

@@ -85,7 +85,8 @@ impl Blocks {
         }
         let earlier = self.list.entries.iter().filter(|it| it.account == account && it.id > 0);
         let lifted = earlier.map(Block::lift).collect();
-        let entries = vec![Block { account, handle, id, ..Block::default() }];
+        let entries =
+            vec![cx.identity.sign_block(Block { account, handle, id, ..Block::default() })];
         self.edit(&BlockList { entries, lifted, ..BlockList::default() }, cx);
     }
 

@@ -1,6 +1,6 @@
 //! Blocking people, and keeping each group's label in step with the user's [answers](crate::consent::blocks).
 //!
-//! The relays refuse a blocked person's additions, so no list that they send ends or hides a seat.
+//! The relays refuse a blocked person's additions, so no list that they make up ends or hides a seat.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
 use hawser_protocol::wire::{Answer, Block, BlockList, Reason, Standing};
@@ -9,13 +9,16 @@ use hawser_protocol::{AccountId, GroupId};
 use super::Device;
 use super::commands::check_length;
 use crate::base::consent::Consent;
+use crate::base::direct::DirectState;
 use crate::base::error::CommandError;
+use crate::base::intent::Intent;
 use crate::base::peer::{Peer, Person};
+use crate::group::GroupView;
 
 impl Device {
     /// Has the relays refuse this person's additions of the user, to any group and on any device. The
-    /// person is told so. It ends their direct conversation, if this device has that as more than a
-    /// request, and no other membership: see [`Self::decline_from`] for their requests.
+    /// person is told so. It ends their direct conversation, as soon as any device that has it hears of
+    /// the block, and no other membership: see [`Self::decline_from`] for their requests.
     pub fn block(
         &mut self,
         account: AccountId,
@@ -63,10 +66,43 @@ impl Device {
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
             self.work.stir_all(self.inbox.requests());
+            let directs = self.cx.directs.peers.iter();
+            let blocked = directs.filter(|(_, it)| self.blocks.list().blocks(it.account));
+            self.work
+                .stir_all(blocked.map(|(id, _)| *id).filter(|id| self.groups.contains_key(id)));
             Vec::from_iter(self.accepted_groups())
                 .into_iter()
                 .for_each(|id| self.adopt_acceptance(id));
         }
+    }
+
+    /// Leaves a direct conversation with somebody whom the user has blocked. The device on which she did
+    /// may not have had it. This is a leave and no decline, so all that has been saved there is still read.
+    pub(super) fn leave_if_blocked(&mut self, id: GroupId) {
+        let Some(peer) = self.cx.directs.peers.get(&id) else { return };
+        let goes_on = |it: GroupView| {
+            it.is_caught_up()
+                && it.direct_state() != Some(DirectState::Ended)
+                && !it.request().is_some_and(|it| it.paused)
+        };
+        if self.cx.connected
+            && self.blocks.is_fresh()
+            && self.group(id).is_some_and(goes_on)
+            && self.has_signed_block(peer.account)
+            && let Some(group) = self.groups.get_mut(&id)
+        {
+            // If the queue is full, the next advance tries again.
+            _ = group.request_change(Intent::Leave, &mut self.cx.scope(id));
+        }
+    }
+
+    /// Whether a person is blocked by the word of a device that the user has had, and not just a relay's.
+    fn has_signed_block(&self, person: AccountId) -> bool {
+        let devices = self.account.list().devices();
+        let entries = self.blocks.list().entries.iter();
+        entries
+            .filter(|it| it.blocked() == Some(person))
+            .any(|block| devices.iter().any(|it| block.is_signed_by(&it.certificate)))
     }
 
     /// Whether another of the user's devices has shown a group that this one has never had.

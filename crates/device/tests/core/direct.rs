@@ -11,6 +11,7 @@ use hawser_sequencer::Origin;
 use crate::recovery::numbered;
 use crate::world::{World, account};
 
+mod blocks;
 mod outsiders;
 
 const ANA: usize = 0;

@@ -1,0 +1,75 @@
+//! A block ends the conversation, whichever of her devices it was made on.
+
+use hawser_protocol::wire::{Block, BlockList};
+
+use super::*;
+
+fn block(world: &mut World, phone: usize, peer: &str) {
+    world.phones[phone].device.block(account(peer), peer, world.now_ms).unwrap();
+    world.run(10_000);
+}
+
+/// Checks that Ana can write no more to this phone of Bo's.
+fn assert_stopped(world: &mut World, id: GroupId, phone: usize) {
+    world.run(30_000);
+    _ = world.phones[ANA].device.send(id, "unwanted".into(), world.now_ms);
+    world.run(10_000);
+    assert!(!world.phones[phone].heard(id).contains(&"unwanted".into()));
+    assert_eq!([ANA, phone].map(|it| open_ones(world, it).len()), [0; 2]);
+}
+
+#[test]
+fn a_block_on_a_device_that_lacks_the_conversation_ends_it_and_loses_nothing_that_was_saved() {
+    for is_away in [false, true] {
+        let mut world = scene(1);
+        let id = say(&mut world, BO, "ana", "one");
+        let tablet = world.enrol_sibling(BO);
+        if is_away {
+            world.go_offline(BO);
+        }
+        say(&mut world, ANA, "bo", "two");
+        block(&mut world, tablet, "ana");
+        if is_away {
+            world.go_online(BO);
+        }
+        assert_stopped(&mut world, id, BO);
+        assert_eq!(world.phones[BO].heard(id), ["two"]);
+    }
+}
+
+#[test]
+fn a_block_on_a_new_phone_that_has_yet_to_be_seated_ends_it() {
+    let mut world = scene(1);
+    let id = say(&mut world, BO, "ana", "one");
+    say(&mut world, ANA, "bo", "two");
+    [ANA, BO].into_iter().for_each(|phone| world.go_offline(phone));
+    let new = recover(&mut world, "bo");
+    block(&mut world, new, "ana");
+    world.go_online(ANA);
+    assert_stopped(&mut world, id, new);
+}
+
+#[test]
+fn a_block_ends_a_request_which_stays_to_be_read() {
+    let mut world = scene(1);
+    let id = say(&mut world, ANA, "bo", "one");
+    block(&mut world, BO, "ana");
+    assert_stopped(&mut world, id, BO);
+    assert!(world.view(BO, id).request().is_some());
+    assert_eq!(world.phones[BO].heard(id), ["one"]);
+}
+
+#[test]
+fn a_block_that_none_of_her_devices_has_signed_ends_nothing() {
+    let mut world = scene(1);
+    let id = say(&mut world, BO, "ana", "one");
+    let (account, handle) = (account("ana"), "ana".into());
+    let entry = Block { account, handle, id: Block::FIRST_ID + 1, ..Block::default() };
+    let list = BlockList { entries: vec![entry], ..BlockList::default() };
+    let origin = Origin { node: 0, session: 999, device: world.id(BO), near: true };
+    let host = &mut world.relay.host;
+    host.sequencer.handle_request(host.now, origin, list.into());
+    world.run(30_000);
+    assert_eq!(world.phones[BO].device.blocks().len(), 1);
+    assert_eq!(open_ones(&world, BO), [(id, "ana")]);
+}
