@@ -304,6 +304,21 @@ fn a_conversation_that_waits_for_another_device_can_be_left() {
     }
 }
 
+/// Bug DM3.
+#[test]
+#[should_panic(expected = "it has come back")]
+fn a_leave_on_a_new_phone_that_has_yet_to_be_seated_ends_it() {
+    let mut world = scene(1);
+    let id = say(&mut world, BO, "ana", "one");
+    [ANA, BO].into_iter().for_each(|phone| world.go_offline(phone));
+    let new = recover(&mut world, "bo");
+    assert_eq!(say(&mut world, new, "ana", "held"), id);
+    assert!(matches!(world.grant(new, id, Intent::Leave), Outcome::Done { .. }));
+    world.go_online(ANA);
+    world.run(30_000);
+    assert!(open_ones(&world, new).is_empty(), "it has come back");
+}
+
 #[test]
 fn a_decline_ends_it_on_all_devices_and_a_later_start_is_a_new_request() {
     let mut world = scene(1);
