@@ -21,7 +21,7 @@ Each case ran once on that commit. With DM2's fix each ran once more, and again 
 - Six people enrolled within 4 s into a busy group. Each got the message that was sent as soon as its `enrol` returned, in five runs, two of them with kills.
   Earlier runs seemed to show misses, as the script read only the last 30 lines.
 
-`hawser-sim soak --people --direct` passed 300 seeds from 88400259674057, and 300 other fresh ones with the fix.
+`hawser-sim soak --people --direct` passed 300 seeds from 88400259674057, and 300 from 127681390773794 with the fix.
 
 ## A failure that was the oracle's
 
