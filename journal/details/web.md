@@ -66,7 +66,7 @@ The view stays with your message meanwhile, and what passes it stays unread.
 ## Requests, and groups in trouble
 
 A group that a stranger added you to has a banner to accept it, decline it or block its sender, and is [bounded until then](../../docs/cli.md#requests).
-Blocking leaves a request as it is, and offers to decline all of that person's. One that has ended stays until you clear it.
+Blocking leaves a group's request as it is, and offers to decline all of that person's. One that has ended stays until you clear it.
 "Blocked people", under "You and your devices", blocks and unblocks anybody. A group that
 is [set aside](../../docs/cli.md#a-group-in-trouble) has one that says why, and one whose messages are [delayed](../../SECURITY.md#delayed-messages-and-forward-secrecy) says how many. A message that [may not go yet](../../docs/cli.md#why-a-message-waits) says why, in place of "Sending".
 If a removal fails, the group takes no message until you have dismissed the banner that says so.
