@@ -21,7 +21,7 @@ These passages left [CHANGELOG.md](../../CHANGELOG.md) when it was shortened for
 - **The relays now refuse a blocked person's additions, and no device leaves a group unless you say so.** The blocked person is told: `add`, `create` and `roster` exit with 3 or 10. Existing blocks take effect when the relays are upgraded.
   `block` no longer declines that person's requests: run `decline --from PERSON` too. A decline is no longer remembered, so the request can come again until you block its sender, and `blocked` lists only people.
   It takes all your devices out at once, and the others list the request as ended until you decline it there. A blocked person's group that a device had yet to leave shows as a request.
-  In the library, `Identity::sign_block`, `Block::is_signed_by`, `Block::is_block_of`, `BlockList::has_declined` and the place query in `SeatQuery` and `SeatList` are gone. `Refusal` has `blockers`, and `Reason` has `Blocked`.
+  In the library, `Block::is_block_of`, `BlockList::has_declined` and the place query in `SeatQuery` and `SeatList` are gone. `Refusal` has `blockers`, and `Reason` has `Blocked`.
 - In a group that 0.1.0 opened to removals, the last admin's successor no longer waits for members' upgrades. A group that is waiting [gets its admin](../../docs/upgrades.md#a-group-that-has-no-admin) when a member connects.
   In the library, `succession::CAPABILITY`, `is_accepted_by`, `is_accepted_in`, `Policy::capability_for` and `Succession::Deferred` are gone. Delete their uses.
 - The library can no longer read or send ahead of a backlog. Delete uses of `Config::lead_after_records`, `Preview`, `PREVIEW_RECORDS`, the `preview` methods of `Device`, `GroupView` and `Client`, `Acknowledgement`, `GroupView::acknowledgement`, `State::acknowledged` and the events `Previewed` and `Acknowledged`.

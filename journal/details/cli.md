@@ -128,7 +128,7 @@ Declining a request takes your other devices out too, unless you have accepted i
 `decline --from PERSON` declines all of a person's, including those that the relays hold back in a flood.
 
 `block` has the relays refuse that person's additions of you. Their `add`, `create` or `roster` then says that you have blocked them, adds everybody else, and exits with 3 or 10.
-It refuses their direct conversations too, and ends one that this device has as more than a request. Otherwise you stay in your groups and see what they write there, and their requests stay until you decline them. `block` names those, as `requests` in `--json`. Somebody else can still add you to a group of theirs.
+It refuses their direct conversations too, and ends the present one, as soon as a device of yours that has it connects. A paused request ends once it is fetched. Otherwise you stay in your groups and see what they write there, and their requests stay until you decline them. `block` names those, as `requests` in `--json`. Somebody else can still add you to a group of theirs.
 `unblock` lets them add you again. If it was queued, it does not undo a block that you have made since, and the next command says so. With `--json`, `blocked` gives `person` and `account`.
 
 ## Clerks and rosters

@@ -11,6 +11,7 @@ use hawser_sequencer::Origin;
 use crate::recovery::numbered;
 use crate::world::{World, account};
 
+mod blocks;
 mod outsiders;
 
 const ANA: usize = 0;
@@ -301,6 +302,21 @@ fn a_conversation_that_waits_for_another_device_can_be_left() {
         assert!(matches!(world.grant(phone, id, Intent::Leave), Outcome::Done { .. }));
         assert_eq!(failures(&world, phone, id), 1);
     }
+}
+
+/// Bug DM3.
+#[test]
+#[should_panic(expected = "it has come back")]
+fn a_leave_on_a_new_phone_that_has_yet_to_be_seated_ends_it() {
+    let mut world = scene(1);
+    let id = say(&mut world, BO, "ana", "one");
+    [ANA, BO].into_iter().for_each(|phone| world.go_offline(phone));
+    let new = recover(&mut world, "bo");
+    assert_eq!(say(&mut world, new, "ana", "held"), id);
+    assert!(matches!(world.grant(new, id, Intent::Leave), Outcome::Done { .. }));
+    world.go_online(ANA);
+    world.run(30_000);
+    assert!(open_ones(&world, new).is_empty(), "it has come back");
 }
 
 #[test]
