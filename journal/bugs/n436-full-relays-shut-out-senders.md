@@ -64,7 +64,7 @@ So a device must read all of the backlog before it encrypts. That takes the back
 
 So evictions are back. Two earlier tries had failed for a reason in the load generator: `run` had no `--shift`, and so connects every device at once in set-up and in the drain. Its 2,000 had 1,755 places in the one, and 1,950 in the other.
 
-**Tests.** `devices_take_turns_when_every_relay_is_full`. `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` and `a_sender_with_a_long_backlog_does_not_wait_for_slow_history` are expected to fail.
+**Tests.** `devices_take_turns_when_every_relay_is_full`. `a_sender_with_a_long_backlog_does_not_wait_for_slow_history` is expected to fail. `a_sender_with_a_short_backlog_does_not_wait_for_slow_history` has passed, at 18 s of 20, since the changes to slow relays and to failover. We did not trace which did it.
 
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof does not hold, as a sender could ask a majority about revocations in place of reading its backlog.
 

@@ -7,14 +7,32 @@ import { deviceWorker, test } from "./phone";
 /** The keys of these kinds in a Notice. */
 const [COLLECT, TURN, FOUND] = [0x4a, 0x52, 0x6a];
 
-/** Runs in the worker. It is two days later, and notices of the kinds in `withheld` are lost. */
+/**
+ * Runs in the worker. It is two days later, and notices of the kinds in `withheld` are lost.
+ * While Turns are, so are commits, as a quiet group would take one without a Turn.
+ */
 function withhold(withheld: number[]) {
   // A notice becomes an unknown field of its frame, so that the device still gives its credit back.
-  const UNKNOWN = 0x7a;
+  const [UNKNOWN, COMMIT] = [0x7a, 0x52];
   const { set } = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage")!;
   const now = Date.now;
   Date.now = () => now() + 2 * 86_400_000;
   const scope = Object.assign(self, { withheld });
+  const hide = (frame: number[], kinds: number[]) => {
+    for (let at = 0; at < frame.length;) {
+      let [body, length] = [at + 1, 0];
+      do length += (frame[body] & 127) << (7 * (body - at - 1));
+      while (frame[body++] & 128);
+      if (kinds.includes(frame[body])) frame[at] = UNKNOWN;
+      at = body + length;
+    }
+  };
+  const { send } = WebSocket.prototype;
+  WebSocket.prototype.send = function (data) {
+    const frame = [...(data as Uint8Array)];
+    if (scope.withheld.length > 0) hide(frame, [COMMIT]);
+    send.call(this, Uint8Array.from(frame));
+  };
   Object.defineProperty(WebSocket.prototype, "onmessage", {
     set(handle) {
       const pieces: number[][] = [];
@@ -23,13 +41,7 @@ function withhold(withheld: number[]) {
         pieces.push(piece.slice(0, -1));
         if (piece.at(-1) === 0) return;
         const frame = pieces.splice(0).flat();
-        for (let at = 0; at < frame.length;) {
-          let [body, length] = [at + 1, 0];
-          do length += (frame[body] & 127) << (7 * (body - at - 1));
-          while (frame[body++] & 128);
-          if (scope.withheld.includes(frame[body])) frame[at] = UNKNOWN;
-          at = body + length;
-        }
+        hide(frame, scope.withheld);
         handle({ data: Uint8Array.from([...frame, 1]).buffer });
       });
     },

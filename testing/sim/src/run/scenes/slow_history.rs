@@ -43,7 +43,6 @@ fn a_sender_with_a_long_backlog_does_not_wait_for_slow_history() {
 
 /// Bug N436.
 #[test]
-#[should_panic(expected = "the send waited for its backlog")]
 fn a_sender_with_a_short_backlog_does_not_wait_for_slow_history() {
     assert!(acknowledgement_wait_s(1000) <= LONGEST_STALL_S, "the send waited for its backlog");
 }

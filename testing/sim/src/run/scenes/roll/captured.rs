@@ -97,6 +97,8 @@ fn an_old_removal_does_not_strike_someone_who_has_been_added_again() {
     let (mut dock, lost) = Dock::with_ana(0);
     dock.revoke(lost, 3000);
     dock.invite(2, false);
+    // In a quiet group the removal would need no Turn.
+    dock.ask(MEMBER, Intent::Rotate, 600);
     let turns = dock.record_turns(|dock| dock.ask(ADMIN, remove_ana(), 3000));
     dock.ask(ADMIN, add_ana(), 3000);
     let old = turns.into_iter().find(|it| !it.warrants.removals.is_empty()).unwrap();
