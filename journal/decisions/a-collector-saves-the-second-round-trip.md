@@ -45,7 +45,7 @@ The collector costs about 30% more frames and 70% more syncs than two round trip
 | When do far regions sync? | Judge by their own commit times, as before. Entries now come with their commits, so there was nothing to time. | The leader's heartbeat says that it does without them. |
 
 **Two things that it broke.** A leader used to halt if a voter's log was longer than its own, which stopped some resumed leaders on odd lists. That is now usual, so the voter checks those entries against the question's checksums instead.
-And a node of a deaf leader's region hoped to win on the short logs of the deaf, who never vote. It kept its turn from the nodes that could win: with slow disks, 4 of 8 failovers took over 10 s, against 7. Deaf nodes' reports now count for nothing.
+And a node of a deaf leader's region hoped to win on the short logs of the deaf, who never vote. It kept its turn from the nodes that could win: with slow disks, 4 of 8 failovers took over 10 s, against 7. Deaf nodes' reports now count for nothing, which mends only part of [that](../bugs/el1-deaf-relays-delay-an-election.md).
 
 **On real relays.** These are three alternating runs of harbor-day over WebSocket, on 32 quiet cores, against release f1688e7b. The build had the day's other changes too.
 
