@@ -323,6 +323,7 @@ Measurements, soaks and independent checks.
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
 - [Trying to break collectors, reads and attestations](runs/trying-to-break-collectors-and-reads.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
+- [One round trip, power cuts and the package, and what is left](runs/one-round-trip-power-cuts-and-the-package.md)
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
 - [Checking the promises with collectors, and the checks that were changed](runs/checking-collectors-and-the-changed-checks.md)
 
@@ -337,8 +338,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (not reached)
+- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (tried)
 - [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
+- [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
+- [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)

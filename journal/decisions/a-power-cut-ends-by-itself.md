@@ -13,13 +13,13 @@ The change that ends a list is on a majority of its disks. So the list starts ag
 | A cap that the founder chooses, and a promise to raise it | Not built. A default that lets three relays start lets their images start for ever, so R3 and GC2 would rest on a promise at every growth. It does nothing for K4, where all three retired machines start. |
 | Start unaided while the list is under a day old | That was `414cbc76`. Growing from three to five needs no wait there, which is GC2. |
 | Derive the cap from how long each node has been listed | Not built. A node that has been *joining* for a day is old, yet no voter of the image's list, and three voters with one such node fork five. |
-| **Both: a logged cap, which expires with its list** | Chosen. |
+| **Both: a logged cap, which expires with its list** | Chosen at first. But clocks can go back with images, so [R3 returned](../bugs/cs3-images-whose-clocks-went-back.md). Growth past a cap now takes the promise of the first row, and expiry only backs that up. |
 
 1. Shard 0's leader logs the cap in each version of the list. It logs none while the joining nodes, or `cluster.planned_nodes`, exceed it.
 2. A cold start is unaided if every node finds that its list has a cap and is under a day old. One clock that is too late forbids it, and so does one from before the list, until it is put right.
-3. No change completes beyond a cap that was in force within a day, nor, as before, with most nodes under a day old.
+3. No change completes beyond an earlier cap without the operator's promise, nor, as before, with most nodes under a day old.
 
-So a founder does nothing, and three relays grow to nine with `admin add` and the day that this already took. Lists of the three releases have no cap, so the upgrade's `resume` is their last.
+So a founder does nothing, and three relays grow to nine with `admin add --skip-wait`, or with `planned_nodes` set from the start. Lists of the three releases have no cap, so the upgrade's `resume` is their last.
 On loopback lists never expire, so that a laptop starts after a holiday. No wait can help there, and such a change needs `--skip-wait`.
 
 ## Invitations
@@ -35,7 +35,7 @@ That replaced a voiding in each node's memory, and with it [EE3](../bugs/ee3-a-v
 
 ## Cost and limits
 
-Growing past the cap waits a day, which is new from 3 nodes to 5, or from 9 to 11. So does adding back more than a node or two after `declare-dead`, unless `planned_nodes` kept the room.
+Growing past the cap takes the promise, as from 3 nodes to 5, or from 9 to 11. So does adding back more than a node or two after `declare-dead`, unless `planned_nodes` kept the room.
 An outage of over a day still needs the operator, as K4's images are exactly that. After one of over two hours the cluster's time lags until she confirms it, and new links wait too.
 Images whose clocks have all been put back to the day of the image pass for new, which is [CS3](../bugs/cs3-images-whose-clocks-went-back.md). A retired machine that is started within that day counts among the minority.
 

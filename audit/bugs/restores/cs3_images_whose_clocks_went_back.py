@@ -1,37 +1,6 @@
-"""CS3: R3 and N161 are back if the restored relays' clocks go back with their images."""
+"""CS3: N161 is back if the restored relays' clocks go back with their images."""
 
 from common import *
-from shared.partitions import only, reboot_one, wired
-
-
-def founders(make, do_clocks_go_back):
-    world, net = wired(make, 3, 4)
-    old = world.nodes[:3]
-    ada, bob = world.enrol("ada", "bob")
-    group = group_of(ada, "quay", bob)
-    ada.say(group, "before"), bob.texts(group)
-    snapshot(old, "backup")
-    lists = {node: (node.folder / "federation.toml").read_text() for node in old}
-    new = world.grow()
-    add = ["add", *(it.name for it in new)]
-    expect("P3", "the growth waits", world.admin("--timeout=8s", *add).code == 5)
-    world.skip_to(1.05), world.order(*add)
-    ada.must("rotate", group)
-
-    for node in old:
-        reboot = reboot_one(node)
-        node.kill(), reboot()
-        shutil.rmtree(node.folder / "learned", ignore_errors=True)
-        (node.folder / "federation.toml").unlink()
-        (node.folder / "federation.toml").write_text(lists[node])
-        if do_clocks_go_back:
-            node.clock.set(0)
-    put_back(old, "backup")
-    net.split(old, new), only(*old)
-    start(*old)
-    again = bob.run("rotate", group, timeout=25)
-    expect("P3", "the epoch gets no second commit", again.code != 0, again)
-    net.split(), only()
 
 
 def codes(make, do_clocks_go_back):
@@ -52,8 +21,6 @@ def codes(make, do_clocks_go_back):
 
 
 main(
-    case("control_founders", founders, False),
     case("control_codes", codes, False),
-    case("founders", founders, True),
     case("codes", codes, True),
 )

@@ -2,10 +2,8 @@
 //!
 //! The change that ends a list is synced by a majority of its voters. So it can start again only if
 //! all of those have been put back, and they are a minority of a later list only if that has over
-//! twice as many nodes. That is the *cap*. The cluster outgrows it only once every list that had it
-//! [has expired](crate::expiry), or on the operator's promise that none will be started.
-
-use std::time::Duration;
+//! twice as many nodes. That is the *cap*. The cluster outgrows it only on the operator's promise that
+//! no list which had it will be started. No wait will do, as an image's clock may be put back with it.
 
 use crate::codec::{Malformed, Reader, Writer};
 
@@ -13,41 +11,28 @@ use crate::codec::{Malformed, Reader, Writer};
 pub(crate) struct Cap {
     /// This version's. Without one, as in the lists of earlier releases, a cold start needs an operator.
     pub(crate) own: Option<usize>,
-    /// The lowest that earlier versions had, and the date of the last of those.
-    pub(crate) earlier: Option<(usize, Duration)>,
+    /// The lowest that earlier versions had, since the last promise.
+    pub(crate) earlier: Option<usize>,
 }
 
 impl Cap {
-    /// The cap of a list of `voters` that is to grow to `size`, on the given date.
-    pub(crate) fn reviewed(
-        self,
-        (voters, size): (usize, usize),
-        date: Duration,
-        has_expired: impl Fn(Duration) -> bool,
-    ) -> Self {
+    /// The cap of a list of `voters` that is to grow to `size`.
+    pub(crate) fn reviewed(self, voters: usize, size: usize) -> Self {
         let own = Some(2 * (voters / 2 + 1)).filter(|most| size <= *most);
-        let Some(former) = self.own.filter(|_| own != self.own) else {
-            return Self { own, ..self };
-        };
-        let earlier = self.earlier.filter(|(_, date)| !has_expired(*date));
-        Self { own, earlier: Some((earlier.map_or(former, |it| it.0.min(former)), date)) }
+        Self { own, earlier: if own == self.own { self.earlier } else { self.lowest() } }
     }
 
-    /// The lowest of both, however old.
+    /// The lower of both.
     pub(crate) fn lowest(self) -> Option<usize> {
-        self.own.into_iter().chain(self.earlier.map(|it| it.0)).min()
+        self.own.into_iter().chain(self.earlier).min()
     }
 
     pub(crate) fn encode(self, out: &mut Writer) {
-        let (earlier, date) = self.earlier.unwrap_or_default();
-        out.varint(self.own.unwrap_or(0) as u64);
-        out.varint(earlier as u64);
-        out.millis(date);
+        [self.own, self.earlier].into_iter().for_each(|it| out.varint(it.unwrap_or(0) as u64));
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let count = |it: u64| (it > 0).then_some(it as usize);
-        let (own, earlier, date) = (input.varint()?, input.varint()?, input.millis()?);
-        Ok(Self { own: count(own), earlier: count(earlier).map(|it| (it, date)) })
+        Ok(Self { own: count(input.varint()?), earlier: count(input.varint()?) })
     }
 }

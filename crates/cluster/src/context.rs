@@ -102,7 +102,7 @@ impl Context {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut node_list = NodeList::configured(&config.nodes);
         let expiry = ListExpiry::new(&config.timing);
-        expiry.review_cap(&mut node_list, Duration::ZERO);
+        expiry.review_cap(&mut node_list);
         Self {
             configured_timeout: config.timing.election_timeout,
             configured_heartbeat: config.timing.heartbeat,

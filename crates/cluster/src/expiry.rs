@@ -4,8 +4,8 @@
 //!
 //! 1. Shard 0's leader keeps logging the agreed time in the list of nodes.
 //! 2. A list starts cold unaided only within a lifetime of that, and only if it has a [cap](crate::cap).
-//! 3. No change is completed beyond a cap that was in force within a lifetime, nor while nodes
-//!    listed for less than one would be a majority.
+//! 3. No change is completed beyond an earlier cap without the operator's promise, nor while nodes
+//!    listed for less than a lifetime would be a majority.
 //!
 //! An image that could fork today's cluster is therefore a lifetime old, and waits for an operator.
 
@@ -18,7 +18,7 @@ use crate::node_list::NodeList;
 /// How often in each lifetime the list is renewed.
 const RENEWALS: u32 = 100;
 
-/// The wait of a change where lists never expire. Only [`Change::SkipWait`](crate::Change) ends it.
+/// The wait of a change that outgrows a cap, or where lists never expire. Only [`Change::SkipWait`](crate::Change) ends it.
 pub const ENDLESS_WAIT: Duration = Duration::MAX;
 
 #[derive(Default)]
@@ -72,14 +72,13 @@ impl ListExpiry {
     }
 
     /// Gives a list that is about to be proposed the cap that suits it, and says if that is news.
-    pub(crate) fn review_cap(&self, node_list: &mut NodeList, founded_at: Duration) -> bool {
+    pub(crate) fn review_cap(&self, node_list: &mut NodeList) -> bool {
         // Until now no image could start unaided, so every one that can will know these nodes.
         if !self.is_on() && node_list.cap.lowest().is_none() {
             node_list.listed_at.clear();
         }
-        let date = node_list.renewed_at.max(founded_at);
-        let sizes = (node_list.voters().count(), node_list.next_size().max(self.planned_nodes));
-        let cap = node_list.cap.reviewed(sizes, date, |it| self.left(it, date).is_zero());
+        let size = node_list.next_size().max(self.planned_nodes);
+        let cap = node_list.cap.reviewed(node_list.voters().count(), size);
         std::mem::replace(&mut node_list.cap, cap) != cap
     }
 
@@ -131,7 +130,9 @@ impl ListExpiry {
         let mut delays = Vec::from_iter(ages.map(left));
         delays.sort_unstable();
         let new_majority = delays.get(delays.len().saturating_sub(1) / 2).copied();
-        let outgrown = next.cap.earlier.filter(|(most, _)| delays.len() > *most);
-        new_majority.unwrap_or_default().max(left(outgrown.map(|it| it.1)))
+        match next.cap.earlier.is_some_and(|most| delays.len() > most) {
+            true => ENDLESS_WAIT,
+            false => new_majority.unwrap_or_default(),
+        }
     }
 }

@@ -222,7 +222,7 @@ pub(super) fn give(
 
 pub(super) fn describe_delay(seconds: u64) -> String {
     let how_long = match seconds {
-        u64::MAX => "on loopback they never expire, so the change waits".into(),
+        u64::MAX => "no wait rules that out, so the change waits for your word".into(),
         _ => format!("the change takes up to {} h more, until they expire", seconds.div_ceil(3600)),
     };
     format!(

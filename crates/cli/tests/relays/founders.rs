@@ -141,13 +141,11 @@ fn a_folder_that_missed_the_end_of_a_change_resumes_the_cluster() {
 fn a_founder_that_is_put_back_out_of_reach_has_expired_and_is_not_resumed() {
     let fleet = Fleet::init(1, A_DAY).with_movable_clock().launched();
     let mut fleet = grow_and_restore(fleet, |fleet| {
-        std::thread::scope(|scope| {
-            scope.spawn(|| fleet.admin(&["add", "n1", "n2"]));
-            eventually("the wait", || {
-                fleet.status(0)["completion_delay_s"].as_u64().filter(|it| *it > 0)
-            });
-            fleet.skip_to(1.0);
-        });
+        // Bug CS3.
+        fleet.admin_refuses(&["add", "n1", "n2"], "--skip-wait");
+        fleet.skip_to(1.0);
+        fleet.admin_refuses(&["add", "n1", "n2"], "--skip-wait");
+        fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
     });
     let config = fs::read_to_string(fleet.path(0, "relay.toml")).unwrap();
     fs::write(fleet.path(0, "relay.toml"), config.replace(":7401", ":7409")).unwrap();

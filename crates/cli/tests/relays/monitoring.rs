@@ -56,7 +56,7 @@ fn the_manual_says_what_to_do_for_every_alert() {
 /// Bug SD7.
 #[test]
 fn the_metrics_tell_a_change_that_waits_its_day_from_one_that_is_stuck() {
-    let mut fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 86400");
+    let mut fleet = Fleet::start(1, "[cluster]\nlist_lifetime_s = 86400\nplanned_nodes = 3");
     (0..2).for_each(|_| fleet.spare());
     let figures =
         |fleet: &Fleet| ["changing_nodes", "change_waiting"].map(|it| fleet.metric(0, it));

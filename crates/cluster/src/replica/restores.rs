@@ -13,9 +13,9 @@ use crate::wire::{Item, Report};
 impl Replica {
     /// Adds a leader's part to the list of nodes that it is about to propose. For shard 0 only.
     pub(super) fn finish_node_list(&self, next: &mut NodeList, context: &Context) {
-        let Membership { node_list: current, branch, founded_at, .. } = &*self.membership;
+        let Membership { node_list: current, branch, .. } = &*self.membership;
         context.expiry.renew(next);
-        if context.expiry.review_cap(next, *founded_at) && next.version == current.version {
+        if context.expiry.review_cap(next) && next.version == current.version {
             next.version += 1;
         }
         if next.version != current.version {

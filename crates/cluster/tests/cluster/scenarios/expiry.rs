@@ -32,6 +32,14 @@ pub(super) fn add(world: &mut World, nodes: std::ops::Range<u16>) {
     }
 }
 
+/// Waits out the lists that had the cap, and then gives the promise that is still needed.
+pub(super) fn promise_after_a_lifetime(world: &mut World, asked: NodeId, joiner: NodeId) {
+    world.run(LIFETIME + secs(5));
+    assert_eq!(world.cluster(asked).standing(joiner), Some(NodeState::Joining));
+    assert_eq!(world.cluster(asked).status().completion_delay, hawser_cluster::ENDLESS_WAIT);
+    world.cluster(asked).change_nodes(Change::SkipWait(joiner)).unwrap();
+}
+
 fn power_cut(world: &mut World, length: Duration) {
     ids(0..3).into_iter().for_each(|id| world.cut_power(id));
     world.run(length);
@@ -54,7 +62,8 @@ fn restored_founders_that_no_other_node_can_reach_do_not_fork_the_cluster() {
     let founders = world.config.nodes.clone();
     let backups: Vec<_> = ids(0..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
     add(&mut world, 3..7);
-    world.drain(&ids(0..7), LIFETIME + secs(10));
+    promise_after_a_lifetime(&mut world, NodeId(0), NodeId(6));
+    world.drain(&ids(0..7), secs(5));
 
     world.config.nodes = founders;
     for (id, backup) in ids(0..3).into_iter().zip(backups) {
@@ -182,7 +191,10 @@ fn cut_off_one_and_restore_two(mut world: World, wait: Duration) {
     for id in 3..5 {
         world.cluster(NodeId(1)).change_nodes(Change::Add(node(id))).unwrap();
     }
-    world.drain(&ids(1..5), wait + secs(10));
+    if !wait.is_zero() {
+        promise_after_a_lifetime(&mut world, NodeId(1), NodeId(4));
+    }
+    world.drain(&ids(1..5), secs(10));
 
     world.config.nodes = founders;
     for (id, backup) in ids(1..3).into_iter().zip(backups) {
@@ -361,7 +373,10 @@ fn restore_two_from_after_a_call_off(mut world: World, wait: Duration) {
     world.hardware.heal();
     world.partition(&ids(0..1), true, true);
     (3..5).for_each(|id| world.cluster(NodeId(1)).change_nodes(Change::Add(node(id))).unwrap());
-    world.drain(&ids(1..5), wait + secs(10));
+    if !wait.is_zero() {
+        promise_after_a_lifetime(&mut world, NodeId(1), NodeId(4));
+    }
+    world.drain(&ids(1..5), secs(10));
 
     for (id, backup) in ids(1..3).into_iter().zip(backups) {
         world.cut_power(id);

@@ -2,7 +2,7 @@
 
 use hawser_cluster::ENDLESS_WAIT;
 
-use super::expiry::{LIFETIME, add, found_with};
+use super::expiry::{LIFETIME, add, found_with, promise_after_a_lifetime};
 use super::*;
 
 /// A relay's default settings, on loopback if the lifetime is zero.
@@ -89,15 +89,16 @@ fn a_power_cut_during_a_replacement_ends_by_itself() {
     world.drain(&[0, 1, 3].map(NodeId), secs(10));
 }
 
+/// Bug CS3.
 #[test]
-fn a_cluster_outgrows_its_cap_only_once_the_lists_that_had_it_have_expired() {
+fn a_cluster_outgrows_its_cap_only_on_a_promise_however_long_it_waits() {
     let mut world = found(3, LIFETIME);
     add(&mut world, 3..4);
     world.drain(&ids(0..4), secs(5));
     // This is within the cap of four nodes, but not within that of the three.
     add(&mut world, 4..5);
-    assert!(delay(&mut world) > LIFETIME / 2);
-    world.drain(&ids(0..5), LIFETIME);
+    promise_after_a_lifetime(&mut world, NodeId(0), NodeId(4));
+    world.drain(&ids(0..5), secs(5));
     power_cut(&mut world, &ids(0..5), secs(1));
     world.drain(&ids(0..5), secs(10));
 }
