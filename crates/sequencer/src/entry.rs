@@ -173,6 +173,11 @@ pub(crate) enum Wakefulness {
     Awake,
     /// Its connection has closed or fallen silent, and the leader has repeated its last cursors.
     PresumedAsleep,
+    /// It is asleep, but still reads on this connection, and reports none of that until it leaves.
+    Connected {
+        node: u32,
+        session: u64,
+    },
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

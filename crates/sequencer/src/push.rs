@@ -12,6 +12,7 @@ mod adders;
 mod agenda;
 mod delivery;
 mod interest;
+mod outages;
 mod presence;
 mod services;
 
@@ -21,13 +22,14 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushReport, PushSubscription, Reason};
+use hawser_protocol::wire::{PushCursor, PushReport, Reason};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use self::adders::Adders;
 use self::agenda::{Agenda, Task};
 pub use self::delivery::{Push, PushOutcome};
 use self::interest::Interest;
+use self::outages::Outages;
 use self::presence::Presence;
 use self::services::Services;
 use crate::entry::{PushAction, Wakefulness};
@@ -58,6 +60,7 @@ pub(crate) struct Dispatcher {
     disarmed: VecDeque<(GroupId, BTreeSet<DeviceId>)>,
     agenda: Agenda,
     reports: Buckets,
+    outages: Outages,
     pub(crate) services: Services,
     pub(crate) proposals: VecDeque<(DeviceId, PushAction)>,
     pub(crate) pushes: VecDeque<Push>,
@@ -108,10 +111,22 @@ struct Attempt {
 }
 
 impl Dispatcher {
-    pub(crate) fn new(layout: Layout) -> Self {
+    pub(crate) fn new(layout: Layout, now: Instant) -> Self {
         let leaders = (0..layout.shards()).map(|_| None).collect();
         let (armed, disarmed, agenda, reports, services, proposals, pushes) = Default::default();
-        Self { layout, leaders, armed, disarmed, agenda, reports, services, proposals, pushes }
+        let outages = Outages::new(now);
+        Self {
+            layout,
+            leaders,
+            armed,
+            disarmed,
+            agenda,
+            reports,
+            outages,
+            services,
+            proposals,
+            pushes,
+        }
     }
 
     pub(crate) fn lead(&mut self, shard: ShardId, state: &State, now: Now) {
@@ -130,6 +145,12 @@ impl Dispatcher {
         self.leaders.iter_mut().flatten().for_each(|it| it.unreviewed = Some(DeviceId::default()));
     }
 
+    /// Another node has been lost or has come back, so its connections may have ended unannounced.
+    pub(crate) fn note_outage(&mut self, node: u32, now: Instant) {
+        self.outages.note(node, now);
+        self.restart_reviews();
+    }
+
     pub(crate) fn handle_report(
         &mut self,
         origin: Origin,
@@ -137,7 +158,7 @@ impl Dispatcher {
         state: &State,
         now: Instant,
     ) -> Result<Reported, Denial> {
-        let PushReport { id, subscription, awake, cursors, time_ms } = report;
+        let PushReport { id, subscription, awake, cursors, time_ms, is_last } = report;
         let device = origin.device;
         if cursors.len() > GROUPS {
             return Err(Reason::TooLarge.because(format!("a report may list {GROUPS} groups")));
@@ -172,11 +193,17 @@ impl Dispatcher {
         let check = Push::check(device, account, Arc::clone(&subscription));
         let cursors = tidy(cursors, device, state);
         let levels = |it: &PushCursor| (it.group, it.level);
-        let is_logged = |it: &Subscriber| match awake {
-            true => it.is_awake && it.cursors.iter().map(levels).eq(cursors.iter().map(levels)),
-            false => !it.is_awake && it.cursors == cursors,
+        let wakefulness = match (awake, is_last) {
+            (true, _) => Wakefulness::Awake,
+            (false, true) => Wakefulness::Asleep,
+            (false, false) => connected(origin),
         };
-        let is_logged = is_current && logged.is_some_and(is_logged);
+        let is_logged = |it: &Subscriber| match awake {
+            true => it.cursors.iter().map(levels).eq(cursors.iter().map(levels)),
+            false => it.cursors == cursors,
+        };
+        let is_logged =
+            is_current && logged.is_some_and(|it| it.wakefulness == wakefulness && is_logged(it));
         if awake {
             let presence = Presence::new(Some(origin), cursors.clone(), now);
             let until = presence.until;
@@ -187,7 +214,6 @@ impl Dispatcher {
         if is_logged {
             self.agenda.add(now, Task::Device(device));
         } else {
-            let wakefulness = if awake { Wakefulness::Awake } else { Wakefulness::Asleep };
             let action = PushAction::Report { subscription, wakefulness, cursors };
             self.log_report(device, action, Some((origin, id)));
         }
@@ -198,15 +224,26 @@ impl Dispatcher {
         match self.presence(origin.device, state, now).map(|it| it.rests_on(origin)) {
             Some(true) => self.end_presence(origin.device, state, now),
             Some(false) => {}
-            None => self.log_return(origin.device, state, now),
+            None => self.log_return(origin, state, now),
         }
     }
 
-    pub(crate) fn handle_outcome(&mut self, push: &Push, outcome: PushOutcome, now: Instant) {
+    pub(crate) fn handle_outcome(
+        &mut self,
+        push: &Push,
+        outcome: PushOutcome,
+        state: &State,
+        now: Now,
+    ) {
         if push.is_check() {
             return self.services.note(push, outcome);
         }
         let Push { device, group, record, is_mention, serial, mut alert_ms, .. } = *push;
+        if state.subscriber(device).is_some_and(|it| self.outages.may_have_left(it, alert_ms, now))
+        {
+            alert_ms = 0;
+        }
+        let now = now.instant;
         let Some(leader) = self.leader(device) else { return };
         let attempt = leader.attempts.get_mut(&(device, group));
         let Some(attempt) = attempt.filter(|it| it.serial == serial) else { return };
@@ -344,26 +381,28 @@ impl Dispatcher {
 
     /// A device may have read on a connection from which no report arrived. Logging its last report
     /// again arms the groups for which it has been woken, or is being.
-    fn log_return(&mut self, device: DeviceId, state: &State, now: Instant) {
-        if let Some(Subscriber { subscription, cursors, pushed, .. }) = state.subscriber(device)
+    fn log_return(&mut self, closed: Origin, state: &State, now: Instant) {
+        let device = closed.device;
+        if let Some(Subscriber { subscription, cursors, pushed, wakefulness, .. }) =
+            state.subscriber(device)
             && let Some(Leader { unapplied, attempts, .. }) = self.leader(device)
             && !unapplied.contains_key(&device)
-            && (pushed.values().any(|it| !it.may_be_read)
+            && (*wakefulness == connected(closed)
+                || pushed.values().any(|it| !it.may_be_read)
                 || cursors.iter().any(|it| attempts.contains_key(&(device, it.group))))
             && self.charge_report(device, cursors.len(), state, now).is_ok()
         {
-            self.presume_asleep(device, subscription.clone(), cursors.clone());
+            let wakefulness = match *wakefulness {
+                other @ Wakefulness::Connected { .. } if other != connected(closed) => other,
+                _ => Wakefulness::PresumedAsleep,
+            };
+            let (subscription, cursors) = (subscription.clone(), cursors.clone());
+            self.log_report(
+                device,
+                PushAction::Report { subscription, wakefulness, cursors },
+                None,
+            );
         }
-    }
-
-    fn presume_asleep(
-        &mut self,
-        device: DeviceId,
-        subscription: Arc<PushSubscription>,
-        cursors: Vec<PushCursor>,
-    ) {
-        let wakefulness = Wakefulness::PresumedAsleep;
-        self.log_report(device, PushAction::Report { subscription, wakefulness, cursors }, None);
     }
 
     fn log_report(&mut self, device: DeviceId, action: PushAction, asker: Option<(Origin, u64)>) {
@@ -378,7 +417,9 @@ impl Dispatcher {
     fn presence(&mut self, device: DeviceId, state: &State, now: Instant) -> Option<&mut Presence> {
         let leader = self.leaders[usize::from(self.layout.device_shard(device))].as_mut()?;
         if !leader.awake.contains_key(&device) && !leader.unapplied.contains_key(&device) {
-            let logged = state.subscriber(device).filter(|it| it.is_awake && !it.is_dropped)?;
+            let logged = state
+                .subscriber(device)
+                .filter(|it| it.wakefulness == Wakefulness::Awake && !it.is_dropped)?;
             let presence = Presence::new(None, logged.cursors.clone(), now);
             self.agenda.add(presence.until, Task::Presence(device));
             leader.awake.insert(device, presence);
@@ -402,7 +443,12 @@ impl Dispatcher {
         } else if let Some(Presence { cursors, .. }) = leader.awake.remove(&device)
             && let Some(Subscriber { subscription, .. }) = state.subscriber(device)
         {
-            self.presume_asleep(device, subscription.clone(), cursors);
+            let (subscription, wakefulness) = (subscription.clone(), Wakefulness::PresumedAsleep);
+            self.log_report(
+                device,
+                PushAction::Report { subscription, wakefulness, cursors },
+                None,
+            );
         }
     }
 
@@ -466,7 +512,9 @@ impl Dispatcher {
         if pushed.mention >= unread && wait_ms > 0 && mention.take().is_some() {
             self.agenda.add(now.instant + Duration::from_millis(wait_ms), again);
         }
-        let wants_any = !only_mentions && (pushed.may_be_read || pushed.record < unread);
+        let may_be_read =
+            pushed.may_be_read || self.outages.may_have_left(subscriber, pushed.time_ms, now);
+        let wants_any = !only_mentions && (may_be_read || pushed.record < unread);
         let latest = alerts.latest_alert(group, account, seat.epoch);
         let alert =
             Some(latest.record).filter(|it| wants_any && *it >= unread && *it > pushed.record);
@@ -501,6 +549,10 @@ impl Dispatcher {
         let (is_mention, alert_ms) = (mention.is_some(), latest.time_ms);
         Some(Push { device, account, subscription, group, record, is_mention, serial, alert_ms })
     }
+}
+
+fn connected(origin: Origin) -> Wakefulness {
+    Wakefulness::Connected { node: origin.node, session: origin.session }
 }
 
 /// Sorts a report's cursors, and bounds them by the device's memberships.

@@ -174,7 +174,7 @@ impl PushReporter {
         self.due_ms = awake.then_some(cx.now_ms + REFRESH_MS);
         cx.arm(&mut self.repeat);
         self.reported_ms = cx.log_ms().max(self.reported_ms.saturating_add(1));
-        PushReport { id, subscription, awake, cursors, time_ms: self.reported_ms }
+        PushReport { id, subscription, awake, cursors, time_ms: self.reported_ms, is_last: false }
     }
 
     pub(crate) fn handle_saved(&mut self, saved: PushSaved, cx: &mut Context) {

@@ -91,7 +91,7 @@ impl Device {
     /// Tells the relays, just before the link closes, of what was read since the last report.
     pub(super) fn report_going_offline(&mut self) {
         if self.cx.connected && self.push.is_in_use() && self.cx.output.is_saved() {
-            let report = PushReport { awake: false, ..self.push_report() };
+            let report = PushReport { awake: false, is_last: true, ..self.push_report() };
             self.connection.send([report.into()]);
         }
     }

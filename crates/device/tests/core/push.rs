@@ -140,6 +140,43 @@ fn a_push_that_outlasts_an_unreported_visit_does_not_stand_for_later_messages() 
     assert_eq!(text(&mut world, group, "three"), NONE);
 }
 
+/// Bug UW1.
+#[test]
+fn a_push_to_a_connected_device_stands_only_until_its_relay_fails() {
+    for is_leader_lost in [false, true] {
+        let (mut world, group) = World::with_group(3);
+        subscribe(&mut world, 1, "first");
+        world.phones[1].device.set_awake(false, world.now_ms);
+        world.settle();
+        assert_eq!(text(&mut world, group, "one"), MESSAGE);
+        let host = &mut world.relay.host;
+        host.sequencer.note_outage(host.now, 7);
+        assert_eq!(text(&mut world, group, "two"), NONE, "that was another relay");
+
+        world.intercept = Box::new(|it| {
+            matches!(it.kind, Some(Kind::PushReport(_) | Kind::Sleep(_))).then(Vec::new)
+        });
+        world.go_offline(1);
+        let host = &mut world.relay.host;
+        host.sequencer.note_outage(host.now, 0);
+        if is_leader_lost {
+            world.relay.fail_over();
+        }
+        pushes(&mut world, 60_000, Accepted);
+        assert_eq!(text(&mut world, group, "three"), MESSAGE);
+        assert_eq!(text(&mut world, group, "four"), NONE);
+    }
+}
+
+#[test]
+fn a_relay_s_failure_repeats_no_push_to_a_device_that_had_left() {
+    let (mut world, group) = asleep();
+    assert_eq!(text(&mut world, group, "one"), MESSAGE);
+    let host = &mut world.relay.host;
+    host.sequencer.note_outage(host.now, 0);
+    assert_eq!(text(&mut world, group, "two"), NONE);
+}
+
 /// Adds a sleeping phone. After `meanwhile`, a mention of it from the epoch before enters the log.
 fn add_ahead_of_a_message(meanwhile: fn(&mut World, GroupId, usize)) -> (World, GroupId) {
     let (mut world, group) = World::with_group(3);

@@ -135,7 +135,7 @@ impl Gateway {
             }
             (Some(kind), Phase::Open, Some((caller, payer))) => {
                 session.usage.mark();
-                session.owes_sleep |= matches!(kind, Kind::PushReport(it) if it.awake);
+                session.owes_sleep |= matches!(kind, Kind::PushReport(_));
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
                     true => Err((Overload::NodeThread, Duration::from_secs(1))),

@@ -424,6 +424,7 @@ impl Node {
             Event::Received { from, bytes } => self.receive(from, bytes),
             Event::PeerChanged { node, live } => {
                 tracing::info!(peer = node.0, live, "a peer's liveness changed");
+                self.sequencer.note_outage(self.now, node.0.into());
                 self.list_nodes();
                 for shard in 0..self.settings.layout.shards() {
                     if live && self.shards[usize::from(shard)].leader == Some(node) {

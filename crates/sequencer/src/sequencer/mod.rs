@@ -158,7 +158,7 @@ impl Sequencer {
             rewinds: Default::default(),
             highest_count: None,
             shut_out: ShutOutChecks::default(),
-            push: Dispatcher::new(layout),
+            push: Dispatcher::new(layout, now.instant),
             now,
             out: VecDeque::new(),
         }

@@ -22,8 +22,13 @@ impl Sequencer {
     /// Takes the end of a try at a push.
     pub fn handle_push_outcome(&mut self, now: Now, push: &Push, outcome: PushOutcome) {
         self.now = now;
-        self.push.handle_outcome(push, outcome, now.instant);
+        self.push.handle_outcome(push, outcome, &self.state, now);
         self.propose_for_push();
+    }
+
+    /// Another node has been lost or has come back, so its devices may have gone without a Sleep.
+    pub fn note_outage(&mut self, now: Now, node: u32) {
+        self.push.note_outage(node, now.instant);
     }
 
     pub(super) fn take_push_report(

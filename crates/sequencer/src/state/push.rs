@@ -36,7 +36,8 @@ pub(crate) struct Subscriber {
     pub(crate) serial: u64,
     /// It is dead, and is kept only so that the device can be told.
     pub(crate) is_dropped: bool,
-    pub(crate) is_awake: bool,
+    /// Never `PresumedAsleep`. The first two variants encode as the `bool` of earlier formats did.
+    pub(crate) wakefulness: Wakefulness,
     /// When it was last presumed asleep. It may have read earlier messages without reporting that.
     presumed_ms: u64,
     /// In order of group.
@@ -135,16 +136,13 @@ impl PushState {
         match action {
             PushAction::Unsubscribe => self.unsubscribe(device),
             PushAction::Report { subscription, wakefulness, cursors } => {
+                let is_presumed = wakefulness == Wakefulness::PresumedAsleep;
                 let mut new = Subscriber {
                     subscription,
                     serial: time_ms,
                     is_dropped: false,
-                    is_awake: wakefulness == Wakefulness::Awake,
-                    presumed_ms: if wakefulness == Wakefulness::PresumedAsleep {
-                        time_ms
-                    } else {
-                        0
-                    },
+                    wakefulness: if is_presumed { Wakefulness::Asleep } else { wakefulness },
+                    presumed_ms: if is_presumed { time_ms } else { 0 },
                     cursors,
                     pushed: BTreeMap::new(),
                 };
