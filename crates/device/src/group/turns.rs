@@ -1,7 +1,7 @@
 //! Asking for a share in the next commit, and answering the relay's invitations.
 //!
-//! Nothing is built until the relay invites it, so a storm costs each device one proposal or one
-//! commit, and never a lost race.
+//! Outside a [lull](super::changes::lull), nothing is built until the relay invites it. So a storm costs
+//! each device one proposal or one commit, and never a lost race.
 
 use hawser_mls::{Error, Extensions};
 use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn};
@@ -10,6 +10,7 @@ use hawser_protocol::{Denial, DeviceId};
 use super::changes::agenda::Agenda;
 use super::changes::claims::Claims;
 use super::changes::intents::Intents;
+use super::changes::lull::{Lull, is_worth_trying};
 use super::changes::name::Name;
 use super::changes::newcomers::{is_clock_in_the_way, keep_attested, keep_owed};
 use super::changes::pending_commits::PendingCommits;
@@ -46,6 +47,9 @@ pub(super) struct Turns {
     summons: Option<Option<u64>>,
     /// Whether an operator's suspension has barred a rejoin in this epoch, since a leave was asked for.
     must_leave_without_keys: bool,
+    lull: Lull,
+    /// What the commit that has just gone ahead of the next Ask would begin, or 0.
+    offered_epoch: u64,
     pub(super) repeat: RetryTimer,
 }
 
@@ -123,11 +127,20 @@ impl Turns {
                 additions,
                 query: None,
                 held: self.held,
+                offered_epoch: std::mem::take(&mut self.offered_epoch),
             };
             cx.device.output.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));
         }
         if idle { self.next_epoch() } else { cx.device.arm(&mut self.repeat) }
+    }
+
+    /// Whether the group seems quiet, and this device has yet to ask for anything in this epoch.
+    fn may_go_first(&mut self, epoch: u64, now_ms: u64) -> bool {
+        self.lull.review(epoch, now_ms)
+            && !self.is_asking()
+            && self.repeat.tries() == 0
+            && !self.repeat.is_barred()
     }
 
     /// Takes the invitations for this epoch, and drops those for earlier ones.
@@ -231,6 +244,10 @@ impl Turns {
                 false => (self.turn, self.awaits_verdicts) = (Some(offered), true),
             }
         }
+        let may_go_first = self.may_go_first(epoch, cx.device.now_ms)
+            && !has_departure
+            && pending_commits.is_empty()
+            && agenda.intents.len() == intents.begun().count();
         if let Some(turn) = turn {
             // A lost phone's replacement is seated by the commit after its removal.
             if let Some(offered_in) = self.summons.as_mut().filter(|_| !turn.remove.is_empty()) {
@@ -285,6 +302,12 @@ impl Turns {
                 .output
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
             self.rewind();
+        } else if may_go_first && is_worth_trying(&agenda, has_messages, &member.roster, cx) {
+            let turn = Turn { group: cx.group, epoch, ..Turn::default() };
+            // Whatever is wrong with it shows again in its Turn.
+            let sent =
+                member.commit((&(facts.welcome)(), name), &agenda, &turn, pending_commits, cx);
+            self.offered_epoch = sent.map_or(0, |()| epoch + 1);
         }
         self.held = if has_departure { facts.queued as u32 } else { 0 };
         self.ask(need, &agenda, additions, epoch, cx);

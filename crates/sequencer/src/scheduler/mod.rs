@@ -113,6 +113,8 @@ pub(crate) struct CommitScheduler {
     overtaken: bool,
     /// The epoch that is proposed, but not yet committed.
     pub(crate) proposed: Option<Proposed>,
+    /// Who made the last commit that this leader has taken, and the epoch that it began.
+    pub(crate) last_commit: Option<(DeviceId, u64)>,
     /// When the scheduler is next to be looked at.
     pub(crate) alarm: Option<Instant>,
     /// When this leader last logged a departure.
@@ -155,6 +157,7 @@ impl CommitScheduler {
             standby: None,
             overtaken: false,
             proposed: None,
+            last_commit: None,
             alarm: None,
             departed: None,
             restated: BTreeMap::new(),

@@ -11,6 +11,7 @@ mod direct;
 mod entries;
 mod expulsions;
 mod gap_notes;
+mod grace;
 mod halts;
 mod holds;
 mod inspection;
@@ -327,10 +328,10 @@ impl Sequencer {
                 return Ok(());
             }
             Applied::GapNote(author) => self.charge(time_ms, author, entry.len()),
-            Applied::Stocked { device, has_last_resort, is_first } => {
+            Applied::Stocked { device, has_last_resort, first_after } => {
                 self.charge(time_ms, device, entry.len());
                 if has_last_resort {
-                    self.last_resort_stocked(device, is_first);
+                    self.last_resort_stocked(device, first_after);
                 }
             }
             Applied::Epoch(group, author, added, accounts) => {
@@ -354,6 +355,7 @@ impl Sequencer {
                 self.push.note_sent(device, group, serial, now.instant)
             }
             Applied::Blocked(account, list) => self.announce_block_list(account, &list),
+            Applied::OwnerWanted(to, of, lookup) => self.look_up_owner(shard, to, of, lookup),
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();

@@ -65,6 +65,9 @@ impl Sequencer {
         let can_spare = is_summoned && self.can_spare(origin.device);
         let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
         let (scheduler, state) = self.scheduler_and_state(group)?;
+        if scheduler.last_commit == Some((origin.device, ask.offered_epoch)) {
+            return Ok(());
+        }
         let member = Candidate::new(state, origin);
         let seated = scheduler.tip.seat(origin.device)?.epoch;
         if let Some(person) = reporter {

@@ -223,8 +223,8 @@ fn with_old_removal(misleads: bool, add_again: fn(&mut World, GroupId)) -> (Worl
             ask.removals = first.get_or_insert_with(|| ask.removals.clone()).clone();
             holds.get().then(Vec::new)
         }
-        // Nobody commits it in time, so it is logged as a departure.
-        Some(Kind::Commit(_)) if !holds.get() => Some(Vec::new()),
+        // Nobody commits it in time, not even ahead of that Ask, so it is logged as a departure.
+        Some(Kind::Commit(_)) if first.is_none() || !holds.get() => Some(Vec::new()),
         _ => None,
     });
     world.request_change(1, group, Intent::Remove(vec![world.id(2), world.id(3)]));

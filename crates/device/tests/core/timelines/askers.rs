@@ -5,6 +5,8 @@ use hawser_device::{AskedBy, Askers, Intent, Peer, PolicyEdit};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who, request};
 
+use hawser_protocol::wire::Subject;
+
 use crate::additions::ask_and_vanish;
 use crate::intents::strict;
 use crate::roll::{lose, replace};
@@ -99,8 +101,11 @@ fn a_removal_is_its_askers_even_if_another_member_commits_it() {
         let (mut world, group, []) = with_outsiders([]);
         world.request_change(1, group, Intent::Remove(vec![world.id(2)]));
         if vanishes {
+            world.intercept = Box::new(|it| (it.about().subject == Subject::Commit).then(Vec::new));
             world.run(30);
             world.go_offline(1);
+            world.run(200);
+            world.intercept = Box::new(|_| None);
         }
         world.run(30_000);
         let (committer, askers) = last_change(&world, 0);

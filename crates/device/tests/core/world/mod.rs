@@ -223,6 +223,12 @@ impl World {
         })
     }
 
+    /// From now on every Ask is lost, and every commit, which in a quiet group would need none.
+    pub(crate) fn lose_changes(&mut self) {
+        use hawser_protocol::wire::Subject::{Ask, Commit};
+        self.intercept = Box::new(|it| matches!(it.about().subject, Ask | Commit).then(Vec::new));
+    }
+
     /// Queues an intent, and waits for its end.
     pub(crate) fn grant(&mut self, phone: usize, group: GroupId, intent: Intent) -> Outcome {
         let intent = self.request_change(phone, group, intent);
