@@ -384,6 +384,7 @@ export interface Commands {
   label(_: In<{ name: string | null; topic: string | null }>): void;
   add(_: In<{ people: string[] }>): void;
   remove(_: In<{ people: string[] }>): void;
+  prepareToSend(_: In): void;
   dismissFailure(_: In): void;
   leave(_: In): void;
   clear(_: In): void;

@@ -75,6 +75,21 @@ impl Directory {
         self.lookups.values_mut().for_each(|(_, sent)| *sent = false);
     }
 
+    /// Some nodes have answered a Lookup. If it names a range of members and they dispute it, the
+    /// members have changed, or the relay has lied about them. It is then repeated with their ids.
+    pub(crate) fn note_partial_answer(&mut self, id: LookupId, is_disputed: bool, now_ms: u64) {
+        let Some((lookup, sent)) = self.lookups.get_mut(&id).filter(|it| it.0.range.is_some())
+        else {
+            return;
+        };
+        if is_disputed {
+            (lookup.range, *sent) = (None, false);
+            self.repeat.progress();
+        } else {
+            self.repeat.postpone(now_ms);
+        }
+    }
+
     /// Ends a Lookup that has been answered, if a group made it, and returns that group.
     pub(crate) fn end_inquiry(&mut self, id: LookupId) -> Option<GroupId> {
         let group = self.inquiries.remove(&id)?;
@@ -116,7 +131,10 @@ impl Directory {
             cx.look_up(lookup.clone());
         }
         if self.is_waiting() {
-            let devices: usize = self.lookups.values().map(|(it, _)| it.devices.len()).sum();
+            // Ranges take no time to send, but the nodes are given as long as for one of them in full.
+            let lookups = self.lookups.values().map(|(it, _)| it);
+            let sent = lookups.clone().filter(|it| it.range.is_none()).map(|it| it.devices.len());
+            let devices = lookups.map(|it| it.devices.len()).fold(sent.sum(), usize::max);
             self.repeat.arm(&mut cx.rng, cx.now_ms + cx.link.busy_ms + devices as u64 * UPLOAD_MS);
         }
     }

@@ -3,6 +3,9 @@
 //! Every prefix of a list is a sound list too, which a dead credential can continue. So its
 //! signatures do not show that it is true, and one relay's word must not.
 
+use bytes::Bytes;
+use hawser_mls::hash;
+
 use crate::limits::TYPED_HANDLE_BYTES;
 use crate::statement::Statement;
 use crate::wire::{Attestation, Found, Lookup};
@@ -20,14 +23,31 @@ impl Lookup {
         !self.prefix && self.names.is_empty() && self.handle.len() <= TYPED_HANDLE_BYTES
     }
 
+    /// Whether it names devices, by their ids or as a range of members.
+    pub fn is_about_devices(&self) -> bool {
+        !self.devices.is_empty() || self.range.is_some()
+    }
+
     /// Whether one node's answer is not to be believed.
     pub fn needs_majority(&self) -> bool {
-        self.is_exact() || !self.devices.is_empty() || self.passed_ms != 0
+        self.is_exact() || self.is_about_devices() || self.passed_ms != 0
     }
 
     /// Whether every node is to attest its answer.
     pub fn wants_attestations(&self) -> bool {
         self.needs_majority() && self.is_linearizable() && self.nonce != 0
+    }
+}
+
+impl Found {
+    /// The `handles_digest` of the devices that have these handles.
+    pub fn digest_handles(handles: impl Iterator<Item = impl AsRef<str>>) -> Bytes {
+        let mut all = Vec::new();
+        for handle in handles {
+            all.extend((handle.as_ref().len() as u64).to_be_bytes());
+            all.extend(handle.as_ref().as_bytes());
+        }
+        Bytes::copy_from_slice(&hash(&[&all]))
     }
 }
 

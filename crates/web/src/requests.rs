@@ -140,6 +140,9 @@ pub(crate) enum Request {
         group: String,
         people: Vec<String>,
     },
+    PrepareToSend {
+        group: String,
+    },
     DismissFailure {
         group: String,
     },
@@ -399,6 +402,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             // A removal calls off an addition that is still queued.
             check_members(view, people.iter().filter(|person| !view.is_adding(person)))?;
             request_change(phone, &group, Intent::RemovePeople(people))?
+        }
+        Request::PrepareToSend { group } => {
+            phone.device.prepare_to_send(group.parse()?, now_ms)?;
+            Value::Null
         }
         Request::DismissFailure { group } => {
             phone.device.dismiss_failed_removal(group.parse()?);

@@ -55,6 +55,11 @@ export function Composer({ group, onSent }: { group: Group; onSent: () => void }
   useEffect(() => {
     if (intent || hasKeyboard) box.current!.focus();
   }, [intent?.to, intent?.message.position]);
+  const hasBegun = text !== "" || attached.length > 0;
+  useEffect(() => {
+    // This only saves time, and the send itself reports whatever is wrong.
+    if (hasBegun) call("prepareToSend", { group: group.id }).catch(() => {});
+  }, [hasBegun, group.id]);
 
   const files = editing ? [] : attached;
   const ready =

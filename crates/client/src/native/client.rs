@@ -211,6 +211,11 @@ impl Client {
         .await
     }
 
+    /// See [`Device::prepare_to_send`].
+    pub async fn prepare_to_send(&self, group: GroupId) -> Result<(), Error> {
+        self.run(move |device, now| device.prepare_to_send(group, now)).await
+    }
+
     /// See [`Device::dismiss_failed_removal`].
     pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<(), Error> {
         self.handle

@@ -192,6 +192,15 @@ impl Device {
         self.command(group, now_ms, |group, cx| group.confirm(unverified_rejoin, cx))
     }
 
+    /// Says that the user has begun to write in a group. The device then does at once what the message
+    /// would wait for: the day's check of the members, and a new key if its store may be a copy.
+    pub fn prepare_to_send(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.command(group, now_ms, |group, cx| {
+            group.expect_message(cx);
+            Ok(())
+        })
+    }
+
     /// Tries a group that was [set aside](GroupView::is_set_aside) for trouble again at once.
     pub fn retry_group(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(group, now_ms, |group, _| {

@@ -40,7 +40,8 @@ impl Device {
     fn pass_on_answer(&mut self, id: u64) {
         let quorum = self.cx.node_count.quorum();
         let Some(found) = self.cx.lookups.take(id, quorum, self.cx.now_ms) else {
-            return;
+            let is_disputed = self.cx.lookups.is_disputed(id, quorum);
+            return self.directory.note_partial_answer(id, is_disputed, self.cx.now_ms);
         };
         if let Some(group) = self.directory.end_inquiry(id) {
             return self.tell(group, |group, cx| group.handle_attested(&found, cx));

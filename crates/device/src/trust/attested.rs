@@ -51,14 +51,19 @@ struct Open {
 
 impl OpenLookups {
     /// The Lookup as it is to be sent. A repeat keeps its nonce, so that slow answers still count.
-    pub(crate) fn ask(&mut self, lookup: Lookup, rng: &mut DeviceRng, now_ms: u64) -> Lookup {
+    /// A range is sent in place of its devices, but the signatures must cover the ids that are kept here.
+    pub(crate) fn ask(&mut self, mut lookup: Lookup, rng: &mut DeviceRng, now_ms: u64) -> Lookup {
         self.open.retain(|_, it| it.is_fresh(now_ms));
+        let range = lookup.range.take();
         let open = self.open.entry(lookup.id).or_insert_with(|| {
             let nonce = if lookup.needs_majority() { rng.number().max(1) } else { 0 };
             let lookup = Lookup { nonce, ..lookup };
             Open::new(lookup, None, now_ms)
         });
-        open.lookup.clone()
+        match range {
+            Some(_) => Lookup { devices: Vec::new(), range, ..open.lookup.clone() },
+            None => open.lookup.clone(),
+        }
     }
 
     /// The nonce for a Claim, which is also its Lookup's id. A repeat keeps it.
@@ -109,6 +114,11 @@ impl OpenLookups {
             let kept = Attestation { key: key.clone(), signature, ..Attestation::default() };
             open.attestations.insert(key, (kept, None));
         }
+    }
+
+    /// Whether so many nodes have answered a Lookup that is still open, and so not all as they should.
+    pub(crate) fn is_disputed(&self, id: LookupId, quorum: usize) -> bool {
+        self.open.get(&id).is_some_and(|it| it.found.is_some() && it.attestations.len() >= quorum)
     }
 
     /// Takes a Lookup's answer, once it needs no further signature.

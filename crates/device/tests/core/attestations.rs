@@ -401,7 +401,7 @@ fn a_sender_whose_clock_is_slow_asks_about_the_members_once_in_each_run() {
     }
 }
 
-fn lookups(world: &World, phone: usize) -> impl Iterator<Item = &Lookup> {
+pub(crate) fn lookups(world: &World, phone: usize) -> impl Iterator<Item = &Lookup> {
     world.requests.iter().filter_map(move |(from, request)| match &request.kind {
         Some(request::Kind::Lookup(lookup)) if *from == phone => Some(lookup),
         _ => None,

@@ -24,6 +24,7 @@ mod insiders;
 mod intents;
 mod keeping;
 mod labels;
+mod large_checks;
 mod lies;
 mod lifetimes;
 mod many_groups;

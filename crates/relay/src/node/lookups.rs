@@ -145,6 +145,7 @@ impl Node {
     /// If only one `shard` has been read, the node attests no list of another's.
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: Lookup, shard: Option<u16>) {
         let person = self.sequencer.person(origin.device);
+        let lookup = self.sequencer.expand(origin.device, lookup);
         if let Some(unsigned) = self.sequencer.draft_attestation(&lookup, shard)
             && self.lookups.signing.take(person)
         {

@@ -33,11 +33,28 @@ impl Sequencer {
     /// The one shard that decides a Lookup, if one does. A name that is nobody's own may still mean a
     /// handle of any shard.
     pub fn shard_to_read(&self, lookup: &Lookup) -> Option<ShardId> {
-        let handle = (lookup.is_exact() && lookup.devices.is_empty()).then_some(&lookup.handle)?;
+        let handle = (lookup.is_exact() && !lookup.is_about_devices()).then_some(&lookup.handle)?;
         let shard = partition(&selected_skeleton(handle)) % self.state.layout.shards();
         let key = HandleKey::of(handle);
         let (first, _) = self.state.shard(shard).directory.search_from(key.whole()).next()?;
         (first == key.whole()).then_some(shard)
+    }
+
+    /// Fills in the devices of a Lookup that names a range of members. There are none if the asker is
+    /// not a member, or if they are too many. It then finds that the attestations do not cover its ids.
+    pub fn expand(&self, asker: DeviceId, mut lookup: Lookup) -> Lookup {
+        if let Some(range) = lookup.range.as_ref().filter(|_| lookup.devices.is_empty())
+            && let Some(group) =
+                self.state.group(range.group).filter(|it| it.find_seat(asker).is_some())
+        {
+            let is_meant = |it: &DeviceId| (range.first..=range.last).contains(it) && *it != asker;
+            let devices = Vec::from_iter(group.members().filter(is_meant).take(LOOKUP_DEVICES + 1));
+            if devices.len() <= LOOKUP_DEVICES {
+                lookup.devices = devices;
+                lookup.devices.sort_unstable();
+            }
+        }
+        lookup
     }
 
     /// What this node will sign of its answer to a Lookup, if that wants a signature. The node must have
@@ -53,12 +70,14 @@ impl Sequencer {
         if shard.is_some() && (found.lists.is_empty() || !found.lists.iter().all(is_read)) {
             return None;
         }
-        let is_doubted = |list: &DeviceList| {
-            let shard = self.state.shard(self.state.layout.account_shard(list.account));
-            self.rewinds.cast_doubt_on(list, &shard.revoked_clerks)
+        let is_doubted = |account| {
+            let shard = self.state.shard(self.state.layout.account_shard(account));
+            self.rewinds.cast_doubt_on(account, shard)
         };
-        let is_sound =
-            !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
+        let owners = lookup.devices.iter().filter(|_| lookup.validity);
+        let owners = owners.filter_map(|it| self.state.person(*it));
+        let mut accounts = found.lists.iter().map(|it| it.account).chain(owners);
+        let is_sound = !accounts.any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
         (is_sound && lookup.passed_ms <= self.logged_ms())
             .then(|| UnsignedAttestation::new(lookup, &found))
     }
@@ -81,6 +100,7 @@ impl Sequencer {
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
+        let lookup = &self.expand(origin.device, lookup.clone());
         let mut found = look_up(&self.state, origin.device, lookup)?;
         self.describe_direct(origin.device, lookup, &mut found);
         self.note_devices_count(lookup.node_count.as_deref());
@@ -97,6 +117,9 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     }
     if !lookup.names.is_empty() {
         return Ok(Found { lists: named_lists(state, &lookup.names)?, ..found });
+    }
+    if lookup.validity {
+        return Ok(Found { id: lookup.id, ..validity(state, &lookup.devices) });
     }
     let is_revoked =
         |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
@@ -146,6 +169,19 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
+}
+
+/// Which of these devices their lists do not show as valid, and whose the others are.
+fn validity(state: &State, devices: &[DeviceId]) -> Found {
+    let mut revoked = Vec::new();
+    let handles = devices.iter().filter_map(|&id| {
+        let device = state.device(id).filter(|it| it.ended.is_none());
+        let handle = device.and_then(|it| state.directory(it.account).handle(it.account));
+        revoked.extend(handle.is_none().then_some(id));
+        handle
+    });
+    let handles_digest = Found::digest_handles(handles);
+    Found { revoked, handles_digest, ..Found::default() }
 }
 
 /// These people's lists, for as long as they are together no larger than one list may be.

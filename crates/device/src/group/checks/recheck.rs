@@ -3,11 +3,14 @@
 //! An honest relay logs a revoked member's departure at once, but a captured one can leave that out of
 //! the log that it shows. So a device encrypts nothing until it has asked about every member within a day.
 
+use std::collections::VecDeque;
+
 use hawser_protocol::DeviceId;
-use hawser_protocol::limits::{DAY_MS, LOOKUP_DEVICES};
-use hawser_protocol::wire::{Found, Lookup};
+use hawser_protocol::limits::DAY_MS;
+use hawser_protocol::wire::Found;
 use serde::{Deserialize, Serialize};
 
+use super::pages::next_pages;
 use crate::base::event::LookupId;
 use crate::context::{Context, Scope};
 use crate::store::{Part, encode};
@@ -31,9 +34,9 @@ struct Pass {
     answered: Option<DeviceId>,
     /// The members that they have called revoked.
     revoked: Vec<DeviceId>,
-    /// The Lookup that is unanswered, and its last device.
+    /// The pages after that, each with its Lookup until that is answered, and its last device.
     #[serde(skip)]
-    asked: Option<(LookupId, DeviceId)>,
+    asked: VecDeque<(Option<LookupId>, Option<DeviceId>)>,
 }
 
 impl Recheck {
@@ -56,8 +59,8 @@ impl Recheck {
         self.pass.as_ref()?.answered
     }
 
-    pub(super) fn lookup(&self) -> Option<LookupId> {
-        Some(self.pass.as_ref()?.asked?.0)
+    pub(super) fn is_inquiring(&self, id: LookupId) -> bool {
+        self.pass.iter().flat_map(|it| &it.asked).any(|(asked, _)| *asked == Some(id))
     }
 
     /// Begins a pass if one is due and there is something to write, and takes it a step further.
@@ -104,10 +107,14 @@ impl Recheck {
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         if let Some(pass) = &mut self.pass
-            && let Some((_, last)) = pass.asked.take_if(|(id, _)| *id == found.id)
+            && let Some((id, _)) = pass.asked.iter_mut().find(|(id, _)| *id == Some(found.id))
         {
-            pass.answered = Some(last);
+            *id = None;
             pass.revoked.extend(&found.revoked);
+            while let Some(&(None, last)) = pass.asked.front() {
+                pass.answered = last;
+                pass.asked.pop_front();
+            }
             cx.touch(Part::Recheck);
         }
     }
@@ -120,17 +127,12 @@ impl Pass {
         self.revoked.retain(|&id| {
             roster.peer(id).is_some_and(|it| cx.device.verdict(id, &it.person) != Some(true))
         });
-        if self.asked.is_none() {
-            let members = roster.public().members().map(|it| DeviceId::from(it.id()));
-            let mut devices = Vec::from_iter(
-                members.filter(|it| Some(*it) > self.answered && *it != cx.device.id),
-            );
-            devices.sort_unstable();
-            devices.truncate(LOOKUP_DEVICES);
-            let last = devices.last().copied();
-            self.asked =
-                last.map(|last| (cx.inquire(Lookup { devices, ..Lookup::default() }), last));
+        if self.asked.is_empty() {
+            for page in next_pages(roster, self.answered, cx) {
+                let last = page.devices.last().copied();
+                self.asked.push_back((Some(cx.inquire(page)), last));
+            }
         }
-        self.asked.is_none() && self.revoked.is_empty()
+        self.asked.is_empty() && self.revoked.is_empty()
     }
 }

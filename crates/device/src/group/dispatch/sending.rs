@@ -35,6 +35,11 @@ impl Group {
         Ok(id)
     }
 
+    pub(crate) fn expect_message(&mut self, cx: &Scope) {
+        self.expects_message =
+            self.right(cx.device) >= Right::Post && !self.is_leaving(cx.device.id);
+    }
+
     /// The messages that were held for a removal that has failed must not go.
     pub(in crate::group) fn fail_held(&mut self, cx: &mut Scope) {
         if let Some((intent, denial)) = self.intents.take_failed_removal() {
@@ -292,10 +297,12 @@ impl Group {
         let Some(member) = self.standing.member_mut() else { return };
         member.revoked.refresh(&member.roster, cx);
         let is_writing = self.outbox.first().is_some()
+            || self.expects_message
             || self.recovery.owes_answer(cx.device.now_ms)
             || self.name.deadline().is_some()
             || self.intents.renames().next().is_some();
         member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor(), cx);
         self.checks.advance(&member.roster, is_writing, self.feed.read_ms(), cx);
+        self.expects_message &= member.metadata.copied || self.checks.awaits_attestation();
     }
 }

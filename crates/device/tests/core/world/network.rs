@@ -200,7 +200,9 @@ impl World {
                         usize::from(matches!(request.kind, Some(Kind::Ping(_))));
                     if let Some(Kind::Lookup(lookup)) = &request.kind {
                         self.attesters.now_ms = self.now_ms;
-                        self.attesters.lookups.insert(lookup.id, lookup.clone());
+                        let lookup =
+                            self.relay.host.sequencer.expand(self.id(index), lookup.clone());
+                        self.attesters.lookups.insert(lookup.id, lookup);
                     }
                     self.requests.push((index, request.unpacked().unwrap()));
                 }
