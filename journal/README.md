@@ -49,6 +49,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
+- [A large group's members are checked in pages that are named by range](decisions/members-are-checked-by-range.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
 - [Lookups write nothing, and a join is a Claim and a commit](decisions/lookups-write-nothing.md)

@@ -12,7 +12,7 @@ It encrypts nothing until all are answered and those members are gone. It fetche
 | Ask in the background, and send meanwhile | The first message after every absence would reach the thief |
 | Ask for every message | Every node would sign 150,000 times a second |
 
-**What it costs.** A sender's first message of the day in each group waits for one Lookup for every 512 members, each of about 10 kB. So it also needs every shard to have a leader, and relays of this release.
+**What it costs.** A sender's first message of the day in each group waits for one Lookup for every 512 members, each of about 10 kB ([since made cheaper](members-are-checked-by-range.md)). So it also needs every shard to have a leader, and relays of this release.
 A device that [wants more signatures than there are nodes](the-nodes-count-themselves.md) stops sending after a day.
 
 **What it leaves.** The relay can hide a revocation until the sender's next check, a day at most. A device's first day in a group, or on this release, has no check.

@@ -8,7 +8,7 @@ use hawser_mls::hash;
 
 use crate::limits::TYPED_HANDLE_BYTES;
 use crate::statement::Statement;
-use crate::wire::{Attestation, Found, Lookup};
+use crate::wire::{Attestation, Found, GroupId, Lookup};
 
 impl Lookup {
     /// Whether it asks for one account's list, by what could be its whole handle.
@@ -26,6 +26,11 @@ impl Lookup {
     /// Whether it names devices, by their ids or as a range of members.
     pub fn is_about_devices(&self) -> bool {
         !self.devices.is_empty() || self.range.is_some()
+    }
+
+    /// Whether it asks which of those are valid members of a group, and not only which are revoked.
+    pub fn asks_validity(&self) -> bool {
+        self.validity_in != GroupId::default()
     }
 
     /// Whether one node's answer is not to be believed.

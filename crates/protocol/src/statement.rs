@@ -79,7 +79,7 @@ impl Statement {
 
     /// A list's last entry holds the hash of all before it.
     pub(crate) fn attestation(lookup: &Lookup, found: &Found) -> Self {
-        let head = match lookup.validity {
+        let head = match lookup.asks_validity() {
             true => Self::new("hawser validity").sized(&found.handles_digest),
             false => Self::new("hawser attestation"),
         };

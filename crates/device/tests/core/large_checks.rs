@@ -96,7 +96,7 @@ fn a_newcomer_checks_a_large_group_without_fetching_its_lists() {
     let (mut world, group, new) = with_unchecked_newcomer();
     world.send(new, group, "hello");
     world.run(1000);
-    assert_eq!(Vec::from_iter(lookups(&world, new).map(|it| it.validity)), [true]);
+    assert_eq!(Vec::from_iter(lookups(&world, new).map(Lookup::asks_validity)), [true]);
     assert_eq!(world.phones[1].heard(group), ["hello"]);
 }
 
@@ -121,41 +121,39 @@ fn a_captured_relay_with_a_revoked_phone_reads_nothing_in_a_large_group_of_its_o
     let (mut world, _, stolen) = with_revived_phone();
     let group = world.phones[stolen].device.create_group("", Policy::open(), world.now_ms).unwrap();
     let mut others = fill(&mut world, stolen, group, 260);
-    let new = others.remove(0);
-    world.go_online(new);
-    world.run(10_000);
+    // Phone 1's adder is valid, but has no more reason to trust the group than phone 1 has.
+    world.request_change(stolen, group, add("p0"));
+    world.run(5000);
+    world.request_change(0, group, add("p1"));
+    world.run(5000);
+    others.push(0);
+    let new = 1;
     world.send(new, group, "for Ana only");
-    // The thief's own list is not attested, so the relay must show the true one to get any further.
-    let truth = world.attesters.true_lists.clone();
-    let show_truth = move |found: &mut Found| {
-        if found.lists.first().is_some_and(|it| it.account == truth[0].account) {
-            found.lists.clone_from(&truth);
-        }
-    };
     others.sort_by_key(|it| world.id(*it));
     let digest = Found::digest_handles(others.iter().map(|it| world.phones[*it].device.person()));
     let thief = world.id(stolen);
     for admits in [false, true] {
-        let (show_truth, digest) = (show_truth.clone(), digest.clone());
+        let digest = digest.clone();
         world.tamper = Box::new(move |_, mut notice| {
-            if let Some(notice::Kind::Found(found)) = &mut notice.kind {
-                show_truth(found);
-                if admits && !found.handles_digest.is_empty() {
-                    (found.revoked, found.handles_digest) = (vec![thief], digest.clone());
-                }
+            if let Some(notice::Kind::Found(found)) = &mut notice.kind
+                && admits
+                && !found.handles_digest.is_empty()
+            {
+                (found.revoked, found.handles_digest) = (vec![thief], digest.clone());
             }
             vec![notice]
         });
         world.requests.clear();
         world.run(30_000);
-        assert!(lookups(&world, new).any(|it| it.validity));
+        assert!(lookups(&world, new).any(Lookup::asks_validity));
         assert!(handles(&world, new).iter().all(|it| *it == "ana"));
+        assert_eq!(handles(&world, new).is_empty(), !admits);
         assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
     }
 }
 
 #[test]
-fn the_nodes_fill_in_a_range_only_for_a_member() {
+fn the_nodes_fill_in_a_range_only_for_a_member_and_attest_only_members() {
     let (mut world, group) = World::with_group(4);
     let stranger = world.enrol("eve");
     world.settle();
@@ -166,6 +164,16 @@ fn the_nodes_fill_in_a_range_only_for_a_member() {
     let expand = |asker| world.relay.host.sequencer.expand(asker, lookup.clone()).devices;
     assert_eq!(expand(ids[2]), [ids[1], ids[3]]);
     assert_eq!(expand(world.id(stranger)), []);
+
+    let devices = vec![world.id(1), world.id(stranger)];
+    let lookup = Lookup { devices, validity_in: group, nonce: 1, ..Lookup::default() };
+    let sequencer = &world.relay.host.sequencer;
+    assert_eq!(sequencer.expand(world.id(stranger), lookup.clone()).devices, []);
+    let unsigned = sequencer.draft_attestation(&sequencer.expand(ids[0], lookup.clone()), None);
+    let attestation = world.attesters.keys[0].sign_attestation(unsigned.unwrap());
+    let handles_digest = Found::digest_handles(["p1"].into_iter());
+    let found = Found { revoked: vec![world.id(stranger)], handles_digest, ..Found::default() };
+    assert!(attestation.covers(&lookup, &found));
 }
 
 #[test]

@@ -40,12 +40,15 @@ impl Sequencer {
         (first == key.whole()).then_some(shard)
     }
 
-    /// Fills in the devices of a Lookup that names a range of members. There are none if the asker is
-    /// not a member, or if they are too many. It then finds that the attestations do not cover its ids.
+    /// The Lookup that this node is to answer, with the devices of a range filled in. It has none if it
+    /// names a group that the asker is not in, or if they are too many. The asker then finds that the
+    /// attestations do not cover its ids.
     pub fn expand(&self, asker: DeviceId, mut lookup: Lookup) -> Lookup {
-        if let Some(range) = lookup.range.as_ref().filter(|_| lookup.devices.is_empty())
-            && let Some(group) =
-                self.state.group(range.group).filter(|it| it.find_seat(asker).is_some())
+        let own = |group| self.state.group(group).filter(|it| it.find_seat(asker).is_some());
+        if lookup.asks_validity() && own(lookup.validity_in).is_none() {
+            lookup.devices.clear();
+        } else if let Some(range) = lookup.range.as_ref().filter(|_| lookup.devices.is_empty())
+            && let Some(group) = own(range.group)
         {
             let is_meant = |it: &DeviceId| (range.first..=range.last).contains(it) && *it != asker;
             let devices = Vec::from_iter(group.members().filter(is_meant).take(LOOKUP_DEVICES + 1));
@@ -74,7 +77,7 @@ impl Sequencer {
             let shard = self.state.shard(self.state.layout.account_shard(account));
             self.rewinds.cast_doubt_on(account, shard)
         };
-        let owners = lookup.devices.iter().filter(|_| lookup.validity);
+        let owners = lookup.devices.iter().filter(|_| lookup.asks_validity());
         let owners = owners.filter_map(|it| self.state.person(*it));
         let mut accounts = found.lists.iter().map(|it| it.account).chain(owners);
         let is_sound = !accounts.any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
@@ -118,8 +121,8 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     if !lookup.names.is_empty() {
         return Ok(Found { lists: named_lists(state, &lookup.names)?, ..found });
     }
-    if lookup.validity {
-        return Ok(Found { id: lookup.id, ..validity(state, &lookup.devices) });
+    if lookup.asks_validity() {
+        return Ok(Found { id: lookup.id, ..validity(state, lookup) });
     }
     let is_revoked =
         |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
@@ -171,11 +174,12 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     Ok(found)
 }
 
-/// Which of these devices their lists do not show as valid, and whose the others are.
-fn validity(state: &State, devices: &[DeviceId]) -> Found {
-    let mut revoked = Vec::new();
-    let handles = devices.iter().filter_map(|&id| {
-        let device = state.device(id).filter(|it| it.ended.is_none());
+/// Which devices are not members, or not valid in their lists, and whose the others are.
+fn validity(state: &State, lookup: &Lookup) -> Found {
+    let (group, mut revoked) = (state.group(lookup.validity_in), Vec::new());
+    let handles = lookup.devices.iter().filter_map(|&id| {
+        let seat = group.and_then(|it| it.find_seat(id));
+        let device = seat.and(state.device(id)).filter(|it| it.ended.is_none());
         let handle = device.and_then(|it| state.directory(it.account).handle(it.account));
         revoked.extend(handle.is_none().then_some(id));
         handle

@@ -4,7 +4,7 @@ use hawser_protocol::wire::{Attestation, Claim, Federation, Found, Lookup};
 use hawser_protocol::{AccountId, Clerk, Terms};
 use hawser_sequencer::{DirectoryKeys, Snapshot};
 
-use crate::dock::Dock;
+use crate::dock::{Dock, GROUP};
 
 fn attests(dock: &Dock, phone: usize) -> bool {
     let handle = dock.phones[phone].identity.handle().into();
@@ -52,7 +52,8 @@ fn nor_one_that_rests_on_a_clerk_whose_revocation_a_snapshot_has_undone() {
     let thief = dock.unbox(&invitation);
     assert_eq!(dock.refusal(thief, dock.hello(thief)), None);
     assert_eq!([0, thief].map(|it| attests(&dock, it)), [true, false]);
-    let validity = |it| Lookup { devices: vec![it], validity: true, nonce: 1, ..Lookup::default() };
+    let validity =
+        |it| Lookup { devices: vec![it], validity_in: GROUP, nonce: 1, ..Lookup::default() };
     assert_eq!([0, thief].map(|it| attest(&dock, &validity(dock.id(it))).is_some()), [true, false]);
 }
 
@@ -86,7 +87,8 @@ fn a_node_attests_which_devices_are_valid_and_whose_they_are_unless_it_doubts_a_
         handles_digest: Found::digest_handles([handle].into_iter()),
         ..Found::default()
     };
-    let lookup = Lookup { devices: devices.clone(), validity: true, nonce: 1, ..Lookup::default() };
+    let lookup =
+        Lookup { devices: devices.clone(), validity_in: GROUP, nonce: 1, ..Lookup::default() };
     let attestation = attest(&dock, &lookup).unwrap();
     assert!(attestation.covers(&lookup, &found(dock.phones[0].identity.handle())));
     assert!(!attestation.covers(&lookup, &found("eve")));

@@ -38,7 +38,8 @@ impl Survey {
                 self.reached = page.devices.last().copied();
                 if page.devices.iter().any(|it| !valid.contains(it)) {
                     let peers = page.devices.iter().filter_map(|it| roster.peer(*it)).collect();
-                    self.asked.insert(cx.inquire(Lookup { validity: true, ..page }), peers);
+                    let page = Lookup { validity_in: cx.group, ..page };
+                    self.asked.insert(cx.inquire(page), peers);
                 }
             }
         }
