@@ -19,6 +19,9 @@ pub(crate) struct Args {
     /// Enrolled devices
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, value_parser = value_parser!(u32).range(1..))]
     devices: u32,
+    /// Loads of the web app that the mean device makes in a day. Each costs changes of keys.
+    #[arg(long, value_name = "COUNT", default_value_t = 5)]
+    page_loads: u16,
     /// Devices that are connected at the peak
     #[arg(long, value_name = "COUNT", default_value_t = 800_000)]
     connections: u32,
@@ -46,6 +49,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let demand = Demand {
         regions: args.nodes.into_iter().map(usize::from).collect(),
         devices: args.devices.into(),
+        page_loads: args.page_loads.into(),
         connections: args.connections.into(),
         peak_sends: args.peak_sends.into(),
         mean_sends: args.mean_sends.map_or(f64::from(args.peak_sends) / 3.0, f64::from),

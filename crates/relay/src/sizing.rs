@@ -25,6 +25,9 @@ const DEVICE_BYTES: f64 = 6.4e3;
 /// What a device adds to key history each day: 8.3 KB of commits, as much in trees for those, and its
 /// leaves in two more trees. This one is by Harborline's load model, and is not measured.
 const DEVICE_DAY_KEY_BYTES: f64 = 20e3;
+/// What loading the web app adds to key history: a commit, and its share of trees, in each group that
+/// is then written to. This too is by the load model, in which that is two groups.
+const PAGE_LOAD_KEY_BYTES: f64 = 5.4e3;
 /// The archive's index, for each byte of history.
 const INDEX_RATIO: f64 = 140e6 / 39e12;
 /// Processor time to apply one message, which every node does, and to deliver it to one device.
@@ -43,6 +46,8 @@ pub struct Demand {
     pub regions: Vec<usize>,
     /// Enrolled devices.
     pub devices: f64,
+    /// How often a day the mean device loads the web app.
+    pub page_loads: f64,
     /// Connections at the peak.
     pub connections: f64,
     /// Messages a second at the peak.
@@ -106,7 +111,8 @@ impl Demand {
         let record = self.message_bytes + RECORD_OVERHEAD_BYTES;
         let kept_s = self.kept_s();
         let key_days = (kept_s + KEY_HISTORY_MS as f64 / 1000.0) / DAY_S;
-        let keys = self.devices * DEVICE_DAY_KEY_BYTES * key_days;
+        let daily_keys = DEVICE_DAY_KEY_BYTES + self.page_loads * PAGE_LOAD_KEY_BYTES;
+        let keys = self.devices * daily_keys * key_days;
         let history = self.mean_sends * record * kept_s + keys + self.file_bytes;
         let share = history / fragments_needed(nodes) as f64;
         // Any majority of the nodes that are left must hold enough fragments.
@@ -201,10 +207,11 @@ mod tests {
     /// Bug SD6.
     #[test]
     fn sizes_allow_for_held_history_and_key_history() {
-        let history = |mean_sends| {
+        let history = |mean_sends, page_loads| {
             let demand = Demand {
                 regions: vec![3],
                 devices: 1.0,
+                page_loads,
                 connections: 1.0,
                 peak_sends: 1.0,
                 mean_sends,
@@ -215,7 +222,8 @@ mod tests {
             };
             demand.sizes().history
         };
-        assert_eq!((history(1.0) - history(0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
-        assert_eq!(history(0.0) / DEVICE_DAY_KEY_BYTES, 778.0);
+        assert_eq!((history(1.0, 0.0) - history(0.0, 0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
+        assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 778.0);
+        assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 778.0);
     }
 }
