@@ -4,7 +4,8 @@ use hawser_protocol::wire::{Attestation, Claim, Federation, Found, Lookup};
 use hawser_protocol::{AccountId, Clerk, Terms};
 use hawser_sequencer::{DirectoryKeys, Snapshot};
 
-use crate::dock::{Dock, GROUP};
+use crate::dock::Dock;
+use crate::phone::GROUP;
 
 fn attests(dock: &Dock, phone: usize) -> bool {
     let handle = dock.phones[phone].identity.handle().into();
