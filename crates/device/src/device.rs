@@ -216,6 +216,16 @@ impl Device {
         self.cx.config.poison = poison;
     }
 
+    /// For load generators, whose devices have no store and run for minutes: has the device behave in
+    /// one group as if it had just been [loaded](Self::load), or a day had passed, or both.
+    #[cfg(feature = "dealer")]
+    pub fn feign_absence(&mut self, group: GroupId, is_loaded: bool, is_new_day: bool) {
+        self.groups
+            .get_mut(&group)
+            .into_iter()
+            .for_each(|it| it.feign_absence(is_loaded, is_new_day));
+    }
+
     /// Connects, and stays connected by whatever means until told otherwise.
     pub fn go_online(&mut self, now_ms: u64) {
         self.set_time(now_ms);

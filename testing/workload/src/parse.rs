@@ -35,7 +35,7 @@ const POPULATION: &str =
 const GROUP: &str = "name size home locality rate tree past_epochs past_messages past_days";
 const TRAFFIC: &str =
     "rate size_exponent group_sigma sender_sigma turn_mean turn_gap_ms bytes_median bytes_sigma";
-const CHURN: &str = "join leave remove rotate online_s";
+const CHURN: &str = "join leave remove rotate online_s page_loads new_days names";
 const EVENT: &str = "at_s over_s kind count group region batch epochs for_s times every_s";
 const FAULT: &str = "at_s kind target for_s mid_commit age_s one_way sync_ms factor times every_s";
 
@@ -147,7 +147,16 @@ fn churn(mut s: Section) -> Result<Churn, Error> {
     for (rate, kind) in rates.iter_mut().zip(ChangeKind::ALL) {
         *rate = s.number(kind.name(), Some(0.0), RATE)?;
     }
-    Ok(Churn { rates, online_s: s.number("online_s", Some(0.0), 0.0..=1e9)? })
+    let online_s = s.number("online_s", Some(0.0), 0.0..=1e9)?;
+    // Phones that come and go stand for real ones, and so have their habits.
+    let usual = |value| Some(if online_s > 0.0 { value } else { 0.0 });
+    Ok(Churn {
+        rates,
+        online_s,
+        page_loads: s.number("page_loads", usual(5.0), RATE)?,
+        new_days: s.number("new_days", usual(1.0), RATE)?,
+        names: s.number("names", usual(0.005), SHARE)?,
+    })
 }
 
 fn region(value: &Value) -> Option<Region> {

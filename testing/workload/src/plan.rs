@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::action::{Action, Change, Request};
 use crate::churn;
 use crate::fault::{self, Fault};
+use crate::habits::{Habits, Preparation};
 use crate::ids::{DeviceId, GroupId, Part, RequestId};
 use crate::past::{self, PastKind, PastStep};
 use crate::plaintext::{Mark, Stamp};
@@ -96,6 +97,26 @@ impl Plan {
     /// The numbers of the devices that `part` plays.
     pub fn devices_of(&self, part: Part) -> Range<u32> {
         part.range(self.workload.population.devices)
+    }
+
+    /// What `device` must do before it sends in `group` again, after the message that has this record.
+    pub fn preparation(&self, device: DeviceId, group: GroupId, record: u64) -> Preparation {
+        let seats = self.groups[group.index()].founders.len() as f64;
+        let rate = self.talk.rate(&self.workload, group) / seats;
+        // A group with no traffic of its own is there for its events.
+        match rate > 0.0 {
+            true => self.habits(device, group, record).preparation(&self.workload, rate),
+            false => Preparation::default(),
+        }
+    }
+
+    /// Whether `device` looks up the display name of the sender of this record.
+    pub fn looks_up_name(&self, device: DeviceId, group: GroupId, record: u64) -> bool {
+        self.habits(device, group, record).looks_up_name(&self.workload)
+    }
+
+    fn habits(&self, device: DeviceId, group: GroupId, record: u64) -> Habits {
+        Habits::new(self.workload.seed, device, group, record)
     }
 
     /// Whether `device` registers for push in set-up. No other draw depends on it.

@@ -128,6 +128,11 @@ impl Weights {
         self.before.len() - 1
     }
 
+    /// The chance of an index.
+    pub(crate) fn share(&self, index: usize) -> f64 {
+        (self.before[index + 1] - self.before[index]) / self.before[self.len()]
+    }
+
     /// Draws an index. The list must not be empty.
     pub(crate) fn draw(&self, random: &mut Random) -> usize {
         self.draw_within(random, &(0..self.len()))

@@ -72,6 +72,14 @@ impl Talk {
         talk
     }
 
+    /// A group's messages a second, apart from events.
+    pub(crate) fn rate(&self, workload: &Workload, group: GroupId) -> f64 {
+        match group.index().checked_sub(self.unnamed.len()) {
+            Some(named) => workload.groups[named].rate,
+            None => workload.traffic.rate * self.unnamed.share(group.index()),
+        }
+    }
+
     /// How many messages of `send` events could not be placed.
     pub(crate) fn skipped(&self) -> u64 {
         self.skipped

@@ -206,6 +206,12 @@ pub struct Churn {
     // the load that it names. Set it to model phones that come and go. The gain was not measured,
     // and no journal entry covers it.
     pub online_s: f64,
+    /// How often a day a device loads the web app, and so must change its keys before it writes.
+    pub page_loads: f64,
+    /// How often a day it must check a group's members before it writes.
+    pub new_days: f64,
+    /// The chance that a message has its reader look up the sender's display name.
+    pub names: f64,
 }
 
 /// Something that devices do at a set time.

@@ -77,6 +77,11 @@ impl MemberChecks {
         }
     }
 
+    #[cfg(feature = "dealer")]
+    pub(super) fn make_due(&mut self) {
+        self.recheck.make_due();
+    }
+
     /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
     pub(super) fn is_inquiring(&self, id: u64) -> bool {
         self.recheck.is_inquiring(id) || self.provenance.iter().any(|it| it.is_inquiring(id))

@@ -143,6 +143,14 @@ impl Group {
         cx.touch(Part::Header);
     }
 
+    #[cfg(feature = "dealer")]
+    pub(crate) fn feign_absence(&mut self, is_loaded: bool, is_new_day: bool) {
+        self.standing.member_mut().into_iter().for_each(|it| it.metadata.copied |= is_loaded);
+        if is_new_day {
+            self.checks.make_due();
+        }
+    }
+
     pub(crate) fn is_damaged(&self) -> bool {
         self.breaker.is_damaged()
     }

@@ -14,6 +14,7 @@ use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Message, RelayFrame};
 use hawser_workload::{DeviceId, GroupId};
 
+use super::habits::follow_habits;
 use super::input::{Input, Operation};
 use super::seat::{Notes, Seat};
 use super::shifts::Stage;
@@ -186,6 +187,7 @@ impl Phone {
                 }
                 Event::Group(id, event) => {
                     let group = self.around.names.group(id);
+                    follow_habits(&event, (self.number, group), &mut self.device, &self.around);
                     let entered = matches!(event, GroupEvent::Entered(_));
                     let saved = matches!(event, GroupEvent::Saved { .. });
                     let seat = seat_in(&mut self.seats, group, &self.around);

@@ -1,6 +1,7 @@
 //! Simulated phones: the product's client core, on real connections, watched by the checker.
 
 mod attacker;
+mod habits;
 mod handset;
 mod input;
 mod link;

@@ -242,3 +242,24 @@ fn poor_links_have_their_shares_their_outages_and_their_floors() {
     assert_eq!(floor(edge) - floor(good), Duration::from_millis(180));
     assert!(load("weak-signal", &["link.edge.share=0.8"]).is_err());
 }
+
+#[test]
+fn phones_that_come_and_go_have_habits_at_the_rates_of_a_steady_state() {
+    let shares = |overrides: &[&str]| {
+        let plan = plan("harbor-day", overrides);
+        let (workload, device) = (plan.workload(), hawser_workload::DeviceId(0));
+        let (named, group) = (&workload.groups[0], workload.group_id(0));
+        let share = |happens: &dyn Fn(u64) -> bool| {
+            (0..1_000_000).filter(|it| happens(*it)).count() as f64 / 1e6
+        };
+        let daily = named.rate * 86_400.0 / f64::from(named.size);
+        [
+            share(&|it| plan.preparation(device, group, it).is_new_page) * (5.0 + daily) / 5.0,
+            share(&|it| plan.preparation(device, group, it).is_new_day) * (1.0 + daily),
+            share(&|it| plan.looks_up_name(device, group, it)) / 0.005,
+        ]
+    };
+    let usual = shares(&[]);
+    assert!(usual.iter().all(|it| (0.9..1.1).contains(it)), "{usual:?}");
+    assert_eq!(shares(&["churn.online_s=0"]), [0.0; 3]);
+}

@@ -49,6 +49,11 @@ impl Recheck {
         cx.touch(Part::Recheck);
     }
 
+    #[cfg(feature = "dealer")]
+    pub(super) fn make_due(&mut self) {
+        self.checked_ms = Some(0);
+    }
+
     /// Whether messages must wait.
     pub(super) fn is_under_way(&self) -> bool {
         self.pass.is_some()
