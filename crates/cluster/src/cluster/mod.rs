@@ -6,6 +6,7 @@
 mod beat;
 mod introductions;
 mod io;
+mod resuming;
 mod stall;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,7 +18,6 @@ use self::introductions::Introductions;
 pub use self::stall::Stall;
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
-use crate::completeness::Completeness;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
 use crate::event::Event;
@@ -316,21 +316,16 @@ impl Cluster {
         self.clock.may_leap(now)
     }
 
-    /// An application that keeps more than the logs calls this before it gives any input, and again
-    /// as it learns more, until it is complete. One that never calls it is complete from the start.
-    pub fn set_completeness(&mut self, completeness: Completeness) {
-        let was_complete = self.context.is_complete();
-        self.context.completeness = completeness;
-        // After a cold start this is the last thing that devices wait for, so it waits for no beat.
-        if !was_complete && self.context.is_complete() {
-            self.judge_self();
-        }
-    }
-
     /// Says whether the application's own work on the disk is overdue. As with a slow log, the node
     /// then hands over what it leads, unless most others are no better off.
     pub fn set_storage_slow(&mut self, slow: bool) {
         self.context.storage_is_slow = slow;
+    }
+
+    /// Says whether the application is far later with its own work than other nodes' are. The node
+    /// keeps the shards that it has, but is the last to be given any.
+    pub fn set_late(&mut self, is_late: bool) {
+        self.context.slowness.is_late = is_late;
     }
 
     /// For an application on another thread: says how long the oldest event that it has not acted on
@@ -346,7 +341,7 @@ impl Cluster {
         self.context.application_pause = pause;
     }
 
-    /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
+    /// Whether this node is caught up, votes in every shard, and is in touch with a
     /// majority. It must also be active, unless it hears of no active node that is caught up.
     ///
     /// It turns false about a second after the node is cut off from a majority or from a leader, in
@@ -480,26 +475,6 @@ impl Cluster {
         self.shards[0].complete_node_list(&mut self.context);
     }
 
-    /// Lets a cold start go ahead that [waits for that](crate::ColdStart::Expired). Call it on
-    /// every node, as it vouches only for this one's disk, until this one restarts. It does nothing
-    /// unless a cold start is waiting here, or at a peer that hears the nodes that this one cannot.
-    pub fn resume(&mut self) {
-        let waits = |it: &Replica| it.awaits_operator(&self.context);
-        self.context.is_vouched_for |= self.shards.iter().any(waits);
-    }
-
-    /// Has no cold start wait for these nodes, by uid, merely because the configuration lists them.
-    /// Like [`Self::resume`], it holds on this node alone, until it restarts.
-    pub fn go_without(&mut self, uids: impl IntoIterator<Item = u64>) {
-        self.context.not_members.extend(uids);
-    }
-
-    /// When a shard last started cold, which may have been from backups, since the Unix epoch. Zero
-    /// if it never has, or if none [waits for an operator](crate::Timing::waits_for_operator).
-    pub fn last_cold_start(&self, shard: ShardId) -> Duration {
-        self.shards[usize::from(shard.0)].last_cold_start()
-    }
-
     /// Stops serving, and hands every shard that this node leads to another. For shutting down.
     pub fn hand_over(&mut self) {
         self.context.leaving = true;
@@ -542,6 +517,7 @@ impl Cluster {
             nodes: nodes.collect(),
             shards: self.shards.iter().map(Replica::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
+            has_hold: self.shards.iter().any(|shard| !shard.hold().is_zero()),
             cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
         }
     }

@@ -14,7 +14,8 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 #[rustfmt::skip]
 const NODE: &[Metric<Report>] = &[
-    ("ready", "Whether the node takes devices.", |it| it.status.ready.into()),
+    ("serving", "Whether the node takes devices.", |it| it.status.serving.into()),
+    ("ready", "Whether the node takes devices, and holds its share of history.", |it| it.status.ready.into()),
     ("member_nodes", "Nodes that are neither removed nor dead.", |it| members(it, |_| true)),
     ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
     ("changing_nodes", "Nodes that are joining or leaving.",
@@ -24,6 +25,8 @@ const NODE: &[Metric<Report>] = &[
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
+    ("invitations_held", "Whether invitations from before a cold start wait for `hawser admin resume`.",
+        |it| it.status.invitations_held.into()),
     ("unconfirmed_leap_seconds", "How far most clocks have leapt ahead, until `hawser admin confirm-time`.",
         |it| it.status.unconfirmed_leap_ms / 1000),
     ("led_shards", "Shards that this node leads.",
