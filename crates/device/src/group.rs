@@ -70,8 +70,6 @@ pub(crate) struct Group {
     doubt: TreeDoubt,
     recovery: EpochRecovery,
     outbox: Outbox,
-    /// Whether the user has begun a message, for which the members or the key are not yet ready.
-    expects_message: bool,
     intents: Intents,
     claims: Claims,
     turns: Turns,

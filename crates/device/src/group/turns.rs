@@ -50,6 +50,8 @@ pub(super) struct Turns {
     lull: Lull,
     /// What the commit that has just gone ahead of the next Ask would begin, or 0.
     offered_epoch: u64,
+    /// Whether the user has begun a message, for which the members or the key are not yet ready.
+    pub(super) expects_message: bool,
     pub(super) repeat: RetryTimer,
 }
 
@@ -67,8 +69,6 @@ pub(super) struct TurnFacts<'a> {
     pub(super) may_reseat: bool,
     /// How many messages are in the outbox.
     pub(super) queued: usize,
-    /// Whether the user is writing another.
-    pub(super) expects_message: bool,
     /// The next record to read, and the time of the last that was.
     pub(super) cursor: u64,
     pub(super) read_ms: u64,
@@ -196,7 +196,7 @@ impl Turns {
         let epoch = member.roster.epoch();
         let (collect, mut turn) = self.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
-        let due = due || (member.metadata.copied && (has_messages || facts.expects_message));
+        let due = due || (member.metadata.copied && (has_messages || self.expects_message));
         // Nobody has committed a departure from before this connection, and the relay may not look
         // for somebody again before it ends. A device with intents stays, and may do both in one
         // commit.

@@ -341,7 +341,6 @@ impl Group {
             removals: &self.removals,
             senders: &self.senders,
             ousted: self.checks.ousted(),
-            expects_message: self.expects_message,
             name: &self.name,
             welcome: &welcome,
             may_reseat: self.blame.unreadable_epoch(cx).is_some(),

@@ -36,7 +36,7 @@ impl Group {
     }
 
     pub(crate) fn expect_message(&mut self, cx: &Scope) {
-        self.expects_message =
+        self.turns.expects_message =
             self.right(cx.device) >= Right::Post && !self.is_leaving(cx.device.id);
     }
 
@@ -297,12 +297,12 @@ impl Group {
         let Some(member) = self.standing.member_mut() else { return };
         member.revoked.refresh(&member.roster, cx);
         let is_writing = self.outbox.first().is_some()
-            || self.expects_message
+            || self.turns.expects_message
             || self.recovery.owes_answer(cx.device.now_ms)
             || self.name.deadline().is_some()
             || self.intents.renames().next().is_some();
         member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor(), cx);
         self.checks.advance(&member.roster, is_writing, self.feed.read_ms(), cx);
-        self.expects_message &= member.metadata.copied || self.checks.awaits_attestation();
+        self.turns.expects_message &= member.metadata.copied || self.checks.awaits_attestation();
     }
 }
