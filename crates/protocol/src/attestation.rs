@@ -3,12 +3,9 @@
 //! Every prefix of a list is a sound list too, which a dead credential can continue. So its
 //! signatures do not show that it is true, and one relay's word must not.
 
-use bytes::Bytes;
-use hawser_mls::hash;
-
 use crate::limits::TYPED_HANDLE_BYTES;
 use crate::statement::Statement;
-use crate::wire::{Attestation, Found, GroupId, Lookup};
+use crate::wire::{Attestation, Found, Lookup};
 
 impl Lookup {
     /// Whether it asks for one account's list, by what could be its whole handle.
@@ -28,11 +25,6 @@ impl Lookup {
         !self.devices.is_empty() || self.range.is_some()
     }
 
-    /// Whether it asks which of those are valid members of a group, and not only which are revoked.
-    pub fn asks_validity(&self) -> bool {
-        self.validity_in != GroupId::default()
-    }
-
     /// Whether one node's answer is not to be believed.
     pub fn needs_majority(&self) -> bool {
         self.is_exact() || self.is_about_devices() || self.passed_ms != 0
@@ -41,18 +33,6 @@ impl Lookup {
     /// Whether every node is to attest its answer.
     pub fn wants_attestations(&self) -> bool {
         self.needs_majority() && self.is_linearizable() && self.nonce != 0
-    }
-}
-
-impl Found {
-    /// The `handles_digest` of the devices that have these handles.
-    pub fn digest_handles(handles: impl Iterator<Item = impl AsRef<str>>) -> Bytes {
-        let mut all = Vec::new();
-        for handle in handles {
-            all.extend((handle.as_ref().len() as u64).to_be_bytes());
-            all.extend(handle.as_ref().as_bytes());
-        }
-        Bytes::copy_from_slice(&hash(&[&all]))
     }
 }
 

@@ -79,11 +79,8 @@ impl Statement {
 
     /// A list's last entry holds the hash of all before it.
     pub(crate) fn attestation(lookup: &Lookup, found: &Found) -> Self {
-        let head = match lookup.asks_validity() {
-            true => Self::new("hawser validity").sized(&found.handles_digest),
-            false => Self::new("hawser attestation"),
-        };
-        let head = head.number(lookup.nonce).sized(lookup.handle.as_bytes());
+        let head =
+            Self::new("hawser attestation").number(lookup.nonce).sized(lookup.handle.as_bytes());
         let ids =
             |devices: &[DeviceId]| Vec::from_iter(devices.iter().flat_map(|it| it.to_bytes()));
         let head =

@@ -9,7 +9,6 @@ pub(super) mod revoked;
 pub(super) mod senders;
 pub(super) mod seniority;
 pub(super) mod skips;
-mod survey;
 pub(super) mod unlisted;
 pub(super) mod unverified_rejoin;
 
@@ -84,12 +83,11 @@ impl MemberChecks {
 
     /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
     pub(super) fn is_inquiring(&self, id: u64) -> bool {
-        self.recheck.is_inquiring(id) || self.provenance.iter().any(|it| it.is_inquiring(id))
+        self.recheck.is_inquiring(id)
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         self.recheck.handle_attested(found, cx);
-        self.provenance.iter_mut().for_each(|it| it.handle_attested(found, cx));
     }
 
     /// Whether nothing may be encrypted until the nodes have spoken.

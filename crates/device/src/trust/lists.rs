@@ -96,11 +96,6 @@ impl SeenLists {
         seen.is_some_and(|it| !it.knows(peer.device) && it.has_revocation())
     }
 
-    /// Whether a list of its account is remembered, and lacks this device.
-    pub(crate) fn lacks(&self, peer: &Peer) -> bool {
-        self.accounts.get(&peer.account).is_some_and(|it| !it.knows(peer.device))
-    }
-
     /// Whether a list has shown this device as revoked.
     pub(crate) fn has_revoked(&self, account: AccountId, device: DeviceId) -> bool {
         self.accounts.get(&account).is_some_and(|it| it.has_revoked(device))

@@ -2,10 +2,10 @@
 
 use hawser_device::Intent;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Found, Lookup, Policy, notice, request};
+use hawser_protocol::wire::{Lookup, notice, request};
 
 use crate::attestations::{lookups, with_revived_phone};
-use crate::roll::{add, lose};
+use crate::roll::add;
 use crate::world::World;
 
 /// Has a phone add so many people, who stay offline. Returns their phones.
@@ -20,10 +20,6 @@ fn fill(world: &mut World, adder: usize, group: GroupId, count: usize) -> Vec<us
 fn has_posted(world: &World, phone: usize) -> bool {
     let is_post = |kind: &_| matches!(kind, Some(request::Kind::Post(_)));
     world.requests.iter().any(|(from, request)| *from == phone && is_post(&request.kind))
-}
-
-fn handles(world: &World, phone: usize) -> Vec<&str> {
-    lookups(world, phone).filter(|it| it.is_exact()).map(|it| it.handle.as_str()).collect()
 }
 
 #[test]
@@ -80,80 +76,8 @@ fn a_captured_relay_cannot_hide_a_revocation_for_days_in_a_large_group() {
     assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
 }
 
-/// A newcomer to a large group, whose adder has been revoked since.
-fn with_unchecked_newcomer() -> (World, GroupId, usize) {
-    let (mut world, group) = World::with_group(2);
-    let new = fill(&mut world, 0, group, 260)[0];
-    lose(&mut world, 0);
-    world.go_online(new);
-    world.settle();
-    world.requests.clear();
-    (world, group, new)
-}
-
 #[test]
-fn a_newcomer_checks_a_large_group_without_fetching_its_lists() {
-    let (mut world, group, new) = with_unchecked_newcomer();
-    world.send(new, group, "hello");
-    world.run(1000);
-    assert_eq!(Vec::from_iter(lookups(&world, new).map(Lookup::asks_validity)), [true]);
-    assert_eq!(world.phones[1].heard(group), ["hello"]);
-}
-
-#[test]
-fn it_fetches_them_if_the_nodes_know_a_member_by_another_handle() {
-    let (mut world, group, new) = with_unchecked_newcomer();
-    world.tamper = Box::new(|_, mut notice| {
-        if let Some(notice::Kind::Found(found)) = &mut notice.kind {
-            found.handles_digest = Found::digest_handles(["eve"].into_iter());
-        }
-        vec![notice]
-    });
-    world.send(new, group, "hello");
-    world.run(10_000);
-    assert_eq!(handles(&world, new).len(), 260);
-    assert_eq!(world.phones[1].heard(group), ["hello"]);
-}
-
-/// Bug A25. The relay first denies that the phone is revoked, and then only hides the list that says so.
-#[test]
-fn a_captured_relay_with_a_revoked_phone_reads_nothing_in_a_large_group_of_its_own() {
-    let (mut world, _, stolen) = with_revived_phone();
-    let group = world.phones[stolen].device.create_group("", Policy::open(), world.now_ms).unwrap();
-    let mut others = fill(&mut world, stolen, group, 260);
-    // Phone 1's adder is valid, but has no more reason to trust the group than phone 1 has.
-    world.request_change(stolen, group, add("p0"));
-    world.run(5000);
-    world.request_change(0, group, add("p1"));
-    world.run(5000);
-    others.push(0);
-    let new = 1;
-    world.send(new, group, "for Ana only");
-    others.sort_by_key(|it| world.id(*it));
-    let digest = Found::digest_handles(others.iter().map(|it| world.phones[*it].device.person()));
-    let thief = world.id(stolen);
-    for admits in [false, true] {
-        let digest = digest.clone();
-        world.tamper = Box::new(move |_, mut notice| {
-            if let Some(notice::Kind::Found(found)) = &mut notice.kind
-                && admits
-                && !found.handles_digest.is_empty()
-            {
-                (found.revoked, found.handles_digest) = (vec![thief], digest.clone());
-            }
-            vec![notice]
-        });
-        world.requests.clear();
-        world.run(30_000);
-        assert!(lookups(&world, new).any(Lookup::asks_validity));
-        assert!(handles(&world, new).iter().all(|it| *it == "ana"));
-        assert_eq!(handles(&world, new).is_empty(), !admits);
-        assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
-    }
-}
-
-#[test]
-fn the_nodes_fill_in_a_range_only_for_a_member_and_attest_only_members() {
+fn the_nodes_fill_in_a_range_only_for_a_member() {
     let (mut world, group) = World::with_group(4);
     let stranger = world.enrol("eve");
     world.settle();
@@ -164,16 +88,6 @@ fn the_nodes_fill_in_a_range_only_for_a_member_and_attest_only_members() {
     let expand = |asker| world.relay.host.sequencer.expand(asker, lookup.clone()).devices;
     assert_eq!(expand(ids[2]), [ids[1], ids[3]]);
     assert_eq!(expand(world.id(stranger)), []);
-
-    let devices = vec![world.id(1), world.id(stranger)];
-    let lookup = Lookup { devices, validity_in: group, nonce: 1, ..Lookup::default() };
-    let sequencer = &world.relay.host.sequencer;
-    assert_eq!(sequencer.expand(world.id(stranger), lookup.clone()).devices, []);
-    let unsigned = sequencer.draft_attestation(&sequencer.expand(ids[0], lookup.clone()), None);
-    let attestation = world.attesters.keys[0].sign_attestation(unsigned.unwrap());
-    let handles_digest = Found::digest_handles(["p1"].into_iter());
-    let found = Found { revoked: vec![world.id(stranger)], handles_digest, ..Found::default() };
-    assert!(attestation.covers(&lookup, &found));
 }
 
 #[test]

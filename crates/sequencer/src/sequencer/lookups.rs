@@ -40,14 +40,11 @@ impl Sequencer {
         (first == key.whole()).then_some(shard)
     }
 
-    /// The Lookup that this node is to answer, with the devices of a range filled in. It has none if it
-    /// names a group that the asker is not in, or if they are too many. The asker then finds that the
-    /// attestations do not cover its ids.
+    /// Fills in the devices of a Lookup that names a range of members. There are none if the asker is
+    /// not a member, or if they are too many. It then finds that the attestations do not cover its ids.
     pub fn expand(&self, asker: DeviceId, mut lookup: Lookup) -> Lookup {
         let own = |group| self.state.group(group).filter(|it| it.find_seat(asker).is_some());
-        if lookup.asks_validity() && own(lookup.validity_in).is_none() {
-            lookup.devices.clear();
-        } else if let Some(range) = lookup.range.as_ref().filter(|_| lookup.devices.is_empty())
+        if let Some(range) = lookup.range.as_ref().filter(|_| lookup.devices.is_empty())
             && let Some(group) = own(range.group)
         {
             let is_meant = |it: &DeviceId| (range.first..=range.last).contains(it) && *it != asker;
@@ -73,14 +70,12 @@ impl Sequencer {
         if shard.is_some() && (found.lists.is_empty() || !found.lists.iter().all(is_read)) {
             return None;
         }
-        let is_doubted = |account| {
-            let shard = self.state.shard(self.state.layout.account_shard(account));
-            self.rewinds.cast_doubt_on(account, shard)
+        let is_doubted = |list: &DeviceList| {
+            let shard = self.state.shard(self.state.layout.account_shard(list.account));
+            self.rewinds.cast_doubt_on(list, &shard.revoked_clerks)
         };
-        let owners = lookup.devices.iter().filter(|_| lookup.asks_validity());
-        let owners = owners.filter_map(|it| self.state.person(*it));
-        let mut accounts = found.lists.iter().map(|it| it.account).chain(owners);
-        let is_sound = !accounts.any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
+        let is_sound =
+            !found.lists.iter().any(is_doubted) && !self.rewinds.revive_any(&lookup.devices);
         (is_sound && lookup.passed_ms <= self.logged_ms())
             .then(|| UnsignedAttestation::new(lookup, &found))
     }
@@ -120,9 +115,6 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     }
     if !lookup.names.is_empty() {
         return Ok(Found { lists: named_lists(state, &lookup.names)?, ..found });
-    }
-    if lookup.asks_validity() {
-        return Ok(Found { id: lookup.id, ..validity(state, lookup) });
     }
     let is_revoked =
         |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
@@ -172,20 +164,6 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
-}
-
-/// Which devices are not members, or not valid in their lists, and whose the others are.
-fn validity(state: &State, lookup: &Lookup) -> Found {
-    let (group, mut revoked) = (state.group(lookup.validity_in), Vec::new());
-    let handles = lookup.devices.iter().filter_map(|&id| {
-        let seat = group.and_then(|it| it.find_seat(id));
-        let device = seat.and(state.device(id)).filter(|it| it.ended.is_none());
-        let handle = device.and_then(|it| state.directory(it.account).handle(it.account));
-        revoked.extend(handle.is_none().then_some(id));
-        handle
-    });
-    let handles_digest = Found::digest_handles(handles);
-    Found { revoked, handles_digest, ..Found::default() }
 }
 
 /// These people's lists, for as long as they are together no larger than one list may be.

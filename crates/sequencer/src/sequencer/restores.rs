@@ -4,14 +4,14 @@
 //! So a captured node could otherwise have the rest attest a list in which a dead credential is alive.
 
 use bytes::Bytes;
-use hawser_protocol::wire::{ListEntry, Message};
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::{DeviceList, ListEntry, Message};
 
 use super::{LeaderState, Sequencer};
 use crate::job::Work;
 use crate::layout::ShardId;
 use crate::origin::Now;
-use crate::state::{Shard, Snapshot};
+use crate::state::{RevokedClerks, Shard, Snapshot};
 use crate::undone::Undone;
 
 /// What snapshots have undone on this node.
@@ -33,18 +33,17 @@ impl Rewinds {
         devices.iter().any(|it| self.comparisons > 0 || self.undone.devices.contains(it))
     }
 
-    /// Whether this account's list may lack something that the node has once applied.
-    pub(super) fn cast_doubt_on(&self, account: AccountId, shard: &Shard) -> bool {
+    /// Whether this list may lack something that the node has once applied.
+    pub(super) fn cast_doubt_on(&self, list: &DeviceList, revoked: &RevokedClerks) -> bool {
         let is_revived = |entry: &Bytes| {
             let clerk = ListEntry::decode(entry.clone()).ok().and_then(|it| it.event?.clerk());
             clerk.is_some_and(|it| {
-                self.undone.clerks.contains(&it.key) && !shard.revoked_clerks.contains(&it.key)
+                self.undone.clerks.contains(&it.key) && !revoked.contains(&it.key)
             })
         };
         self.comparisons > 0
-            || self.undone.accounts.contains(&account)
-            || (!self.undone.clerks.is_empty()
-                && shard.directory.entries(account).iter().any(is_revived))
+            || self.undone.accounts.contains(&list.account)
+            || (!self.undone.clerks.is_empty() && list.entries.iter().any(is_revived))
     }
 }
 

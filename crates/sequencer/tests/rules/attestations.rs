@@ -5,7 +5,6 @@ use hawser_protocol::{AccountId, Clerk, Terms};
 use hawser_sequencer::{DirectoryKeys, Snapshot};
 
 use crate::dock::Dock;
-use crate::phone::GROUP;
 
 fn attests(dock: &Dock, phone: usize) -> bool {
     let handle = dock.phones[phone].identity.handle().into();
@@ -53,9 +52,6 @@ fn nor_one_that_rests_on_a_clerk_whose_revocation_a_snapshot_has_undone() {
     let thief = dock.unbox(&invitation);
     assert_eq!(dock.refusal(thief, dock.hello(thief)), None);
     assert_eq!([0, thief].map(|it| attests(&dock, it)), [true, false]);
-    let validity =
-        |it| Lookup { devices: vec![it], validity_in: GROUP, nonce: 1, ..Lookup::default() };
-    assert_eq!([0, thief].map(|it| attest(&dock, &validity(dock.id(it))).is_some()), [true, false]);
 }
 
 #[test]
@@ -73,26 +69,6 @@ fn a_node_attests_which_devices_are_revoked_and_no_time_that_is_still_to_come() 
     assert_eq!(attest(&dock, &Lookup { passed_ms: lookup.passed_ms + 1, ..lookup.clone() }), None);
     // A search is answered without waiting for the logs.
     assert_eq!(attest(&dock, &Lookup { prefix: true, ..lookup.clone() }), None);
-    install(&mut dock, before);
-    assert_eq!(attest(&dock, &lookup), None);
-}
-
-#[test]
-fn a_node_attests_which_devices_are_valid_and_whose_they_are_unless_it_doubts_a_list() {
-    let mut dock = Dock::open(2);
-    let before = dock.node.host.sequencer.snapshot(0);
-    dock.send(0, dock.revocation(1));
-    let devices = vec![dock.id(0), dock.id(1), hawser_protocol::DeviceId::default()];
-    let found = |handle| Found {
-        revoked: devices[1..].to_vec(),
-        handles_digest: Found::digest_handles([handle].into_iter()),
-        ..Found::default()
-    };
-    let lookup =
-        Lookup { devices: devices.clone(), validity_in: GROUP, nonce: 1, ..Lookup::default() };
-    let attestation = attest(&dock, &lookup).unwrap();
-    assert!(attestation.covers(&lookup, &found(dock.phones[0].identity.handle())));
-    assert!(!attestation.covers(&lookup, &found("eve")));
     install(&mut dock, before);
     assert_eq!(attest(&dock, &lookup), None);
 }

@@ -8,10 +8,8 @@ use std::collections::BTreeSet;
 
 use hawser_mls::GroupInfo;
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::Found;
 use serde::{Deserialize, Serialize};
 
-use super::survey::Survey;
 use crate::context::Scope;
 use crate::directory::VALIDATIONS;
 use crate::store::{LoadError, Part, decode, encode};
@@ -33,8 +31,6 @@ pub(super) struct Provenance {
     invalid: BTreeSet<DeviceId>,
     #[serde(skip)]
     unchecked: Option<(u64, Vec<DeviceId>)>,
-    #[serde(skip)]
-    survey: Survey,
 }
 
 impl Provenance {
@@ -68,19 +64,6 @@ impl Provenance {
         !self.invalid.is_empty()
     }
 
-    pub(super) fn is_inquiring(&self, id: u64) -> bool {
-        self.survey.is_inquiring(id)
-    }
-
-    pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
-        for device in self.survey.handle_attested(found, cx.device) {
-            self.valid.insert(device);
-            self.invalid.remove(&device);
-            self.unchecked = None;
-            cx.touch(Part::Attested(page_of(device)));
-        }
-    }
-
     /// Asks for the verdicts that are lacking, and returns whether the check has passed. Only a device
     /// that has something to write looks up every member.
     pub(super) fn advance(&mut self, roster: &Roster, is_writing: bool, cx: &mut Scope) -> bool {
@@ -93,10 +76,6 @@ impl Provenance {
             None => {}
         }
         if !is_writing {
-            return false;
-        }
-        let is_large = roster.public().member_count() > VALIDATIONS;
-        if is_large && !self.survey.advance(roster, &self.valid, cx) {
             return false;
         }
         self.unchecked.take_if(|(epoch, _)| *epoch != roster.epoch());

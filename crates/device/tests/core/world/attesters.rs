@@ -44,7 +44,7 @@ impl Attesters {
                 .devices
                 .iter()
                 .filter(|it| self.is_revoked(**it).unwrap_or(found.revoked.contains(it)));
-            let truth = Found { lists, revoked: revoked.copied().collect(), ..found.clone() };
+            let truth = Found { lists, revoked: revoked.copied().collect(), ..Found::default() };
             for (node, key) in self.keys.iter().enumerate() {
                 if node < self.captured {
                     attestations.push(key.attest(lookup, found).into());
