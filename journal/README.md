@@ -49,6 +49,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
+- [A large group's members are checked in pages that are named by range](decisions/members-are-checked-by-range.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
 - [Lookups write nothing, and a join is a Claim and a commit](decisions/lookups-write-nothing.md)
@@ -341,7 +342,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (tried)
 - [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
 - [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
-- [UW1: An unwatched phone could miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md)
 - [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
@@ -430,6 +430,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
 - [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
 - [CO1: A follower that heard only its collector was elected by former voters](bugs/co1-a-follower-was-elected-by-former-voters.md)
+- [UW1: An unwatched phone could miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md)
 - [CS1: `hawser start` lagged after a night](bugs/cs1-hawser-start-lagged-after-a-night.md)
 - [CS2: Nobody could be revoked while only a rebuilding node served](bugs/cs2-no-revocation-while-a-rebuilding-node-served.md)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)

@@ -33,11 +33,28 @@ impl Sequencer {
     /// The one shard that decides a Lookup, if one does. A name that is nobody's own may still mean a
     /// handle of any shard.
     pub fn shard_to_read(&self, lookup: &Lookup) -> Option<ShardId> {
-        let handle = (lookup.is_exact() && lookup.devices.is_empty()).then_some(&lookup.handle)?;
+        let handle = (lookup.is_exact() && !lookup.is_about_devices()).then_some(&lookup.handle)?;
         let shard = partition(&selected_skeleton(handle)) % self.state.layout.shards();
         let key = HandleKey::of(handle);
         let (first, _) = self.state.shard(shard).directory.search_from(key.whole()).next()?;
         (first == key.whole()).then_some(shard)
+    }
+
+    /// Fills in the devices of a Lookup that names a range of members. There are none if the asker is
+    /// not a member, or if they are too many. It then finds that the attestations do not cover its ids.
+    pub fn expand(&self, asker: DeviceId, mut lookup: Lookup) -> Lookup {
+        let own = |group| self.state.group(group).filter(|it| it.find_seat(asker).is_some());
+        if let Some(range) = lookup.range.as_ref().filter(|_| lookup.devices.is_empty())
+            && let Some(group) = own(range.group)
+        {
+            let is_meant = |it: &DeviceId| (range.first..=range.last).contains(it) && *it != asker;
+            let devices = Vec::from_iter(group.members().filter(is_meant).take(LOOKUP_DEVICES + 1));
+            if devices.len() <= LOOKUP_DEVICES {
+                lookup.devices = devices;
+                lookup.devices.sort_unstable();
+            }
+        }
+        lookup
     }
 
     /// What this node will sign of its answer to a Lookup, if that wants a signature. The node must have
@@ -81,6 +98,7 @@ impl Sequencer {
     }
 
     pub(super) fn answer_lookup(&mut self, origin: Origin, lookup: &Lookup) -> Result<(), Denial> {
+        let lookup = &self.expand(origin.device, lookup.clone());
         let mut found = look_up(&self.state, origin.device, lookup)?;
         self.describe_direct(origin.device, lookup, &mut found);
         self.note_devices_count(lookup.node_count.as_deref());
