@@ -160,7 +160,7 @@ fn costliest(
             (
                 "PushReport",
                 2,
-                PushReport { id, subscription, awake: true, cursors, time_ms: 0 }.into(),
+                PushReport { id, subscription, awake: true, cursors, ..<_>::default() }.into(),
             )
         }
         Kind::BlockList(_) => {
