@@ -188,6 +188,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
 - [A direct conversation's id is a hash of its two people](decisions/direct-conversations.md)
+- [Every app plans actions, and shows notices, through the same code](decisions/one-set-of-actions-and-views.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
 - [On an even list, a quorum confirms every entry before it is logged](decisions/a-quorum-confirms-every-entry.md)

@@ -3,8 +3,10 @@
 //! What a person is shown of a device's events is in [`timeline`], and [`conversation`] applies the
 //! edits, reactions and deletions in that. [`preferences`] says what is unread, and what is worth a
 //! notification. [`history`] keeps conversations on a disk, for a driver that cannot hold them in
-//! memory. Programs use all of it through `hawser-client`, which has the same names.
+//! memory. [`action`] checks what a person asks for, and [`view`] is what every app shows.
+//! Programs use all of it through `hawser-client`, which has the same names.
 
+pub mod action;
 pub mod conversation;
 mod display_names;
 pub mod history;
@@ -15,6 +17,7 @@ pub mod preferences;
 #[doc(hidden)]
 pub mod samples;
 pub mod timeline;
+pub mod view;
 
 pub use display_names::DisplayNames;
 pub use history_limit::Storage;

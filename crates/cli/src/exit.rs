@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 
+use hawser_client::action::ActionError;
 use hawser_client::native::Error;
 use hawser_client::{CommandError, Failure, LoadError};
 use hawser_protocol::wire::Reason;
@@ -229,7 +230,10 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
             (8, "It is not tried again. Look at the group, or ask another member.")
         }
         Error::Partial(_) => (10, "`hawser show` lists who is in the group now."),
-        Error::Command(_) | Error::Refused(_) => (3, ""),
+        Error::Command(_) | Error::Refused(_) | Error::Action(ActionError::LabelTooLong(_)) => {
+            (3, "")
+        }
+        Error::Action(_) => (2, ""),
         Error::Stopped => (1, ""),
     }
 }

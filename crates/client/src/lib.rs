@@ -19,7 +19,7 @@ pub mod native;
 
 #[doc(inline)]
 pub use hawser_chat::{
-    DisplayNames, Storage, conversation, history, people_list, preferences, timeline,
+    DisplayNames, Storage, action, conversation, history, people_list, preferences, timeline, view,
 };
 #[doc(inline)]
 pub use hawser_device::{

@@ -31,6 +31,7 @@
 //! Waiting for the relay has no time limit. Every future here is safe to drop, so wrap it in
 //! [`tokio::time::timeout`].
 
+mod actions;
 mod alerts;
 mod arrivals;
 mod blocks;

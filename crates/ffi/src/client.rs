@@ -47,7 +47,7 @@ impl From<Secret> for native::Secret {
 /// A call that returns a ticket has saved its request on the device, online or not. Waiting for the
 /// relays has no time limit, and every call may be cancelled, which does not take a request back.
 #[derive(uniffi::Object)]
-pub struct Client(native::Client);
+pub struct Client(pub(crate) native::Client);
 
 // Only starting needs a runtime. The other calls wait on channels to the client's own thread.
 #[uniffi::export(async_runtime = "tokio")]

@@ -45,6 +45,7 @@ impl From<Error> for HawserError {
         use CommandError::*;
         let variant = match &error {
             Error::Command(UnknownGroup | TooLarge { .. } | OtherRejoin | Invalid(_))
+            | Error::Action(_)
             | Error::BadInvitation(_) => Self::Invalid,
             Error::NotEnrolled(_) => Self::NotEnrolled,
             Error::Occupied(_) => Self::Occupied,

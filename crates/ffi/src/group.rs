@@ -1,6 +1,8 @@
 //! A group, as this device knows it.
 
-use hawser_client::{GroupView, Peer, Status as GroupStatus, UnverifiedRejoin, agreement_code};
+use hawser_client::{
+    GroupView, Peer, Status as GroupStatus, UnverifiedRejoin, agreement_code, view,
+};
 use hawser_protocol::GroupId;
 
 /// A group, as this device knew it when asked.
@@ -33,6 +35,33 @@ pub struct Group {
     /// Why the first unsent message may not go yet, unless only the relays' answer is awaited.
     #[uniffi(default = None)]
     pub wait: Option<Wait>,
+    /// Who may do what, while the device follows the group. A direct conversation has none.
+    #[uniffi(default = None)]
+    pub rules: Option<Rules>,
+}
+
+/// A group's rules.
+#[derive(uniffi::Record)]
+pub struct Rules {
+    /// Whether only admins may add people.
+    pub only_admins_add: bool,
+    /// Whether only they may remove people.
+    pub only_admins_remove: bool,
+    /// Whether only they may send messages.
+    pub only_admins_post: bool,
+    /// Their handles.
+    pub admins: Vec<String>,
+}
+
+impl From<view::Rules> for Rules {
+    fn from(view::Rules { admins_only: only, admins, .. }: view::Rules) -> Self {
+        Self {
+            only_admins_add: only.add,
+            only_admins_remove: only.remove,
+            only_admins_post: only.post,
+            admins,
+        }
+    }
 }
 
 /// What a queued message waits for.
@@ -78,6 +107,7 @@ pub struct UnverifiedRejoin {
 
 impl From<GroupView<'_>> for Group {
     fn from(group: GroupView) -> Self {
+        let policy = group.policy().filter(|_| !group.id().is_direct());
         Self {
             id: group.id(),
             name: group.name().into(),
@@ -91,6 +121,7 @@ impl From<GroupView<'_>> for Group {
             epoch: group.epoch(),
             verification_code: group.agreement().as_ref().map(agreement_code),
             wait: group.next_wait().map(Wait::from),
+            rules: policy.map(|it| view::Rules::of(it, &group.admins()).into()),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! This crate only converts types. Every rule is the client library's, which the command line uses
 //! too. Its doc comments become the generated code's, and `docs/bindings.md` is the guide.
 
+mod actions;
 mod client;
 mod error;
 mod event;

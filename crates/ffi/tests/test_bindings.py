@@ -34,6 +34,44 @@ def texts(messages):
 
 class Bindings(unittest.TestCase):
     @scene
+    async def test_a_bot_edits_reacts_deletes_sets_rules_and_blocks(self, relays):
+        ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
+        group = await make_group(ada, "bram")
+        hers = (await ada.outcome(await ada.send(group, "Shift at six"))).record
+        his = (await bram.outcome(await bram.send(group, "Spam"))).record
+        await first(ada, group, lambda kind: kind.is_posted() and kind.message.record == his)
+        for mistake in [
+            lambda: bram.edit(group, hers, "Shift at ten"),
+            lambda: bram.delete(group, hers),
+            lambda: bram.react(group, 99, "👍"),
+            lambda: bram.react(group, hers, "x" * 65),
+            lambda: ada.set_admins(group, demote=["ada"]),
+            lambda: ada.set_admins(group, promote=["cho"]),
+            lambda: ada.rename(group, name=""),
+        ]:
+            with self.assertRaises(HawserError.Invalid):
+                await mistake()
+
+        await bram.outcome(await bram.react(group, hers, "👍"))
+        await ada.edit(group, hers, "Shift at seven")
+        await ada.outcome(await ada.delete(group, his))
+        await ada.outcome(await ada.set_admins(group, promote=["bram"]))
+        await ada.outcome(await ada.set_rules(group, only_admins_post=True))
+        await ada.outcome(await ada.rename(group, topic="Rosters"))
+        await first(bram, group, lambda kind: kind.is_renamed())
+        deleted, edited = await bram.history(group)
+        self.assertEqual((deleted.deleted, edited.text, edited.reactions), (True, "Shift at seven", {"bram": "👍"}))
+        (seen,) = await bram.groups()
+        self.assertEqual((seen.topic, seen.rules.only_admins_post, seen.rules.admins), ("Rosters", True, ["ada", "bram"]))
+
+        await bram.block("ADA")
+        self.assertEqual(await bram.blocked(), ["ada"])
+        with self.assertRaises(HawserError):
+            await ada.outcome(await ada.send(await ada.open_direct("bram"), "Hello"))
+        await bram.unblock("ada")
+        self.assertEqual(await bram.blocked(), [])
+
+    @scene
     async def test_two_who_start_at_once_have_one_direct_conversation(self, relays):
         ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
         ours, theirs = await asyncio.gather(ada.open_direct("bram"), bram.open_direct("ada"))

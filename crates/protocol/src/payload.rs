@@ -82,7 +82,8 @@ impl Payload {
         self.kind.clone().map(Self::of).unwrap_or_default()
     }
 
-    fn of(kind: Kind) -> Self {
+    /// One of any kind, in its envelope.
+    pub fn of(kind: Kind) -> Self {
         let payload = Self { version: VERSION, kind: Some(kind), ..Self::default() };
         Self { ignorable: payload.traits().is_ignorable, ..payload }
     }

@@ -48,7 +48,7 @@ pub enum Aspect {
     Whole,
 }
 
-/// The sorts of response to a message.
+/// The sorts of response to a message. Their numbers are stored, so new ones go last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Response {
     /// An emoji.
@@ -148,6 +148,15 @@ impl Aspect {
     /// Whether every member may have one on the same message.
     pub fn is_response(self) -> bool {
         matches!(self, Self::Response(_))
+    }
+
+    /// What a person means to do, in words that can follow "to".
+    pub fn purpose(self) -> &'static str {
+        match self {
+            Self::Words => "edit a message",
+            Self::Response(Response::Reaction) => "change a reaction",
+            Self::Whole => "delete a message",
+        }
     }
 
     /// What a person did to a message, as in "you edited that message".

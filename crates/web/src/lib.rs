@@ -11,6 +11,7 @@ mod queries;
 mod queued;
 mod requests;
 mod rows;
+mod views;
 
 use hawser_client::history::{Missing, SegmentId};
 use hawser_client::{Action, Arrival, Config, Device, FrameQueue, LinkId, VerifyJob};

@@ -1,5 +1,6 @@
 //! A device, its conversations and its notes, kept in step and saved together.
 
+mod actions;
 mod corrections;
 mod files;
 mod mentions;
@@ -325,7 +326,7 @@ impl Phone {
                 if self.notes.display_names.handle_found(id, result.as_ref().ok()) {
                     return None;
                 }
-                let result = result.map(|listing| rows::listing(&listing));
+                let result = result.map(|listing| json!(rows::listing(&listing)));
                 return Some(answer(id.to_string(), result.map_err(|denial| denial.detail)));
             }
             Event::Named { name, result } => {

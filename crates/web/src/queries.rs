@@ -5,28 +5,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
+use hawser_client::view::{Enclosure, Notice, People, REACTIONS, RowBody, Rules};
 use hawser_client::{
     Device, DirectState, GroupView, Status, Task, UnverifiedRejoin, agreement_code,
 };
+use hawser_protocol::GroupId;
 use hawser_protocol::text::search_key;
 use hawser_protocol::wire::{Payload, Reason};
-use hawser_protocol::{DeviceId, GroupId};
 use serde_json::{Value, json};
 
 use crate::deleted::has_left;
 use crate::phone::{Phone, Searching};
 use crate::queued::Queued;
 use crate::rows;
+use crate::views::{self, Group, GroupRequest, Member, Overview, Pending, Stored, Summary};
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
-/// How many kinds of reaction to a message are listed, and how many people for each.
-const REACTIONS: usize = 12;
+/// How many people are listed for each kind of reaction to a message.
 const REACTORS: usize = 200;
 /// A search that must read from the store more often than this shows its hits as they come.
 const QUIET_STEPS: usize = 1;
 
-pub(crate) fn overview(phone: &Phone) -> Result<Value, Missing> {
+pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
     let device = &phone.device;
     let latest = |group: &GroupView| {
         let item = phone.history.latest(group.id());
@@ -38,40 +39,35 @@ pub(crate) fn overview(phone: &Phone) -> Result<Value, Missing> {
         phone.notes.deleted.contains(it.id())
             || (it.status() == Status::Removed && phone.history.is_empty(it.id()))
     };
-    let name = |id: DeviceId| phone.notes.device_names.get(&id.to_string());
     let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
     groups.sort_by_cached_key(latest);
     let copies_bytes: u64 = phone.counted_copies().iter().map(|(_, bytes)| bytes).sum();
-    Ok(json!({
-        "person": device.person(),
-        "device": device.id().to_string(),
-        "federation": device.federation().name,
-        "relay": device.serving_relay().map(|relay| &relay.name),
-        "enrolled": phone.notes.enrolled || !groups.is_empty(),
-        "rejection": lasting_rejection(device),
-        "versionMismatch": version_mismatch(device),
-        "invitationRefused": device.is_invitation_refused(),
-        "erasing": phone.notes.erasing,
-        "undone": phone.notes.undone,
-        "obstacle": device.own_revocation_obstacle().map(|it| it.detail),
-        "revoked": device.check_valid().is_err(),
-        "applied": phone.history.applied(),
-        "relaysFull": phone.relays_full,
-        "erasures": phone.erasures,
-        "displayName": device.device_list().display_name(),
-        "passedOver": device.is_passed_over() && !phone.notes.knows_passed_over,
-        "awaited": device.awaited_groups().groups.iter().map(|it| json!({ "id": it.group.to_string(), "adder": it.adder })).collect::<Value>(),
-        "nameRefusal": phone.notes.name_refusal,
-        "devices": device.device_list().valid_devices().map(|it| rows::device(it, name(it.id), device.is_revoking(it.id))).collect::<Value>(),
-        "blocks": device.blocks().iter().map(rows::block).collect::<Value>(),
-        "notifying": phone.notes.notifying,
-        "storedBytes": phone.history.size_bytes() + copies_bytes,
-        "copiesBytes": copies_bytes,
-        "limitBytes": phone.notes.limit_bytes,
-        "push": rows::push(device, &phone.notes),
-        "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
-        "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Result<Value, Missing>>()?,
-    }))
+    Ok(Overview {
+        person: device.person().into(),
+        device: device.id().to_string(),
+        federation: device.federation().name.clone(),
+        relay: device.serving_relay().map(|relay| relay.name.clone()),
+        enrolled: phone.notes.enrolled || !groups.is_empty(),
+        rejection: lasting_rejection(device).map(String::from),
+        version_mismatch: version_mismatch(device).map(String::from),
+        invitation_refused: device.is_invitation_refused(),
+        erasing: phone.notes.erasing,
+        undone: phone.notes.undone.clone(),
+        obstacle: device.own_revocation_obstacle().map(|it| it.detail),
+        revoked: device.check_valid().is_err(),
+        relays_full: phone.relays_full,
+        notifying: phone.notes.notifying,
+        push: rows::push(device, &phone.notes),
+        account: rows::account(device, &phone.notes),
+        stored: Stored {
+            applied: phone.history.applied(),
+            erasures: phone.erasures,
+            stored_bytes: phone.history.size_bytes() + copies_bytes,
+            copies_bytes,
+            limit_bytes: phone.notes.limit_bytes,
+        },
+        groups: groups.into_iter().map(|group| summary(phone, group)).collect::<Result<_, _>>()?,
+    })
 }
 
 /// Why the relays will not have the device until it or they are updated.
@@ -84,56 +80,62 @@ fn lasting_rejection(device: &Device) -> Option<&str> {
     device.rejection().filter(|_| version_mismatch(device).is_none()).map(|it| &*it.detail)
 }
 
-fn summary(phone: &Phone, group: GroupView) -> Result<Value, Missing> {
+fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
     let (me, preferences) = (phone.device.person(), phone.notes.preferences(group.id()));
     let unread = phone.history.unread(group.id());
     let queued = Queued::of(&phone.device, group.id());
     let id = group.id().to_string();
     let failures = phone.notes.failures.iter().filter(|it| *it.1 == id).map(|it| *it.0);
     let days = phone.device.retention().target_days();
-    Ok(json!({
-        "id": id,
-        "failure": failures.max(),
-        "name": group.name(),
-        "unverifiedName": group.unverified_name(),
-        "direct": group.direct_state().map(DirectState::name),
-        "peer": group.direct_peer().map(|it| it.account.to_string()),
-        "status": group.status().name(),
-        "request": group.request().map(|it| json!({ "from": it.adder.person, "account": it.adder.account.to_string(), "paused": it.paused, "days": days })),
-        "delayed": group.delayed(),
-        "trouble": group.trouble().map(ToString::to_string),
-        "muted": preferences.muted,
-        "unread": unread.count,
-        "mentioned": phone.is_mentioned(group.id())?,
-        "unsent": group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
-        "keys": phone.progress(group.id(), Task::Keys),
-        "backlog": phone.backlogs.get(&group.id()),
-        "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
-    }))
+    Ok(Summary {
+        failure: failures.max(),
+        id,
+        name: group.name().into(),
+        unverified_name: group.unverified_name().map(String::from),
+        direct: group.direct_state().map(DirectState::name),
+        peer: group.direct_peer().map(|it| it.account.to_string()),
+        status: group.status().name(),
+        request: group.request().map(|it| GroupRequest {
+            account: it.adder.account.to_string(),
+            from: it.adder.person,
+            paused: it.paused,
+            days,
+        }),
+        delayed: group.delayed(),
+        trouble: group.trouble().map(ToString::to_string),
+        muted: preferences.muted,
+        unread: unread.count,
+        mentioned: phone.is_mentioned(group.id())?,
+        unsent: group.unsent().filter(|(id, _)| group.means_to_send(*id)).count(),
+        keys: phone.progress(group.id(), Task::Keys),
+        backlog: phone.backlogs.get(&group.id()).copied(),
+        last: phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
+    })
 }
 
-pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Value, Missing> {
-    let Some(group) = phone.device.group(id) else { return Ok(Value::Null) };
-    let (mut about, preferences) = (summary(phone, group)?, phone.notes.preferences(id));
-    // The chat marks its count of unread messages, which includes the mentions that have been seen.
-    about["mentioned"] = phone.history.unread(id).mentioned.into();
-    about["topic"] = group.topic().into();
-    let people = people(group);
+pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing> {
+    let Some(group) = phone.device.group(id) else { return Ok(None) };
+    let (preferences, people) = (phone.notes.preferences(id), people(group));
     let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
-    about["people"] = people.len().into();
-    about["devices"] = group.member_count().into();
-    about["epoch"] = group.epoch().into();
-    about["code"] = group.agreement().as_ref().map(agreement_code).into();
-    about["policy"] = group.policy().map(|it| rows::policy(it, &admins)).into();
-    about["rejected"] = lasting_rejection(&phone.device).is_some().into();
-    about["changing"] = (group.intents().count() > group.renames().count()).into();
-    about["renaming"] = group.is_renaming().into();
-    about["removalFailed"] = group.has_failed_removal().into();
-    about["leaving"] = group.is_leaving(phone.device.id()).into();
-    about["departed"] = has_left(&phone.device, group).into();
-    about["read"] = preferences.read.into();
-    about["lifetimeS"] = preferences.lifetime_s.into();
-    Ok(about)
+    // The chat marks its count of unread messages, which includes the mentions that have been seen.
+    let mentioned = phone.history.unread(id).mentioned;
+    Ok(Some(Group {
+        summary: Summary { mentioned, ..summary(phone, group)? },
+        topic: group.topic().into(),
+        people: people.len(),
+        devices: group.member_count(),
+        epoch: group.epoch(),
+        code: group.agreement().as_ref().map(agreement_code),
+        policy: group.policy().map(|it| Rules::of(it, &admins)),
+        rejected: lasting_rejection(&phone.device).is_some(),
+        changing: group.intents().count() > group.renames().count(),
+        renaming: group.is_renaming(),
+        removal_failed: group.has_failed_removal(),
+        leaving: group.is_leaving(phone.device.id()),
+        departed: has_left(&phone.device, group),
+        read: preferences.read,
+        lifetime_s: preferences.lifetime_s,
+    }))
 }
 
 /// The codes of a group's latest epochs, from this one on.
@@ -147,7 +149,7 @@ pub(crate) fn timeline(
     phone: &Phone,
     group: GroupId,
     around: Option<Position>,
-) -> Result<Value, Missing> {
+) -> Result<views::Stretch, Missing> {
     let Stretch { items, earlier, later } = phone.history.stretch(group, around, WINDOW)?;
     let quoted = items.iter().map(|item| {
         let record = item.said().and_then(|said| said.reply_to);
@@ -157,42 +159,49 @@ pub(crate) fn timeline(
     let queued = Queued::of(&phone.device, group);
     let shown = items.iter().zip(quoted).map(|(item, quoted)| {
         let mut row = rows::row(item, quoted, &queued, phone.device.person());
-        phone.mark_mentions(group, item, &mut row);
-        row["progress"] = json!(phone.fetch_progress(item.position));
-        row["hasCopy"] = phone.notes.failed_files.contains_key(&item.position).into();
-        if item.said().is_none()
-            && let Some(edit) = phone.history.failed_edit(group, item.position)
-        {
-            (row["text"], row["edits"]) = (edit.text.as_str().into(), edit.record.into());
+        match &mut row.body {
+            RowBody::Message(message) => {
+                phone.mark_mentions(group, item, message);
+                message.progress = phone.fetch_progress(item.position);
+            }
+            RowBody::Notice(Notice::Failed(unsent) | Notice::Unknown(unsent)) => {
+                unsent.has_copy = phone.notes.failed_files.contains_key(&item.position);
+                if let Some(edit) = phone.history.failed_edit(group, item.position) {
+                    (unsent.text, unsent.edits) =
+                        (Some(edit.text.as_str().into()), Some(edit.record));
+                }
+            }
+            RowBody::Notice(_) => {}
         }
         row
     });
-    Ok(json!({
-        "rows": shown.collect::<Value>(),
-        "earlier": earlier,
-        "later": later,
-        "unsent": unsent(phone, group),
-    }))
+    Ok(views::Stretch { rows: shown.collect(), earlier, later, unsent: unsent(phone, group) })
 }
 
 /// The user's messages that the timeline does not have yet.
-fn unsent(phone: &Phone, group: GroupId) -> Value {
+fn unsent(phone: &Phone, group: GroupId) -> Vec<Pending> {
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
         let waits = BTreeMap::from_iter(view.waits());
         view.pending().filter_map(move |(id, bytes)| {
             let is_wanted = !phone.notes.operations.is_retracted(group, id);
             let payload = Payload::parse(bytes).filter(|_| is_wanted)?;
-            Some(json!({
-                "id": id,
-                "text": payload.as_text(),
-                "mentions": phone.mention_spans(group, payload.as_text().unwrap_or_default(), &payload.not_mentioned),
-                "file": payload.as_file().map(rows::file),
-                "progress": phone.progress(group, Task::Sending(id)),
-                "wait": waits[&id].map(|it| it.to_string()),
-                "correcting": view.can_cancel(id) && phone.notes.correcting.contains(&(group.to_string(), id)),
-                "cancellable": view.can_cancel(id),
-                "withdrawn": !view.means_to_send(id),
-            }))
+            let text = payload.as_text();
+            let is_correcting = phone.notes.correcting.contains(&(group.to_string(), id));
+            Some(Pending {
+                id,
+                text: text.map(String::from),
+                mentions: phone.mention_spans(
+                    group,
+                    text.unwrap_or_default(),
+                    &payload.not_mentioned,
+                ),
+                file: payload.as_file().map(Enclosure::from),
+                progress: phone.progress(group, Task::Sending(id)),
+                wait: waits[&id].map(|it| it.to_string()),
+                correcting: view.can_cancel(id) && is_correcting,
+                cancellable: view.can_cancel(id),
+                withdrawn: !view.means_to_send(id),
+            })
         })
     });
     unsent.collect()
@@ -235,10 +244,12 @@ pub(crate) fn members(
     };
     let mut found = Vec::from_iter(all.iter().filter(|(handle, _)| matches(handle)));
     found.sort_by_key(|(_, person)| !person.is_admin);
-    let people = found.iter().take(limit).map(
-        |(handle, it)| json!({ "person": handle, "devices": it.devices, "admin": it.is_admin }),
-    );
-    json!({ "people": people.collect::<Value>(), "found": found.len(), "total": all.len() })
+    let people = found.iter().take(limit).map(|(handle, it)| Member {
+        person: handle.to_string(),
+        devices: it.devices,
+        admin: it.is_admin,
+    });
+    json!({ "people": Vec::from_iter(people), "found": found.len(), "total": all.len() })
 }
 
 /// Who has reacted to the message at a position, by emoji.
@@ -248,9 +259,10 @@ pub(crate) fn reactors(phone: &Phone, group: GroupId, at: Position) -> Result<Va
     for (person, emoji) in item.iter().filter_map(|it| it.said()).flat_map(|it| &it.reactions) {
         people.entry(emoji).or_default().push(person);
     }
-    let lists = people.iter().take(REACTIONS).map(|(emoji, all)| {
-        json!([emoji, { "names": all[..all.len().min(REACTORS)], "count": all.len() }])
-    });
+    let lists = people
+        .iter()
+        .take(REACTIONS)
+        .map(|(emoji, all)| json!([emoji, People::of(all.iter().copied(), REACTORS)]));
     Ok(lists.collect())
 }
 

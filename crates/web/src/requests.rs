@@ -1,10 +1,9 @@
 //! All that the page can ask for.
 
+use hawser_client::action::GroupAction;
 use hawser_client::people_list::PeopleList;
 use hawser_client::timeline::{Operation, Position};
-use hawser_client::{
-    CommandError, GroupView, Intent, Label, NAME_BYTES, NotMembers, Person, PolicyEdit, Storage,
-};
+use hawser_client::{Intent, Person, PolicyEdit, Storage};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -271,24 +270,16 @@ pub(crate) enum Rule {
 }
 
 pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<Value, Error> {
-    let request_change = |phone: &mut Phone, group: &str, intent| -> Result<Value, Error> {
-        Ok(phone
-            .notes
-            .operations
-            .request_change(&mut phone.device, group.parse()?, intent, now_ms)?
-            .into())
-    };
-    let amend =
-        |phone: &mut Phone, group: &str, payload, replaces, purpose| -> Result<Value, Error> {
-            let group = group.parse()?;
-            let id = phone.replacing(group, replaces, |it| it.send(group, &payload, now_ms))?;
-            phone.notes.operations.note(group, Operation::Message(id), purpose);
-            Ok(Value::Null)
-        };
+    let act =
+        |phone: &mut Phone, group: &str, action| phone.act(group.parse()?, action, None, now_ms);
+    let request_change =
+        |phone: &mut Phone, group: &str, intent| act(phone, group, GroupAction::Change(intent));
     Ok(match request {
-        Request::Overview {} => queries::overview(phone)?,
-        Request::Group { group } => queries::group(phone, group.parse()?)?,
-        Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
+        Request::Overview {} => json!(queries::overview(phone)?),
+        Request::Group { group } => json!(queries::group(phone, group.parse()?)?),
+        Request::Timeline { group, around } => {
+            json!(queries::timeline(phone, group.parse()?, around)?)
+        }
         Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
             queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
@@ -365,39 +356,23 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.replacing(group.parse()?, Some(position), |_| Ok(Value::Null))?
         }
         Request::React { group, record, emoji } => {
-            amend(phone, &group, Payload::reaction(record, emoji), None, "change a reaction")?
+            act(phone, &group, GroupAction::Send(Payload::reaction(record, emoji)))?
         }
         Request::Edit { group, record, text, replaces } => {
-            amend(phone, &group, Payload::edit(record, text), replaces, "edit a message")?
+            let edit = GroupAction::Send(Payload::edit(record, text));
+            phone.act(group.parse()?, edit, replaces, now_ms)?
         }
-        Request::Delete { group, record } => {
-            let said = phone.history.message(group.parse()?, record)?.and_then(|it| it.said());
-            let is_own = said.is_none_or(|it| it.sender.account == phone.device.account());
-            let deletion = if is_own { Payload::deletion } else { Payload::admin_deletion };
-            amend(phone, &group, deletion(record), None, "delete a message")?
-        }
+        Request::Delete { group, record } => act(phone, &group, GroupAction::Delete(record))?,
         Request::Retract { group, id } => phone.retract(group.parse()?, id, now_ms)?,
         Request::CancelFetch { position } => {
             phone.cancel_fetch(position);
             Value::Null
         }
         Request::Label { group, name, topic } => {
-            // Beside a topic, an empty name would be taken to mean that the name stays.
-            name.as_deref().map_or(Ok(()), Label::check_edit).map_err(CommandError::from)?;
-            let label = Label::edit(name.as_deref(), topic.as_deref());
-            if let excess @ 1.. = label[label.floor_char_boundary(NAME_BYTES)..].chars().count() {
-                return Err(Error::LabelTooLong(excess));
-            }
-            phone.notes.operations.rename(&mut phone.device, group.parse()?, &label, now_ms)?.into()
+            act(phone, &group, GroupAction::Relabel { name, topic })?
         }
         Request::Add { group, people } => request_change(phone, &group, Intent::AddPeople(people))?,
         Request::Remove { group, people } => {
-            let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
-            if people.iter().any(|it| hawser_protocol::handle::selects(it, phone.device.person())) {
-                return Err(Error::OwnHandle);
-            }
-            // A removal calls off an addition that is still queued.
-            check_members(view, people.iter().filter(|person| !view.is_adding(person)))?;
             request_change(phone, &group, Intent::RemovePeople(people))?
         }
         Request::DismissFailure { group } => {
@@ -451,12 +426,6 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             request_change(phone, &group, Intent::EditPolicy(edit))?
         }
         Request::Admins { group, people, admin } => {
-            let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
-            if admin {
-                check_members(view, people.iter())?;
-            } else if view.admins().iter().all(|it| people.contains(it)) {
-                return Err(Error::LastAdmin);
-            }
             let (promote, demote) = if admin { (people, vec![]) } else { (vec![], people) };
             let edit = PolicyEdit { promote, demote, ..PolicyEdit::default() };
             request_change(phone, &group, Intent::EditPolicy(edit))?
@@ -528,7 +497,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Dismiss { device } => {
             let mut shown = phone.device.announcements();
-            shown.retain(|it| rows::announcement(it)["device"] == json!(device));
+            shown.retain(|it| rows::announcement(it).device == device);
             phone.device.dismiss_announcements(&shown);
             Value::Null
         }
@@ -568,16 +537,6 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             json!({ "ticket": device })
         }
     })
-}
-
-/// A misspelt name must not pass for a removal.
-fn check_members<'a>(
-    group: GroupView,
-    people: impl Iterator<Item = &'a String>,
-) -> Result<(), Error> {
-    let members = group.handles();
-    let absent = Vec::from_iter(people.filter(|person| !members.contains(person)).cloned());
-    if absent.is_empty() { Ok(()) } else { Err(NotMembers(absent).into()) }
 }
 
 fn who(admins_only: bool) -> Who {

@@ -1,6 +1,6 @@
 // How things are put to people.
 
-import type { Enclosure, Message, Notice, People, Policy, Row, Summary } from "../model";
+import type { Enclosure, Message, Notice, People, Rules, Row, Summary } from "../model";
 
 const clock = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
 const calendar = new Intl.DateTimeFormat([], { weekday: "short", day: "numeric", month: "short" });
@@ -88,7 +88,7 @@ export function names({ names, count: all }: People): string {
 export const some = (people: string[]) =>
   names({ names: people.slice(0, 4), count: people.length });
 
-function rules({ adminsOnly, admins }: Policy): string {
+function rules({ adminsOnly, admins }: Rules): string {
   const who = (only: boolean) => (only ? "admins" : "anyone");
   const { post, add, remove } = adminsOnly;
   return `New rules: ${who(post)} can post, ${who(add)} can add, ${who(remove)} can remove. Admins: ${some(admins) || "none"}`;

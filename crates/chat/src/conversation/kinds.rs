@@ -1,7 +1,8 @@
 //! How each kind of payload reads. This is a conversation's only match on kinds.
 //!
 //! Whether a payload counts, and which of two wins, is for its
-//! [`Traits`](hawser_protocol::traits::Traits) to say.
+//! [`Traits`](hawser_protocol::traits::Traits) to say. A new kind gets an arm here that calls a file of its
+//! own in `kinds/`, and keeps what it needs in [`MessageView::extras`].
 
 use hawser_protocol::traits::{Aspect, Response};
 use hawser_protocol::wire::{Attachment, Payload, payload::Kind};
@@ -27,6 +28,7 @@ impl MessageView {
             Kind::Deletion(it) => {
                 (self.words, self.file, self.reply_to) = (Words::left_by(it), None, None);
                 self.reactions.clear();
+                self.extras.clear();
             }
         }
     }
@@ -36,8 +38,12 @@ impl MessageView {
     pub(super) fn amended_in(&mut self, aspect: Aspect, person: &str) -> Option<&mut u64> {
         match aspect {
             Aspect::Words => Some(&mut self.edited_in),
-            Aspect::Response(Response::Reaction) => {
-                Some(self.reacted_in.entry(person.into()).or_default())
+            Aspect::Response(sort) => {
+                // These keys are stored, and no handle has a line feed.
+                let is_reaction = sort == Response::Reaction;
+                let key =
+                    if is_reaction { person.into() } else { format!("{person}\n{}", sort as u8) };
+                Some(self.reacted_in.entry(key).or_default())
             }
             Aspect::Whole => None,
         }

@@ -40,11 +40,15 @@ pub struct MessageView {
     /// Those whom its words only seem to mention. A history stores this apart too.
     #[serde(skip)]
     pub(crate) not_mentioned: Vec<String>,
+    /// What its kind, and responses other than reactions, keep beyond words, under keys of their own.
+    /// A history stores this apart too, so a new kind changes no format. A deletion erases it.
+    #[serde(skip)]
+    pub(crate) extras: BTreeMap<String, Bytes>,
     /// Its payload, if that is [unreadable](Words::Unreadable), for a later version to read.
     pub unknown: Option<Bytes>,
     /// The message itself, and then each edit.
     pub(super) sources: Vec<Source>,
-    /// The records of the last edit, and of each person's last change of reaction. An earlier one
+    /// The records of the last edit, and of each person's last response of each sort. An earlier one
     /// can come after them, if it was delayed.
     pub(super) edited_in: u64,
     pub(super) reacted_in: BTreeMap<String, u64>,
@@ -96,6 +100,7 @@ impl MessageView {
             expires_ms: None,
             unshown_s: None,
             not_mentioned: Vec::new(),
+            extras: BTreeMap::new(),
             unknown: None,
             sources: vec![source],
             edited_in: 0,
@@ -176,6 +181,7 @@ impl MessageView {
         self.reactions.clear();
         self.reacted_in.clear();
         self.not_mentioned.clear();
+        self.extras.clear();
         self.unknown = None;
     }
 

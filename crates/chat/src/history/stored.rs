@@ -1,5 +1,5 @@
 //! Segments and summaries as bytes. Each ends with what release 0.1.0 did not store: the timers of
-//! unshown messages, whom messages only seem to mention, reminders and sizes.
+//! unshown messages, whom messages only seem to mention, their extras, reminders and sizes.
 
 use hawser_device::LoadError;
 use hawser_device::internal::{decode, encode};
@@ -15,9 +15,16 @@ const RELEASED_ITEM_BYTES: u64 = 200;
 pub(super) fn write_segment(segment: &Conversation) -> Vec<u8> {
     let timers = segment.items().iter().filter_map(|it| Some((it.position, it.said()?.timer()?)));
     let timers = Vec::from_iter(timers.filter(|(_, timer)| timer.is_unshown()));
-    let messages = segment.items().iter().enumerate().filter_map(|(at, it)| Some((at, it.said()?)));
-    let people = messages.map(|(at, it)| (at, &it.not_mentioned)).filter(|(_, it)| !it.is_empty());
-    encode(&(segment.items(), timers, Vec::from_iter(people)))
+    let messages =
+        || segment.items().iter().enumerate().filter_map(|(at, it)| Some((at, it.said()?)));
+    let people =
+        messages().map(|(at, it)| (at, &it.not_mentioned)).filter(|(_, it)| !it.is_empty());
+    let bytes = encode(&(segment.items(), timers, Vec::from_iter(people)));
+    let extras = messages().map(|(at, it)| (at, &it.extras)).filter(|(_, it)| !it.is_empty());
+    match Vec::from_iter(extras) {
+        extras if extras.is_empty() => bytes,
+        extras => [bytes, encode(&extras)].concat(),
+    }
 }
 
 /// In a segment of release 0.1.0, others' messages after `read` become unshown.
@@ -29,10 +36,16 @@ pub(super) fn read_segment(
     let (mut items, rest): (Vec<Item>, _) =
         postcard::take_from_bytes(bytes).map_err(|_| LoadError::Damaged)?;
     let unread = items.iter().filter(|it| it.position > read);
-    let (timers, not_mentioned): (Vec<_>, Vec<(usize, _)>) = match rest {
-        [] => (unread.filter_map(released_timer).collect(), Vec::new()),
-        rest => decode(rest)?,
+    let ((timers, not_mentioned), rest): ((Vec<_>, Vec<(usize, _)>), _) = match rest {
+        [] => ((unread.filter_map(released_timer).collect(), Vec::new()), rest),
+        rest => postcard::take_from_bytes(rest).map_err(|_| LoadError::Damaged)?,
     };
+    let extras: Vec<(usize, _)> = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+    for (at, extras) in extras {
+        if let Some(Item { body: Body::MessageView(said), .. }) = items.get_mut(at) {
+            said.extras = extras;
+        }
+    }
     for (at, people) in not_mentioned {
         if let Some(Item { body: Body::MessageView(said), .. }) = items.get_mut(at) {
             said.not_mentioned = people;
@@ -63,4 +76,40 @@ fn released_timer(item: &Item) -> Option<(Position, Timer)> {
     let said = item.said().filter(|said| !said.is_from_this_device())?;
     let lifetime_s = said.expires_ms?.saturating_sub(item.time_ms) / 1000;
     Some((item.position, Timer::unshown(lifetime_s.try_into().ok()?, item.time_ms)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_device::Peer;
+    use hawser_protocol::wire::Payload;
+
+    use super::*;
+    use crate::timeline::{Entry, Kind, Message};
+
+    #[test]
+    fn a_kinds_extras_are_stored_and_go_with_their_message() {
+        let group = GroupId::default();
+        let entry = |record, payload: Payload| {
+            let account = hawser_protocol::AccountId::from_seed("ada", &[]);
+            let sender = Peer { device: <_>::default(), account, person: "ada".into() };
+            let message = Message {
+                sender,
+                record: Some(record),
+                epoch: Some(1),
+                payload: payload.to_bytes(),
+            };
+            Entry { group, time_ms: 0, ends: None, kind: Kind::Message(message) }
+        };
+        let mut segment = Conversation::new(group);
+        segment.push(1, entry(1, Payload::text("Strike on Monday?")));
+        let mut items = segment.into_items();
+        let Body::MessageView(said) = &mut items[0].body else { panic!("it is a message") };
+        said.extras.insert("choices".into(), "yes, no".into());
+
+        let stored = write_segment(&Conversation::from_items(group, items.clone()));
+        let mut segment = read_segment(&stored, group, 0).unwrap();
+        assert_eq!(segment.items(), items);
+        segment.push(2, entry(2, Payload::deletion(1)));
+        assert!(!write_segment(&segment).windows(3).any(|it| it == b"yes"));
+    }
 }

@@ -1,9 +1,9 @@
 //! `hawser block`, `unblock` and `blocked`.
 
 use anyhow::Result;
+use hawser_client::action::find_block;
 use hawser_client::native::CatchUp;
 use hawser_client::{Absence, Device, GroupView};
-use hawser_protocol::handle::selects;
 use hawser_protocol::wire::Block;
 use serde_json::json;
 
@@ -49,10 +49,9 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
 }
 
 pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Result<()> {
-    let blocks = current(session).await?;
-    let exact = blocks.iter().find(|it| it.handle == person);
-    let Some(block) = exact.or_else(|| blocks.iter().find(|it| selects(&person, &it.handle)))
-    else {
+    session.try_catch_up(CatchUp::Account).await?;
+    let name = person.clone();
+    let Some(block) = session.client.inspect(move |it| find_block(it, &name)).await? else {
         return Err(usage(format!("\"{person}\" is not among those that `hawser blocked` lists")));
     };
     session.client.unblock(block.account).await?;

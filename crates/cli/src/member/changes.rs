@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use hawser_client::action::{GroupAction, names_user, non_members};
 use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Operation;
-use hawser_client::{CommandError, Device, GroupView, Intent, Label, NotMembers, Status};
+use hawser_client::{CommandError, Device, GroupView, Intent, NotMembers, Status};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
 
@@ -133,8 +134,8 @@ pub(super) async fn respell(
 
 /// A device never removes itself, so its owner would stay in the group.
 pub(super) async fn check_others(people: &[String], session: &Session) -> Result<()> {
-    let me = session.client.inspect(|it| it.person().to_owned()).await?;
-    if people.iter().any(|it| handle::selects(it, &me)) {
+    let people = people.to_vec();
+    if session.client.inspect(move |it| names_user(&people, it)).await? {
         return Err(usage("nothing was done: to go yourself, use `hawser leave` on each device"));
     }
     Ok(())
@@ -189,14 +190,8 @@ pub(super) async fn check_members(
 
 /// Those of these people whom neither the device's roster nor the relay has shown to be members.
 async fn strangers(group: GroupId, people: &[String], session: &Session) -> Result<Vec<String>> {
-    let mut people = people.to_vec();
-    let sift = move |group: GroupView| {
-        let members = group.handles();
-        let is_found = |it: &str| !group.is_caught_up() && group.has_found(it) == Some(true);
-        people.retain(|it| !members.contains(it) && !is_found(it));
-        people
-    };
-    session.view(group, sift).await
+    let people = people.to_vec();
+    session.view(group, move |it| non_members(it, &people)).await
 }
 
 /// Only another member can commit a leave. Once the log holds the request, that is as good as done.
@@ -272,7 +267,9 @@ pub(super) async fn relabel(
     topic: Option<&str>,
     session: &Session,
 ) -> Result<Ticket> {
-    let ticket = session.client.rename(group, &Label::edit(name, topic)).await?;
+    let relabel =
+        GroupAction::Relabel { name: name.map(String::from), topic: topic.map(String::from) };
+    let ticket = session.client.act(group, relabel).await?;
     if let Some(name) = name {
         super::naming::approve(group, name, session).await?;
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::GroupView;
-use hawser_client::conversation::{EMOJI_BYTES, Item};
+use hawser_client::action::GroupAction;
+use hawser_client::conversation::Item;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::json;
@@ -17,7 +18,6 @@ use super::naming::Which;
 use super::session::{POLL, Session};
 use super::showing;
 use super::text::{self, DIM};
-use crate::exit::usage;
 
 /// After this long, a search shows a person what it has found so far.
 const SLOW_SEARCH: Duration = Duration::from_millis(200);
@@ -116,18 +116,12 @@ pub(crate) struct Target {
 }
 
 impl Target {
-    /// Members would silently ignore a change to the wrong message, so it is refused here.
-    /// Returns its group, and whether it is the user's own.
-    async fn check(&self, session: &Session) -> Result<(GroupId, bool)> {
-        let (group, client) = (self.which.find_to_change(session).await?, &session.client);
+    /// Its group, once that is up to date, as members would silently ignore a change to the wrong message.
+    async fn group(&self, session: &Session) -> Result<GroupId> {
+        let group = self.which.find_to_change(session).await?;
         session.freshen().await?;
-        let me = client.inspect(|device| device.person().to_owned()).await?;
-        client.erase_expired_in(group).await?;
-        let (item, number) = (client.message(group, self.number).await?, self.number);
-        match item.as_ref().and_then(Item::said).filter(|it| it.text().is_some()) {
-            None => Err(usage(format!("there is no message #{number} on this device"))),
-            Some(said) => Ok((group, said.sender.person == me)),
-        }
+        session.client.erase_expired_in(group).await?;
+        Ok(group)
     }
 }
 
@@ -141,11 +135,8 @@ pub(crate) struct React {
 }
 
 pub(super) async fn react(React { target, emoji }: React, session: &Session) -> Result<()> {
-    if emoji.len() > EMOJI_BYTES {
-        return Err(usage(format!("a reaction is at most {EMOJI_BYTES} bytes")));
-    }
-    let (group, _) = target.check(session).await?;
-    post(group, Payload::reaction(target.number, emoji), session).await
+    let reaction = GroupAction::Send(Payload::reaction(target.number, emoji));
+    act(target.group(session).await?, reaction, session).await
 }
 
 /// Change the words of one of your messages
@@ -159,33 +150,27 @@ pub(crate) struct Edit {
 }
 
 pub(super) async fn edit(Edit { target, text }: Edit, session: &Session) -> Result<()> {
-    let (group, true) = target.check(session).await? else {
-        return Err(usage(format!("message #{} is not yours", target.number)));
-    };
-    post(group, Payload::edit(target.number, text.join(" ")), session).await
+    let edit = GroupAction::Send(Payload::edit(target.number, text.join(" ")));
+    act(target.group(session).await?, edit, session).await
 }
 
 pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
-    let ((group, is_own), number) = (target.check(session).await?, target.number);
-    if is_own {
-        return post(group, Payload::deletion(number), session).await;
-    }
-    let (me, device) = session.client.inspect(|it| (it.account(), it.id())).await?;
+    let (group, client) = (target.group(session).await?, &session.client);
+    let (me, device) = client.inspect(|it| (it.account(), it.id())).await?;
+    let item = client.message(group, target.number).await?;
+    let needs_admin = item.as_ref().and_then(Item::said).is_some_and(|it| it.sender.account != me);
     let may_succeed = move |it: GroupView| it.awaits_succession() && it.is_staying(device);
     let succession = async {
-        while session.client.inspect_group(group, may_succeed).await? {
+        while needs_admin && client.inspect_group(group, may_succeed).await? {
             sleep(POLL).await;
         }
         Ok(())
     };
     session.ask(succession).await?;
-    if !session.view(group, move |it| it.is_admin(me)).await? {
-        return Err(usage(format!("message #{number} is not yours, and you are not an admin")));
-    }
-    post(group, Payload::admin_deletion(number), session).await
+    act(group, GroupAction::Delete(target.number), session).await
 }
 
-async fn post(group: GroupId, payload: Payload, session: &Session) -> Result<()> {
-    let ticket = session.client.send(group, &payload).await?;
+async fn act(group: GroupId, action: GroupAction, session: &Session) -> Result<()> {
+    let ticket = session.client.act(group, action).await?;
     session.finish(session.outcome(ticket)).await.map(drop)
 }

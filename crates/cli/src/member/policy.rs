@@ -1,17 +1,16 @@
 //! `hawser policy`.
 
 use anyhow::Result;
+use hawser_client::action::GroupAction;
 use hawser_client::native::Error;
 use hawser_client::{CommandError, Intent, PolicyEdit};
 use hawser_protocol::GroupId;
-use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{Policy, Who};
 
 use super::changes::{check_members, respell};
 use super::naming::Which;
 use super::session::Session;
 use super::{json, text};
-use crate::exit::usage;
 
 /// Show or change a group's admins, and who may add, remove and post
 #[derive(clap::Args)]
@@ -62,15 +61,6 @@ pub(super) async fn run(mut args: Args, session: &Session) -> Result<()> {
     args.promote = respell(group, args.promote, session).await?;
     args.demote = respell(group, args.demote, session).await?;
     check_members(group, &args.promote, session).await?;
-    if let Some(person) =
-        args.demote.iter().find(|person| !admins.iter().any(|it| selects(person, it)))
-    {
-        return Err(usage(format!("nothing was done: {person} is not an admin")));
-    }
-    let is_demoted = |person: &String| args.demote.iter().any(|it| selects(it, person));
-    if !args.demote.is_empty() && admins.iter().chain(&args.promote).all(is_demoted) {
-        return Err(usage("with no admin the rules could never change again; --promote someone"));
-    }
     let [add, remove, post] = rules.map(|rule| {
         rule.map(|allowed| match allowed {
             Allowed::Anyone => Who::Anyone,
@@ -78,7 +68,7 @@ pub(super) async fn run(mut args: Args, session: &Session) -> Result<()> {
         })
     });
     let edit = PolicyEdit { add, remove, post, promote: args.promote, demote: args.demote };
-    let ticket = session.client.request_change(group, Intent::EditPolicy(edit)).await?;
+    let ticket = session.client.act(group, GroupAction::Change(Intent::EditPolicy(edit))).await?;
     session.finish(session.outcome(ticket)).await?;
     // Others may have changed the rest of it meanwhile, or removed this device.
     let done = match shown(group, session).await {

@@ -1,12 +1,11 @@
 //! Words for people. Whatever another member or a relay wrote passes through here, so that it
 //! can neither drive the terminal nor pose as another line.
 
-use std::collections::BTreeSet;
-
 use anstyle::{AnsiColor, Style};
 use hawser_client::conversation::{MessageView, Words};
-use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{AskedBy, DirectState, GroupRequest, GroupView, Label, Peer};
+use hawser_client::timeline::{Entry, Kind};
+use hawser_client::view::{Change, Notice, People, Rules, Unsent};
+use hawser_client::{DirectState, GroupRequest, GroupView, Peer};
 use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
 use hawser_protocol::wire::payload::Kind as Says;
@@ -40,9 +39,12 @@ pub(super) fn count(number: usize, noun: &str) -> String {
 }
 
 pub(super) fn names<'a>(people: impl IntoIterator<Item = &'a String>) -> String {
-    let people: BTreeSet<_> = people.into_iter().collect();
-    let mut names: Vec<_> = people.iter().take(NAMES).map(|name| line(name)).collect();
-    names.extend((people.len() > NAMES).then(|| count(people.len() - NAMES, "other")));
+    listed(&People::of(people, NAMES))
+}
+
+fn listed(people: &People) -> String {
+    let mut names = Vec::from_iter(people.names.iter().map(|name| line(name)));
+    names.extend((people.count > NAMES).then(|| count(people.count - NAMES, "other")));
     match names.split_last() {
         None => "nobody".into(),
         Some((only, [])) => only.clone(),
@@ -78,10 +80,16 @@ pub(super) fn who(who: Who) -> &'static str {
 }
 
 pub(super) fn policy(policy: &Policy, admins: &[String]) -> String {
-    let [add, remove, post] = [policy.add(), policy.remove(), policy.post()].map(who);
-    let absent = policy.admins.len().saturating_sub(admins.len());
-    let absent =
-        if absent == 0 { String::new() } else { format!(" ({absent} more not in the group)") };
+    worded(&Rules::of(policy, admins))
+}
+
+fn worded(Rules { admins_only, admins, absent_admins }: &Rules) -> String {
+    let [add, remove, post] = [admins_only.add, admins_only.remove, admins_only.post]
+        .map(|it| who(if it { Who::Admins } else { Who::Anyone }));
+    let absent = match absent_admins {
+        0 => String::new(),
+        absent => format!(" ({absent} more not in the group)"),
+    };
     format!(
         "{add} may add, {remove} may remove, {post} may post; admins: {}{absent}",
         names(admins)
@@ -102,62 +110,59 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             let (number, words) = (number.unwrap_or_default(), payload(&message.payload));
             (Style::new(), format!("{ink}{name}:{ink:#} {number}{words}"))
         }
-        Kind::Epoch { cause: Cause::Founded, .. } if entry.group.is_direct() => {
-            (DIM, "* You started this conversation".into())
-        }
-        Kind::Removed { .. } | Kind::Forgotten { .. } if entry.group.is_direct() => {
-            (ALERT, "* This conversation has ended".into())
-        }
-        Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
-        Kind::Done { .. } | Kind::Disappeared { .. } => return None,
-        Kind::Declined { .. } | Kind::Reapplied(_) => return None,
-        Kind::Removed { by: Some(by), .. } => {
-            let by = line(&by.person);
-            (
-                ALERT,
-                format!(
-                    "* Removed by {by}: you are no longer in this group, and cannot read what follows"
-                ),
-            )
-        }
-        Kind::Removed { .. } | Kind::Forgotten { .. } => {
-            (ALERT, "* You are no longer in this group, and cannot read what follows".into())
-        }
-        Kind::Renamed { by, name } => {
-            let Label { name, topic } = Label::parse(name);
-            let topic = if topic.is_empty() { "" } else { &format!(": {}", line(topic)) };
-            (DIM, format!("* {} named the group \"{}\"{topic}", line(&by.person), line(name)))
-        }
-        Kind::Failed { reason, payload: Some(bytes) } => {
-            (ALERT, format!("! Not sent, as {}: {}", line(reason), payload(bytes)))
-        }
-        Kind::Failed { reason, .. } => (ALERT, format!("! Not done: {}", line(reason))),
-        Kind::Partial { reason } => (ALERT, format!("! Done only in part: {}", line(reason))),
-        Kind::Unknown { reason, payload: Some(bytes) } => {
-            (ALERT, format!("! Perhaps sent, but {}: {}", line(reason), payload(bytes)))
-        }
-        Kind::Unknown { reason, .. } => (ALERT, format!("! Perhaps done, but {}", line(reason))),
-        Kind::Overtaken { count: unsent } => {
-            let unsent = count(*unsent, "message");
-            (ALERT, format!("! Those whom you removed will not get {unsent} that you had queued"))
-        }
-        Kind::Undecryptable { sender, .. } => {
-            (ALERT, format!("! A message from {} could not be decrypted", line(&sender.person)))
-        }
-        Kind::Gap { reason, .. } => {
-            (ALERT, format!("! Messages are missing here: {}", line(reason)))
-        }
-        Kind::Delayed { reason, .. } => {
-            let what = "! Messages are delayed until a member that has their keys is online";
-            (ALERT, format!("{what}: {}", line(reason)))
-        }
-        Kind::Unconfirmed { strangers: new } => {
-            let why = "! Nobody you knew here has vouched for this group, so nothing is sent";
-            (ALERT, format!("{why}. New to you: {}. See `hawser confirm`.", strangers(new)))
-        }
-        Kind::Alarm { reason, .. } => (ALERT, format!("! A relay misbehaved: {}", line(reason))),
+        kind => notice(&Notice::of(kind, NAMES)?, entry.group.is_direct())?,
     };
     Some(format!("{DIM}{}{DIM:#} {style}{words}{style:#}", time(entry.time_ms)))
+}
+
+fn notice(notice: &Notice, is_direct: bool) -> Option<(Style, String)> {
+    let aside = |words: &str| Some((DIM, format!("* {words}")));
+    let alert = match notice {
+        Notice::Founded if is_direct => return aside("You started this conversation"),
+        Notice::Founded => return aside("You made the group"),
+        Notice::Added { by } => return aside(&format!("You were added{}", by_whom(by.as_ref()))),
+        Notice::Rejoined => return aside("You have new keys, and can read on from here"),
+        Notice::Change(it) => return aside(&change(it)?),
+        Notice::Renamed { by, name, topic } => {
+            let topic = if topic.is_empty() { "" } else { &format!(": {}", line(topic)) };
+            return aside(&format!("{} named the group \"{}\"{topic}", line(by), line(name)));
+        }
+        Notice::Removed { .. } if is_direct => "* This conversation has ended".into(),
+        Notice::Removed { by: Some(by) } => format!(
+            "* Removed by {}: you are no longer in this group, and cannot read what follows",
+            line(by)
+        ),
+        Notice::Removed { by: None } => {
+            "* You are no longer in this group, and cannot read what follows".into()
+        }
+        Notice::Failed(Unsent { reason, payload: Some(bytes), .. }) => {
+            format!("! Not sent, as {}: {}", line(reason), payload(bytes))
+        }
+        Notice::Failed(it) => format!("! Not done: {}", line(&it.reason)),
+        Notice::Partial { reason } => format!("! Done only in part: {}", line(reason)),
+        Notice::Unknown(Unsent { reason, payload: Some(bytes), .. }) => {
+            format!("! Perhaps sent, but {}: {}", line(reason), payload(bytes))
+        }
+        Notice::Unknown(it) => format!("! Perhaps done, but {}", line(&it.reason)),
+        Notice::Overtaken { count: unsent } => {
+            let unsent = count(*unsent, "message");
+            format!("! Those whom you removed will not get {unsent} that you had queued")
+        }
+        Notice::Undecryptable { from } => {
+            format!("! A message from {} could not be decrypted", line(from))
+        }
+        Notice::Gap { reason } => format!("! Messages are missing here: {}", line(reason)),
+        Notice::Delayed { reason } => {
+            let what = "! Messages are delayed until a member that has their keys is online";
+            format!("{what}: {}", line(reason))
+        }
+        Notice::Unconfirmed { strangers: new } => {
+            let why = "! Nobody you knew here has vouched for this group, so nothing is sent";
+            format!("{why}. New to you: {}. See `hawser confirm`.", strangers(new))
+        }
+        Notice::Alarm { reason } => format!("! A relay misbehaved: {}", line(reason)),
+    };
+    Some((ALERT, alert))
 }
 
 /// What a message says. Its later lines are marked as such.
@@ -203,65 +208,39 @@ fn lines(text: &str) -> String {
     text.lines().map(line).collect::<Vec<_>>().join("\n    | ")
 }
 
-fn change(cause: &Cause) -> Option<String> {
-    let (added, removed, staying, rules, admins, roll, askers) = match cause {
-        Cause::Founded => return Some("You made the group".into()),
-        Cause::Added { by } => return Some(format!("You were added{}", by_whom(by.as_ref()))),
-        Cause::Rejoined { .. } => {
-            return Some("You have new keys, and can read on from here".into());
-        }
-        Cause::Commit { added, removed, staying, policy, admins, roll, askers, .. } => {
-            (added, removed, staying, policy, admins, roll, askers)
-        }
-    };
-    let explained = askers.explained();
-    let list = |peers: &[Peer], stays, verb| {
-        let is_staying = |it| staying.contains(it) && !roll.first_seated.contains(it);
-        let peers = Vec::from_iter(peers.iter().filter(|it| {
-            is_staying(&it.person) == stays && (stays || !explained.contains(&it.person))
-        }));
-        let people: BTreeSet<_> = peers.iter().map(|peer| &peer.person).collect();
-        let devices = if peers.len() > people.len() {
-            format!(" ({} devices)", peers.len())
-        } else {
-            String::new()
+/// `None` if it changed only keys.
+fn change(change: &Change) -> Option<String> {
+    let part = |verb: &str, people: &People| {
+        let devices = match people.devices > people.count {
+            true => format!(" ({} devices)", people.devices),
+            false => String::new(),
         };
-        (!peers.is_empty()).then(|| format!("{verb}: {}{devices}", names(people)))
+        (people.count > 0).then(|| format!("{verb}: {}{devices}", listed(people)))
     };
-    let by = by_whom(askers.policy_by.as_ref());
-    let rules = rules.as_ref().map(|rules| format!("New rules{by}: {}", policy(rules, admins)));
-    let linked =
-        Vec::from_iter(added.iter().filter(|it| !roll.seated.contains(&it.person)).cloned());
-    let named = |people: &[String], verb| {
-        (!people.is_empty()).then(|| format!("{verb}: {}", names(people)))
-    };
-    let asked = |all: &[AskedBy], verb| {
-        let one = |it: &AskedBy| format!("{verb}{}: {}", by_whom(Some(&it.by)), names(&it.people));
-        Some(Vec::from_iter(all.iter().map(one)).join(". ")).filter(|it| !it.is_empty())
-    };
-    let struck = Vec::from_iter(roll.struck.iter().filter(|it| !explained.contains(it)).cloned());
-    let has_adder = roll.reserved.iter().all(|it| explained.contains(it));
-    let parts = [
-        asked(&askers.added_by, "Added"),
-        named(&roll.on_new_devices(), "Joined on a new device"),
-        list(added, false, "Joined"),
-        named(
-            &roll.reserved,
-            if has_adder { "With no device yet" } else { "Added, with no device yet" },
-        ),
-        asked(&askers.removed_by, "Removed"),
-        named(&askers.left, "Left"),
-        named(&struck, "Removed, with no device"),
-        list(removed, false, "Left or removed"),
-        list(&linked, true, "Added a device"),
-        list(removed, true, "Lost a device, but is still here"),
-        rules,
-    ];
-    parts.into_iter().flatten().reduce(|all, part| format!("{all}. {part}"))
+    let asked = |verb, by, people| part(&format!("{verb}{}", by_whom(Some(by))), people);
+    let has_adder = change.reserved.count == 0;
+    let reserved = if has_adder { "With no device yet" } else { "Added, with no device yet" };
+    let by = by_whom(change.policy_by.as_ref());
+    let parts = (change.additions.iter().map(|it| asked("Added", &it.by, &it.people)))
+        .chain([
+            part("Joined on a new device", &change.seated),
+            part("Joined", &change.joined),
+            part(reserved, &change.all_reserved),
+        ])
+        .chain(change.removals.iter().map(|it| asked("Removed", &it.by, &it.people)))
+        .chain([
+            part("Left", &change.leavers),
+            part("Removed, with no device", &change.struck),
+            part("Left or removed", &change.left),
+            part("Added a device", &change.linked),
+            part("Lost a device, but is still here", &change.unlinked),
+            change.policy.as_ref().map(|rules| format!("New rules{by}: {}", worded(rules))),
+        ]);
+    parts.flatten().reduce(|all, part| format!("{all}. {part}"))
 }
 
-fn by_whom(asker: Option<&Peer>) -> String {
-    asker.map(|it| format!(" by {}", line(&it.person))).unwrap_or_default()
+fn by_whom(asker: Option<&String>) -> String {
+    asker.map(|it| format!(" by {}", line(it))).unwrap_or_default()
 }
 
 fn ink(person: &str) -> Style {

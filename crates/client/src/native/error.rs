@@ -34,6 +34,9 @@ pub enum Error {
     /// The device turned the command down on the spot.
     #[error(transparent)]
     Command(#[from] CommandError),
+    /// An [action](super::Client::act) is mistaken, and nothing was queued.
+    #[error(transparent)]
+    Action(hawser_chat::action::ActionError),
     /// The relay or the group's rules turned it down.
     #[error("{0}")]
     Refused(String),

@@ -415,14 +415,15 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// The person whom a lookup of this whole handle has found, with or without a device, unless the
-    /// user may not write to her.
-    pub fn addressee(&self, handle: &str) -> Result<Person, Denial> {
-        if self.has_blocked {
-            return Err(Denial::blocked_in_direct());
-        }
+    /// The person whom a lookup of this whole handle has found, with or without a device.
+    pub fn person(&self, handle: &str) -> Result<Person, Denial> {
         let absence = || self.absence.unwrap_or(Absence::Unknown).denial(handle);
         self.people().pop().map(|(person, _)| person).ok_or_else(absence)
+    }
+
+    /// The same, unless the user may not write to her.
+    pub fn addressee(&self, handle: &str) -> Result<Person, Denial> {
+        if self.has_blocked { Err(Denial::blocked_in_direct()) } else { self.person(handle) }
     }
 
     /// Each person with their devices, if any, in order of handle.

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 
 use hawser_client::conversation::Item;
+use hawser_client::view::MessageRow;
 use hawser_protocol::GroupId;
 use hawser_protocol::text::{HandleIndex, Mentions};
-use serde_json::{Value, json};
 
 use super::Phone;
 
@@ -18,16 +18,21 @@ pub(super) type LastHandles = RefCell<Option<((GroupId, Option<u64>), HandleInde
 
 impl Phone {
     /// Adds [`Self::mention_spans`] to an item's row, whose words may be those of a queued edit.
-    pub(crate) fn mark_mentions(&self, group: GroupId, item: &Item, row: &mut Value) {
-        let (Some(said), Some(text)) = (item.said(), row["text"].as_str()) else { return };
+    pub(crate) fn mark_mentions(&self, group: GroupId, item: &Item, row: &mut MessageRow) {
+        let (Some(said), Some(text)) = (item.said(), row.text.as_deref()) else { return };
         let not_mentioned = if said.text() == Some(text) { said.not_mentioned() } else { &[] };
-        row["mentions"] = self.mention_spans(group, text, not_mentioned);
+        row.mentions = self.mention_spans(group, text, not_mentioned);
     }
 
     /// Where each mention starts and ends, in UTF-16 code units, as JavaScript counts.
-    pub(crate) fn mention_spans(&self, id: GroupId, text: &str, not_mentioned: &[String]) -> Value {
+    pub(crate) fn mention_spans(
+        &self,
+        id: GroupId,
+        text: &str,
+        not_mentioned: &[String],
+    ) -> Vec<[usize; 2]> {
         let Some(group) = self.device.group(id).filter(|_| !Mentions::of(text).is_empty()) else {
-            return json!([]);
+            return Vec::new();
         };
         let (key, mut last) = ((id, group.epoch()), self.last_handles.borrow_mut());
         last.take_if(|(known, _)| *known != key);
@@ -40,6 +45,6 @@ impl Phone {
             units
         };
         let spans = handles.spans(text, not_mentioned, SPANS).into_iter();
-        spans.map(|span| json!([units_to(span.start), units_to(span.end)])).collect()
+        spans.map(|span| [units_to(span.start), units_to(span.end)]).collect()
     }
 }
