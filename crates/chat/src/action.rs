@@ -59,8 +59,8 @@ pub enum ActionError {
     /// Only an admin may do that to another's message.
     #[error("message #{0} is not yours, and you are not an admin")]
     NotAdmin(u64),
-    /// It is beyond its kind's limits, as a reaction of several words is.
-    #[error("that is too long for what it is")]
+    /// It is beyond its kind's limits. Only a reaction has any.
+    #[error("a reaction is at most {} bytes", hawser_protocol::limits::EMOJI_BYTES)]
     DoesNotFit,
     /// The name and the topic are too long by so many characters.
     #[error("this is too long, so take out {0} or more of its characters")]
