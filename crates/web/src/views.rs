@@ -275,7 +275,7 @@ pub(crate) struct Listed {
 
 #[cfg(test)]
 mod tests {
-    use hawser_client::view;
+    use hawser_chat::view;
     use ts_rs::{Config, TS};
 
     use super::*;
