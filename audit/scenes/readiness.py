@@ -55,7 +55,10 @@ def play(port, relays, draw):
             # With a third frozen, an acknowledgement needs the vote of one of the two.
             third.strike("pause", draw)
             early += all(share - pieces(relay) for relay in lost)
-            prober.send(probe)
+            before = len(prober.events)
+            prober.send(probe, timeout="60s")
+            if not any(event["event"] == "ack" for event in prober.events[before:]):
+                raise RuntimeError("neither emptied relay voted within a minute")
             third.mend()
             wait_until(lambda: all([is_back(relay) for relay in lost]), "both have their share")
             relays.mend()

@@ -11,7 +11,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_cluster::NodeId;
+use hawser_cluster::{NodeId, ShardId};
 
 pub use self::scene::{Choices, Condition, Failure, Scene, Sequel, Target};
 use self::traffic::{STEP_MS, Traffic};
@@ -104,6 +104,7 @@ impl Scene {
 
         let (struck_ms, mut elected) = (world.latest_ms(), Duration::ZERO);
         let (mut needless_elections, mut moves) = (0, 0);
+        let mut stand_ins = Vec::new();
         world.narrate(format_args!("FAULT {:?} of nodes {victims:?}", self.failure));
         victims.iter().for_each(|victim| self.strike(world, *victim, &survivors, ms(FAULT_MS)));
         for step in 0..FAULT_MS / STEP_MS {
@@ -112,11 +113,9 @@ impl Scene {
                 if let Some(sequel) = self.sequel {
                     let now = leaderships(world, witness);
                     needless_elections += elections(&before, &now, &victims);
-                    // Whoever won an election may yet hand the shard to the node that is meant to have it.
-                    let with_handover = |(old, new): (&Leadership, Leadership)| {
-                        (new.0, new.1 + u64::from(!is_spared(old, &victims)))
-                    };
-                    before = before.iter().zip(now).map(with_handover).collect();
+                    stand_ins
+                        .extend((0..now.len()).filter(|it| !is_spared(&before[*it], &victims)));
+                    before = now;
                     victims.extend(self.follow_up(world, sequel, &survivors));
                 }
             }
@@ -126,7 +125,16 @@ impl Scene {
                 elected = ms(world.latest_ms() - struck_ms);
             }
         }
-        needless_elections += elections(&before, &leaderships(world, witness), &victims);
+        let after = leaderships(world, witness);
+        // Whoever won an election may yet hand the shard to a node that is preferred for it.
+        for shard in stand_ins {
+            let cluster = world.servers[witness].cluster().expect("it is running");
+            let order = cluster.preferred_leaders(ShardId(shard as u16));
+            let rank = |it: Leadership| order.iter().position(|node| Some(node.0.into()) == it.0);
+            let ranks = rank(after[shard]).zip(rank(before[shard]));
+            before[shard].1 += u64::from(ranks.is_some_and(|(new, old)| new < old));
+        }
+        needless_elections += elections(&before, &after, &victims);
         let (later_moves, ended_ms) = (traffic.moves - moves, world.latest_ms());
 
         world.narrate(format_args!("the fault ends"));

@@ -12,8 +12,10 @@ fn run(bottleneck: Bottleneck, load: f64, seconds: u64, flooder: bool) -> Report
     report
 }
 
-/// Checks one seed after another, a few at once.
+/// Checks one seed after another, a few at once. `make soak` goes on to `OVERLOAD_SEEDS`.
 fn check_seeds(seeds: Range<u64>, load: f64, flooder: bool, check: impl Fn(Report)) {
+    let end = std::env::var("OVERLOAD_SEEDS").map_or(seeds.end, |it| it.parse().unwrap());
+    let seeds = seeds.start..end;
     let trial = |seed| Trial { bottleneck: Bottleneck::Links, load, seconds: 5, flooder, seed };
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     for trials in Vec::from_iter(seeds.map(trial)).chunks(threads) {

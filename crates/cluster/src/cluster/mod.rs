@@ -492,6 +492,11 @@ impl Cluster {
         self.context.failure.as_ref().filter(|_| !self.awaits_last_write())
     }
 
+    /// The nodes that are meant to lead a shard, the most preferred first.
+    pub fn preferred_leaders(&self, shard: ShardId) -> &[NodeId] {
+        self.context.placement.order(shard)
+    }
+
     /// How the cluster looks from here.
     pub fn status(&self) -> Status {
         let context = &self.context;

@@ -1,6 +1,7 @@
 //! The part of a wait in which nobody could have acted, because the plan had them offline.
 //!
-//! It is left out of the wait, and reported apart. Where the record leaves doubt, the time counts.
+//! It is left out of the wait, and reported apart. Where the record leaves doubt, the time counts, with
+//! one exception: a device that left within [`REPEAT`] of reading is taken not to have been heard.
 
 use std::ops::Range;
 use std::time::Duration;

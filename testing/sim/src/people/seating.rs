@@ -13,6 +13,8 @@ use crate::world::World;
 /// The phones that had finished enrolling, and had a place but no seat, when a message was written.
 pub(super) struct Writing {
     due: Vec<usize>,
+    /// The writer's epoch then.
+    written_in: Option<u64>,
 }
 
 impl Writing {
@@ -46,7 +48,8 @@ impl Writing {
                 })
                 && !world.ledger.has_lost_seat(group, device.id())
         };
-        Self { due: valid_phones(world).filter(is_due).collect() }
+        let due = valid_phones(world).filter(is_due).collect();
+        Self { due, written_in: view.and_then(|it| it.epoch()) }
     }
 }
 
@@ -72,7 +75,7 @@ impl People {
     /// Each message was logged in an epoch in which the phones that were due had seats. A phone that has
     /// since ended, or whose owner may have been taken off the roll, is owed nothing.
     pub(crate) fn check_seated_first(&self, world: &mut World) -> Verdict {
-        for ((writer, group, sent), Writing { due }) in &self.writings {
+        for ((writer, group, sent), Writing { due, written_in }) in &self.writings {
             let epoch = world.phones[*writer].diary.seen_in(*group).find_map(|(_, it)| match it {
                 GroupEvent::Saved { id, epoch, .. } if id == sent => *epoch,
                 _ => None,
@@ -80,12 +83,15 @@ impl People {
             for (phone, epoch) in due.iter().flat_map(|it| Some(*it).zip(epoch)) {
                 let device = &world.phones[phone].device;
                 // Her own devices do not show that she has left if they have all been revoked since.
-                let has_left = world.phones[*writer].diary.seen_in(*group).any(|(_, it)| {
+                let has_asked = self.wishes.leaves.iter().any(|(left, leaver)| {
+                    left == group && world.phones[*leaver].device.account() == device.account()
+                });
+                let was_struck = world.phones[*writer].diary.seen_in(*group).any(|(_, it)| {
                     matches!(it, GroupEvent::Entered(Entered { epoch: at, via: Via::Commit(change), .. })
-                        if *at <= epoch && change.struck.iter().any(|it| it.account == device.account()))
+                        if Some(*at) > *written_in && *at <= epoch && change.struck.iter().any(|it| it.account == device.account()))
                 });
                 if device.rejection().is_some()
-                    || has_left
+                    || has_asked && was_struck
                     || self.may_have_left(world, phone, *group)
                 {
                     continue;
