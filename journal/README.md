@@ -197,6 +197,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
 - [A direct conversation's id is a hash of its two people](decisions/direct-conversations.md)
+- [Every app plans actions, and shows notices, through the same code](decisions/one-set-of-actions-and-views.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
 - [On an even list, a quorum confirms every entry before it is logged](decisions/a-quorum-confirms-every-entry.md)
@@ -343,6 +344,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
 - [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
 - [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
+- [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
@@ -463,6 +465,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
 - [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
 - [DM2: A block left the direct conversation open](bugs/dm2-a-block-left-the-conversation-open.md)
+- [DM3: A leave before the seat did not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)
@@ -1158,3 +1161,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Z12: One lookup visits every handle that differs only in accents](bugs/z12-one-lookup-visits-every-handle-that-differs.md)
 - [Z13: A member could call another person's open invitation spent](bugs/z13-a-member-can-mark-another-persons-open.md)
 - [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md)
+- [The peak with collectors, and with edges](runs/the-peak-with-collectors-and-edges.md)
