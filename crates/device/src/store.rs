@@ -173,6 +173,8 @@ pub(crate) enum Part {
     Succession,
     /// In escrow: the last epoch in which expired records were skipped.
     Skipped,
+    /// The committers whose being attested would end a newcomer's check.
+    Vouchers,
 }
 
 /// The first byte of every key that a driver may

@@ -3,7 +3,7 @@
 pub(super) mod blame;
 pub(super) mod ousted;
 mod pages;
-mod provenance;
+pub(super) mod provenance;
 mod recheck;
 pub(super) mod revoked;
 pub(super) mod senders;
@@ -13,20 +13,21 @@ pub(super) mod unlisted;
 pub(super) mod unverified_rejoin;
 
 use hawser_mls::{Extensions, GroupInfo};
+use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Found;
 
 use crate::context::Scope;
 use crate::store::{LoadError, Part, decode, encode};
 use crate::trust::roster::{Roster, Verdict};
 use ousted::Ousted;
-use provenance::{CHECKED_EXTENSION, Provenance};
+use provenance::{CHECKED_EXTENSION, Passed, Provenance};
 use recheck::Recheck;
 
 /// The questions about the members that the nodes must answer before anything is encrypted, and
 /// what the device remembers in order to judge whom it seats. All of it outlasts the keys.
 #[derive(Default)]
 pub(super) struct MemberChecks {
-    /// From being added until the nodes have attested the adder, or else every member.
+    /// From being added until the nodes have attested the adder or a voucher, or else every member.
     provenance: Option<Box<Provenance>>,
     recheck: Recheck,
     ousted: Option<Ousted>,
@@ -34,9 +35,16 @@ pub(super) struct MemberChecks {
 
 impl MemberChecks {
     /// The device has been added. The GroupInfo is its Welcome's, if that has opened.
-    pub(super) fn begin_seat(&mut self, info: Option<&GroupInfo>, roster: &Roster, cx: &mut Scope) {
+    pub(super) fn begin_seat(
+        &mut self,
+        info: Option<&GroupInfo>,
+        signer: Option<DeviceId>,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) {
         self.provenance.iter().for_each(|it| it.end(cx));
-        self.provenance = Some(Provenance::new(info, roster));
+        self.provenance = Some(Provenance::new(info, signer, roster));
+        cx.touch(Part::Vouchers);
         cx.touch(Part::Provenance);
     }
 
@@ -56,6 +64,7 @@ impl MemberChecks {
 
     pub(super) fn note_commit(&mut self, verdict: &Verdict, before: &Roster, cx: &mut Scope) {
         self.ousted.iter_mut().for_each(|it| it.note(verdict, before, cx));
+        self.provenance.iter_mut().for_each(|it| it.note_commit(verdict, cx));
     }
 
     pub(super) fn ousted(&self) -> Option<&Ousted> {
@@ -70,10 +79,16 @@ impl MemberChecks {
         read_ms: u64,
         cx: &mut Scope,
     ) {
-        self.recheck.advance(roster, is_writing, read_ms, cx);
-        if let Some(passed) = self.provenance.take_if(|it| it.advance(roster, is_writing, cx)) {
-            passed.end(cx);
+        let passed = self.provenance.as_mut().and_then(|it| it.advance(roster, is_writing, cx));
+        if let Some(over) = self.provenance.take_if(|_| passed.is_some()) {
+            over.end(cx);
         }
+        // The check of every member would have found a revocation that the relay hides.
+        if passed == Some(Passed::Voucher) {
+            self.recheck.make_due();
+            cx.touch(Part::Recheck);
+        }
+        self.recheck.advance(roster, is_writing, read_ms, cx);
     }
 
     #[cfg(feature = "dealer")]
@@ -108,11 +123,12 @@ impl MemberChecks {
         self.recheck.answered().map(|it| it.high)
     }
 
-    /// The extensions that tell newcomers whether this device's check has passed.
-    pub(super) fn welcome_extensions(&self) -> Extensions {
-        match self.provenance {
-            None => Extensions::default().with(CHECKED_EXTENSION, Vec::new()),
-            Some(_) => Extensions::default(),
+    /// The extensions that tell newcomers whether this device's check has passed. It says nothing
+    /// of a tree that the device has rejoined and `is_in_doubt` of.
+    pub(super) fn welcome_extensions(&self, is_in_doubt: bool) -> Extensions {
+        match self.provenance.is_none() && !is_in_doubt {
+            true => Extensions::default().with(CHECKED_EXTENSION, Vec::new()),
+            false => Extensions::default(),
         }
     }
 
@@ -120,6 +136,7 @@ impl MemberChecks {
         match part {
             Part::Provenance => self.provenance.as_ref().map(encode),
             Part::Attested(page) => self.provenance.as_ref()?.save_page(*page),
+            Part::Vouchers => self.provenance.as_ref().map(|it| it.save_vouchers()),
             Part::Recheck => self.recheck.save(),
             Part::Ousted => self.ousted.as_ref().map(encode),
             _ => None,
@@ -132,6 +149,9 @@ impl MemberChecks {
             // Parts come in order, so the check has been loaded.
             Part::Attested(_) => {
                 self.provenance.iter_mut().try_for_each(|it| it.load_page(value))?
+            }
+            Part::Vouchers => {
+                self.provenance.iter_mut().try_for_each(|it| it.load_vouchers(value))?
             }
             Part::Recheck => self.recheck = decode(value)?,
             Part::Ousted => self.ousted = Some(decode(value)?),

@@ -24,6 +24,7 @@ use super::changes::name::Name;
 use super::changes::newcomers::seatings;
 use super::changes::pending_commits::{PendingCommits, SentCommit};
 use super::changes::targets::sign_removal;
+use super::checks::provenance::check_note;
 use super::membership::member::Member;
 use crate::base::event::Upload;
 use crate::base::intent::IntentId;
@@ -187,7 +188,7 @@ impl Member {
         let asked = asked.filter(|it| carried.contains(&it.device));
         let asked = asked.map(|it| Addition { claim: 0, ..it.clone() }).collect();
         let asked = AdditionNote { additions: asked }.encode_to_vec();
-        let data = [warrants.encode_to_vec(), note, label, asked].concat();
+        let data = [warrants.encode_to_vec(), note, label, asked, check_note(welcome)].concat();
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();

@@ -52,9 +52,11 @@ impl Group {
             Part::Header => Some(encode(&self.header())),
             Part::Watched => self.standing.watched().map(|it| it.public().to_checkpoint()),
             Part::Keys(_) | Part::EarlyGap => None,
-            Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted => {
-                self.checks.save(part)
-            }
+            Part::Provenance
+            | Part::Attested(_)
+            | Part::Vouchers
+            | Part::Recheck
+            | Part::Ousted => self.checks.save(part),
 
             Part::Known => self.doubt.save(),
             Part::Epochs(_)
@@ -192,9 +194,11 @@ impl Group {
                 Part::Header => return Err(LoadError::Damaged),
                 Part::Keys(key) => keys.push((key, value)),
                 Part::Watched => watched = value,
-                Part::Provenance | Part::Attested(_) | Part::Recheck | Part::Ousted => {
-                    group.checks.load(part, value)?
-                }
+                Part::Provenance
+                | Part::Attested(_)
+                | Part::Vouchers
+                | Part::Recheck
+                | Part::Ousted => group.checks.load(part, value)?,
                 Part::EarlyGap => {}
 
                 Part::Known => group.doubt = TreeDoubt::load(value)?,

@@ -275,7 +275,7 @@ fn a_removal_does_not_wait_for_the_nodes_to_attest_a_seating() {
 }
 
 /// A group that the thief has made with phone 0.
-fn thiefs_group(world: &mut World, stolen: usize) -> GroupId {
+pub(crate) fn thiefs_group(world: &mut World, stolen: usize) -> GroupId {
     let group = world.phones[stolen].device.create_group("", Policy::open(), world.now_ms).unwrap();
     world.request_change(stolen, group, add("p0"));
     world.run(5000);

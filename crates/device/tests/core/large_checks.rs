@@ -9,7 +9,7 @@ use crate::roll::add;
 use crate::world::World;
 
 /// Has a phone add so many people, who stay offline. Returns their phones.
-fn fill(world: &mut World, adder: usize, group: GroupId, count: usize) -> Vec<usize> {
+pub(crate) fn fill(world: &mut World, adder: usize, group: GroupId, count: usize) -> Vec<usize> {
     let phones = Vec::from_iter((0..count).map(|n| world.enrol(&format!("crew{n}"))));
     world.settle();
     phones.iter().for_each(|phone| world.go_offline(*phone));
@@ -17,7 +17,7 @@ fn fill(world: &mut World, adder: usize, group: GroupId, count: usize) -> Vec<us
     phones
 }
 
-fn has_posted(world: &World, phone: usize) -> bool {
+pub(crate) fn has_posted(world: &World, phone: usize) -> bool {
     let is_post = |kind: &_| matches!(kind, Some(request::Kind::Post(_)));
     world.requests.iter().any(|(from, request)| *from == phone && is_post(&request.kind))
 }

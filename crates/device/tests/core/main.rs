@@ -30,6 +30,7 @@ mod lifetimes;
 mod many_groups;
 mod messages;
 mod moving;
+mod newcomer_checks;
 mod offers;
 mod order;
 mod poison;

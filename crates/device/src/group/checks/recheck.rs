@@ -49,9 +49,8 @@ impl Recheck {
         cx.touch(Part::Recheck);
     }
 
-    #[cfg(feature = "dealer")]
     pub(super) fn make_due(&mut self) {
-        self.checked_ms = Some(0);
+        (self.checked_ms, self.ended_log_ms) = (Some(0), Some(0));
     }
 
     /// Whether messages must wait.

@@ -332,7 +332,8 @@ impl Group {
     pub(in crate::group) fn take_turns(&mut self, cx: &mut Scope) {
         let Some(member) = self.standing.member() else { return self.rejoin(cx) };
         let welcome = || {
-            let extensions = mark_request(&self.consent, self.checks.welcome_extensions());
+            let checked = self.checks.welcome_extensions(self.doubt.is_open());
+            let extensions = mark_request(&self.consent, checked);
             self.recovery.add_to_welcome(extensions, member)
         };
         let facts = TurnFacts {

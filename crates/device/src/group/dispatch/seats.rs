@@ -194,7 +194,8 @@ impl Group {
         let since = roster.roll().place(cx.device.identity.account()).map_or(0, |it| it.since);
         self.senders.seat(cx.device.id, entry.epoch, since, cx);
         let opened = open_welcome(&entry.welcome, &roster, entry.time_ms, false, shelf, cx);
-        self.checks.begin_seat(opened.as_ref().map(|(_, info)| info), &roster, cx);
+        let info = opened.as_ref().map(|(_, info)| info);
+        self.checks.begin_seat(info, signer.as_ref().map(|it| it.device), &roster, cx);
         let adder = roster.peer(entry.adder).or_else(|| signer.clone());
         let adder =
             adder.filter(|it| since == entry.epoch && it.account != cx.device.identity.account());
