@@ -238,28 +238,9 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
     });
     let (mut impostors, mut is_false) = (BTreeSet::new(), false);
     accounts.retain(|list| {
-        if !prefix {
-            cx.revoked.acquit(list, &mut cx.output);
-        }
-        let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
-        // A search shows many accounts that the user has nothing to do with.
-        let fork = match prefix || revives {
-            true => cx.revoked.lists.judge(list),
-            false => cx.revoked.learn_from(list, 0, true, &mut cx.output),
-        };
-        for device in list.devices().iter().filter(|_| !prefix) {
-            let is_dead = fork.impostors.contains(&device.id) || cx.revoked.contains(&device.id);
-            match device.ended.is_none() && !is_dead {
-                true => cx.verdicts.give(device.id, list.handle(), true, cx.now_ms),
-                false => cx.verdicts.withdraw(device.id, list.handle()),
-            }
-            let (enrolled_ms, is_linked) = (device.enrolled_ms, device.sponsor.is_some());
-            if device.ended.is_none() && (is_linked || list.is_passed_over(device)) {
-                cx.verdicts.never_due.insert(device.id, NeverDue { enrolled_ms, is_linked });
-            }
-        }
-        is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));
-        impostors.extend(fork.impostors);
+        let (revives, found) = weigh(list, prefix, cx);
+        is_false |= revives || list.valid_devices().any(|it| found.contains(&it.id));
+        impostors.extend(found);
         !revives
     });
     accounts.sort_by(|one, two| one.handle().cmp(two.handle()));
@@ -296,4 +277,42 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         newcomer: account.and_then(Account::reservation_for_newcomer),
         reservation: account.and_then(|it| it.reservation(cx.log_ms())),
     }
+}
+
+/// Gives verdicts by the attested lists of these people. Whoever is left out gets none.
+pub(crate) fn read_batch(found: &Found, handles: &[String], cx: &mut Context) {
+    for list in found.lists.iter().take(handles.len()) {
+        if let Ok(list) = Account::verify(list, &cx.trust)
+            && handles.iter().any(|it| it == list.handle())
+        {
+            weigh(&list, false, cx);
+        }
+    }
+    cx.verdicts.has_news = true;
+}
+
+/// Learns from a list, and gives verdicts unless it came from a search by `prefix`. Returns whether it
+/// revives a device that is known to be revoked, and its impostors.
+fn weigh(list: &Account, prefix: bool, cx: &mut Context) -> (bool, BTreeSet<DeviceId>) {
+    if !prefix {
+        cx.revoked.acquit(list, &mut cx.output);
+    }
+    let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
+    // A search shows many accounts that the user has nothing to do with.
+    let fork = match prefix || revives {
+        true => cx.revoked.lists.judge(list),
+        false => cx.revoked.learn_from(list, 0, true, &mut cx.output),
+    };
+    for device in list.devices().iter().filter(|_| !prefix) {
+        let is_dead = fork.impostors.contains(&device.id) || cx.revoked.contains(&device.id);
+        match device.ended.is_none() && !is_dead {
+            true => cx.verdicts.give(device.id, list.handle(), true, cx.now_ms),
+            false => cx.verdicts.withdraw(device.id, list.handle()),
+        }
+        let (enrolled_ms, is_linked) = (device.enrolled_ms, device.sponsor.is_some());
+        if device.ended.is_none() && (is_linked || list.is_passed_over(device)) {
+            cx.verdicts.never_due.insert(device.id, NeverDue { enrolled_ms, is_linked });
+        }
+    }
+    (revives, fork.impostors.into_iter().collect())
 }

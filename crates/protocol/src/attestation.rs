@@ -17,7 +17,8 @@ impl Lookup {
 
     /// Whether a node answers it only once it has applied all that was committed before.
     pub fn is_linearizable(&self) -> bool {
-        !self.prefix && self.names.is_empty() && self.handle.len() <= TYPED_HANDLE_BYTES
+        let is_for_display = !self.names.is_empty() && self.nonce == 0;
+        !self.prefix && !is_for_display && self.handle.len() <= TYPED_HANDLE_BYTES
     }
 
     /// Whether it names devices, by their ids or as a range of members.
@@ -27,7 +28,8 @@ impl Lookup {
 
     /// Whether one node's answer is not to be believed.
     pub fn needs_majority(&self) -> bool {
-        self.is_exact() || self.is_about_devices() || self.passed_ms != 0
+        let is_batch = !self.names.is_empty() && self.nonce != 0;
+        self.is_exact() || self.is_about_devices() || self.passed_ms != 0 || is_batch
     }
 
     /// Whether every node is to attest its answer.

@@ -79,8 +79,9 @@ impl Statement {
 
     /// A list's last entry holds the hash of all before it.
     pub(crate) fn attestation(lookup: &Lookup, found: &Found) -> Self {
-        let head =
-            Self::new("hawser attestation").number(lookup.nonce).sized(lookup.handle.as_bytes());
+        // The answer to `names` ignores the other questions, so it must not pass for an answer to them.
+        let label = if lookup.names.is_empty() { "hawser attestation" } else { "hawser lists" };
+        let head = Self::new(label).number(lookup.nonce).sized(lookup.handle.as_bytes());
         let ids =
             |devices: &[DeviceId]| Vec::from_iter(devices.iter().flat_map(|it| it.to_bytes()));
         let head =

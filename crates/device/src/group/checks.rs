@@ -1,5 +1,6 @@
 //! What a member keeps in order to catch a dead credential, a greedy sender or a lying relay.
 
+mod batches;
 pub(super) mod blame;
 pub(super) mod ousted;
 mod pages;
@@ -99,10 +100,12 @@ impl MemberChecks {
     /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
     pub(super) fn is_inquiring(&self, id: u64) -> bool {
         self.recheck.is_inquiring(id)
+            || self.provenance.iter().any(|it| it.batches.is_inquiring(id))
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         self.recheck.handle_attested(found, cx);
+        self.provenance.iter_mut().for_each(|it| it.batches.handle_attested(found, cx));
     }
 
     /// Whether nothing may be encrypted until the nodes have spoken.

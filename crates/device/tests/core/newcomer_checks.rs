@@ -2,9 +2,10 @@
 
 use hawser_device::Intent;
 use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Found, Lookup, notice};
 
 use crate::attestations::{lookups, thiefs_group, with_revived_phone};
-use crate::large_checks::has_posted;
+use crate::large_checks::{fill, has_posted};
 use crate::roll::{add, lose};
 use crate::world::World;
 
@@ -96,4 +97,71 @@ fn a_voucher_whose_revocation_the_relay_hides_counts_for_nothing() {
     world.send(new, group, "for Ana only");
     world.run(30_000);
     assert!(!has_posted(&world, new));
+}
+
+/// Phone 0 adds so many people and Zoe, and is revoked with nobody else online to commit.
+fn unvouched(world: &mut World, group: GroupId, count: usize) -> usize {
+    fill(world, 0, group, count);
+    world.go_offline(1);
+    orphan(world, group)
+}
+
+#[test]
+fn the_check_of_all_goes_in_batches_and_asks_singly_for_a_list_that_is_left_out_or_forged() {
+    let (mut world, group) = World::with_group(2);
+    let new = unvouched(&mut world, group, 127);
+    world.go_online(new);
+    world.settle();
+    // A captured leader can make every node attest an entry that nobody has signed.
+    let mut is_first = true;
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Found(found)) = &mut notice.kind
+            && found.lists.len() > 1
+            && std::mem::take(&mut is_first)
+        {
+            found.lists.pop();
+            let mut entry = found.lists[0].entries[0].to_vec();
+            *entry.last_mut().unwrap() ^= 1;
+            found.lists[0].entries[0] = entry.into();
+        }
+        vec![notice]
+    });
+    world.requests.clear();
+    world.send(new, group, "hello");
+    world.run(1000);
+    assert_eq!(lookups(&world, new).filter(|it| it.names.len() == 32).count(), 4);
+    assert_eq!(looked_up(&world, new).len(), 2);
+    world.go_online(1);
+    world.settle();
+    assert_eq!(world.phones[1].heard(group), ["hello"]);
+}
+
+/// Bug A25.
+#[test]
+fn a_captured_relay_revives_no_phone_in_a_batch() {
+    let (mut world, group, stolen) = with_revived_phone();
+    let truth = std::mem::take(&mut world.attesters.true_lists);
+    world.grant(0, group, add("ana"));
+    world.go_offline(stolen);
+    let new = unvouched(&mut world, group, 70);
+    world.attesters.true_lists = truth;
+    world.go_online(new);
+    world.run(5000);
+    world.send(new, group, "for Ana only");
+    world.run(30_000);
+    world.go_online(stolen);
+    world.run(30_000);
+    assert!(lookups(&world, new).any(|it| it.names.contains(&"ana".into())));
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}
+
+/// The nodes ignore `devices` beside `names`, and so find none of them revoked.
+#[test]
+fn a_relay_cannot_pass_off_a_batch_s_attestation_as_another_lookup_s() {
+    let world = World::new(1);
+    let asked = Lookup { nonce: 7, devices: vec![world.id(0)], ..Lookup::default() };
+    let altered = Lookup { names: vec!["nobody".into()], ..asked.clone() };
+    let attestation = world.attesters.keys[0].attest(&altered, &Found::default());
+    assert!(attestation.covers(&altered, &Found::default()));
+    assert!(!attestation.covers(&asked, &Found::default()));
 }

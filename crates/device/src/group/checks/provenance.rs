@@ -12,6 +12,7 @@ use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{CheckNote, Message};
 use serde::{Deserialize, Serialize};
 
+use super::batches::Batches;
 use crate::context::Scope;
 use crate::directory::VALIDATIONS;
 use crate::store::{LoadError, Part, decode, encode};
@@ -54,6 +55,8 @@ pub(super) struct Provenance {
     invalid: BTreeSet<DeviceId>,
     #[serde(skip)]
     unchecked: Option<(u64, Vec<DeviceId>)>,
+    #[serde(skip)]
+    pub(super) batches: Batches,
 }
 
 impl Provenance {
@@ -159,12 +162,16 @@ impl Provenance {
     fn check_all(&mut self, roster: &Roster, cx: &mut Scope) -> bool {
         self.unchecked.take_if(|(epoch, _)| *epoch != roster.epoch());
         let (_, unchecked) = self.unchecked.get_or_insert_with(|| {
+            self.batches.note_epoch(roster);
             let members = roster.public().members().map(|it| DeviceId::from(it.id()));
             let others = members.filter(|it| *it != cx.device.id && !self.valid.contains(it));
             (roster.epoch(), others.collect())
         });
-        let mut awaited = 0;
+        let (due, mut awaited) = (self.batches.advance(unchecked, roster, cx), 0);
         unchecked.retain(|&device| {
+            if !due.contains(&device) {
+                return true;
+            }
             let member = (awaited < VALIDATIONS).then(|| roster.peer(device)).flatten();
             match member.and_then(|it| cx.device.verdict(device, &it.person)) {
                 Some(true) => {

@@ -39,7 +39,10 @@ impl Attesters {
         {
             let account = super::account(&lookup.handle);
             let truth = self.true_lists.iter().find(|it| it.account == account);
-            let lists = truth.map_or(found.lists.clone(), |it| vec![it.clone()]);
+            let corrected = found.lists.iter().map(|list| {
+                self.true_lists.iter().find(|it| it.account == list.account).unwrap_or(list).clone()
+            });
+            let lists = truth.map_or(corrected.collect(), |it| vec![it.clone()]);
             let revoked = lookup
                 .devices
                 .iter()

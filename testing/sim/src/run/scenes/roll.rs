@@ -3,6 +3,7 @@
 //! Phones 0 and 1 are the admin's, and 2 and 3 another member's. The races are about Ana.
 
 mod captured;
+mod newcomers;
 mod races;
 
 use std::collections::BTreeSet;
