@@ -163,7 +163,7 @@ impl Device {
                 ),
                 identity,
                 trust: Trust::from(&*federation),
-                output: DurableOutput::new(config.persistent),
+                output: DurableOutput::new(config.persistent, config.saves_only_pages()),
                 config,
                 rng,
                 revoked: Revocations::default(),

@@ -199,7 +199,8 @@ pub(crate) fn deal(
         let config = Config {
             suppliers: Some(SUPPLIERS),
             region: plan.devices()[number.index()].region.0.into(),
-            persistent: false,
+            persistent: plan.workload().churn.stores,
+            saves_only_pages: true,
             key_packages: Some(KEY_PACKAGES),
             rotate_every_ms: None,
             // The people of a workload want every group that it puts them in.

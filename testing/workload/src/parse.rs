@@ -34,7 +34,7 @@ const POPULATION: &str = "devices groups size_median size_sigma size_max region_
 const GROUP: &str = "name size home locality rate tree past_epochs past_messages past_days";
 const TRAFFIC: &str =
     "rate size_exponent group_sigma sender_sigma turn_mean turn_gap_ms bytes_median bytes_sigma";
-const CHURN: &str = "join leave remove rotate online_s page_loads new_days names";
+const CHURN: &str = "join leave remove rotate online_s page_loads new_days names stores";
 const EVENT: &str = "at_s over_s kind count group region batch epochs for_s times every_s";
 const FAULT: &str = "at_s kind target for_s mid_commit age_s one_way sync_ms factor times every_s";
 
@@ -156,6 +156,7 @@ fn churn(mut s: Section) -> Result<Churn, Error> {
         page_loads: s.number("page_loads", usual(5.0), RATE)?,
         new_days: s.number("new_days", usual(1.0), RATE)?,
         names: s.number("names", usual(0.005), SHARE)?,
+        stores: s.value("stores", Some(online_s > 0.0), "true or false", Value::as_bool)?,
     })
 }
 

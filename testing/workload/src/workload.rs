@@ -214,6 +214,8 @@ pub struct Churn {
     pub new_days: f64,
     /// The chance that a message has its reader look up the sender's display name.
     pub names: f64,
+    /// Whether phones behave as if they had stores, and so fetch a long backlog's commits first.
+    pub stores: bool,
 }
 
 /// Something that devices do at a set time.

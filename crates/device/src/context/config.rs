@@ -75,6 +75,12 @@ pub struct Config {
     // journal/decisions/a-group-is-its-owners.md.
     #[cfg(feature = "dealer")]
     pub leaves_ciphertexts: bool,
+    /// For load generators: a [persistent](Self::persistent) device's batches hold only the pages that
+    /// it will read back. It then fetches commits first, as a real one does, but cannot be loaded.
+    // This spares thousands of phones in one process from each encoding its trees. Turn it on for no
+    // other device. See journal/decisions/members-are-checked-by-range.md.
+    #[cfg(feature = "dealer")]
+    pub saves_only_pages: bool,
 }
 
 impl Config {
@@ -86,6 +92,13 @@ impl Config {
     // See journal/decisions/only-the-watched-ping-often.md.
     pub fn watchful(region: u32) -> Self {
         Self { region, idle_ping_ms: 4000, ..Self::default() }
+    }
+
+    pub(crate) fn saves_only_pages(&self) -> bool {
+        #[cfg(feature = "dealer")]
+        return self.saves_only_pages;
+        #[cfg(not(feature = "dealer"))]
+        false
     }
 
     /// Whether a device is one of the [suppliers](Self::suppliers) of a group of this size.
@@ -117,6 +130,8 @@ impl Default for Config {
             poison: None,
             #[cfg(feature = "dealer")]
             leaves_ciphertexts: false,
+            #[cfg(feature = "dealer")]
+            saves_only_pages: false,
         }
     }
 }

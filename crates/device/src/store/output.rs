@@ -22,6 +22,7 @@ struct Held {
 #[derive(Default)]
 pub(crate) struct DurableOutput {
     persistent: bool,
+    saves_only_pages: bool,
     /// What has changed since the last batch, and what waits for the next.
     changed: BTreeSet<Key>,
     staged: Held,
@@ -34,13 +35,13 @@ pub(crate) struct DurableOutput {
 }
 
 impl DurableOutput {
-    pub(crate) fn new(persistent: bool) -> Self {
-        Self { persistent, ..Self::default() }
+    pub(crate) fn new(persistent: bool, saves_only_pages: bool) -> Self {
+        Self { persistent, saves_only_pages, ..Self::default() }
     }
 
     /// Notes that the value under this key has changed, or gone.
     pub(crate) fn touch(&mut self, key: Key) {
-        if self.persistent {
+        if self.persistent && (!self.saves_only_pages || matches!(key, Key::Page(..))) {
             self.changed.insert(key);
         }
     }

@@ -18,6 +18,7 @@ use super::habits::follow_habits;
 use super::input::{Input, Operation};
 use super::seat::{Notes, Seat};
 use super::shifts::Stage;
+use super::store::Store;
 use super::surroundings::Surroundings;
 use super::trail::Trail;
 use crate::attack::Espionage;
@@ -32,6 +33,7 @@ const MOVE: Duration = Duration::from_secs(2);
 pub(crate) struct Phone {
     number: DeviceId,
     device: Device,
+    store: Store,
     signing_key: SigningKey,
     around: Arc<Surroundings>,
     independent: bool,
@@ -62,6 +64,7 @@ impl Phone {
         Self {
             number: role.number,
             device: role.device,
+            store: Store::default(),
             independent: role.independent,
             secrets: role
                 .independent
@@ -178,9 +181,16 @@ impl Phone {
         }
     }
 
+    fn next_event(&mut self) -> Option<Event> {
+        self.device.poll_event().or_else(|| {
+            self.store.serve(&mut self.device, self.around.clock.now_ms());
+            self.device.poll_event()
+        })
+    }
+
     /// Takes all that the device has to say.
     fn listen(&mut self) {
-        while let Some(event) = self.device.poll_event() {
+        while let Some(event) = self.next_event() {
             self.around.counters.note(&event);
             self.trail.note_event(&event);
             match event {

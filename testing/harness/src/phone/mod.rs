@@ -13,6 +13,7 @@ mod seat;
 mod shifts;
 mod siege;
 mod socket;
+mod store;
 mod surroundings;
 mod switchboard;
 mod trail;
