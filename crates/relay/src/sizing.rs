@@ -22,12 +22,12 @@ const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 const CONNECTION_BYTES: f64 = 12e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
-/// What a device adds to key history each day: 8.3 KB of commits, as much in trees for those, and its
-/// leaves in two more trees. This one is by Harborline's load model, and is not measured.
-const DEVICE_DAY_KEY_BYTES: f64 = 20e3;
+/// What a device adds to key history each day: 8.3 KB of commits, an eighth as much in trees for those, and its
+/// leaves in 0.4 more trees. This one is by Harborline's load model, and is not measured.
+const DEVICE_DAY_KEY_BYTES: f64 = 10e3;
 /// What loading the web app adds to key history: a commit, and its share of trees, in each group that
 /// is then written to. This too is by the load model, in which that is two groups.
-const PAGE_LOAD_KEY_BYTES: f64 = 5.4e3;
+const PAGE_LOAD_KEY_BYTES: f64 = 3e3;
 /// The archive's index, for each byte of history.
 const INDEX_RATIO: f64 = 140e6 / 39e12;
 /// Processor time to apply one message, which every node does, and to deliver it to one device.

@@ -27,7 +27,7 @@ pub enum Stream {
     Checkpoints(GroupId),
     /// A device's one-time key packages.
     KeyPackages(DeviceId),
-    /// The checkpoints that commits brought, again and by epoch, for Welcomes that outlast those.
+    /// Some of the checkpoints that commits brought, again and by epoch, for Welcomes that outlast those.
     /// A read of it gives the last item that is not beyond the range.
     Trees(GroupId),
 }

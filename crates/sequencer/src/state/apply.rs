@@ -60,6 +60,8 @@ struct Effects<'a> {
     time_ms: u64,
     /// An older entry must give the archive just what it gave under the release that logged it.
     keeps_key_history: bool,
+    /// Entries of earlier releases put every checkpoint there.
+    thins_trees: bool,
     out: &'a mut VecDeque<Output>,
     push: &'a mut PushState,
 }
@@ -89,7 +91,9 @@ impl StateMachine {
         let previous_ms = state.time_ms;
         let time_ms = state.advance_time(entry.time_ms, entry.delayed_ms);
         let keeps_key_history = version > format::V10;
-        let mut effects = Effects { shard, time_ms, keeps_key_history, out, push: &mut self.push };
+        let thins_trees = version > format::V14;
+        let mut effects =
+            Effects { shard, time_ms, keeps_key_history, thins_trees, out, push: &mut self.push };
         match entry.action {
             Action::Record(bytes, transition) => {
                 return state.apply_record(bytes, transition.as_deref(), None, effects);
@@ -288,7 +292,11 @@ impl Shard {
             (Some(group), _) => {
                 let group = Arc::make_mut(group);
                 let ending = seats_ended_by(&record, group);
-                has_tree = group.checkpoints.has_tree_after(group.epoch());
+                let kept_ms = || self.retention.setting.kept_ms(record.time_ms);
+                has_tree = transition.is_some()
+                    && (group.checkpoints.has_tree_after(group.epoch())
+                        || (effects.thins_trees
+                            && group.checkpoints.has_recent_tree(record.time_ms, kept_ms())));
                 group.apply(&record, transition)?;
                 if transition.is_some() && !effects.keeps_key_history {
                     group.checkpoints.note_passing();

@@ -11,6 +11,9 @@ const COMMITS: u32 = 512;
 const COMMIT_BYTES: u64 = 64 << 10;
 /// How much longer than the retention period a checkpoint can hold history back.
 const AGE_MS: u64 = 12 * 60 * 60 * 1000;
+/// Key history takes one in so many checkpoints, and the first of each such period.
+const LASTING_ONE_IN: u64 = 8;
+const LASTING_PERIOD_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// A checkpoint is given up as lost after this many failures to read it, at least this far apart.
 /// They are counted rather than timed, so that a stopped cluster or a leap of time loses none.
 const LOST_AFTER_FAILURES: u8 = 12;
@@ -21,7 +24,7 @@ const FAILURE_GAP_MS: u64 = 30 * 60 * 1000;
 pub(crate) enum MarkKind {
     /// That may have no tree of the group: it is the first, or an earlier release logged it.
     Passing,
-    /// It came with the commit that began its epoch, and is in key history.
+    /// It came with the commit that began its epoch. Key history has it, or a [recent](Checkpoints::has_recent_tree) one.
     Lasting,
     /// It was logged later in its epoch. Key history has that tree, or an earlier one.
     Repeat,
@@ -123,6 +126,17 @@ impl Checkpoints {
     /// Whether key history has a tree under the epoch after this one already.
     pub(super) fn has_tree_after(&self, epoch: u64) -> bool {
         self.newest().is_some_and(|it| it.kind == MarkKind::BeforeCommit && it.epoch == epoch)
+    }
+
+    /// Whether key history can do without the next checkpoint. A Welcome can be entered only until the
+    /// tree before it expires, so that is no older than `kept_ms`, by which key history outlasts a device's term.
+    pub(super) fn has_recent_tree(&self, time_ms: u64, kept_ms: u64) -> bool {
+        let period_ms = kept_ms.clamp(1, LASTING_PERIOD_MS);
+        self.newest().is_some_and(|it| {
+            it.kind == MarkKind::Lasting
+                && it.time_ms / period_ms == time_ms / period_ms
+                && !(it.number + 1).is_multiple_of(LASTING_ONE_IN)
+        })
     }
 
     /// Whether the next commit should bring a checkpoint. It does unless the newest is in key history.

@@ -172,6 +172,27 @@ fn key_history_alone_outlasts_retention_and_goes_730_days_later() {
 }
 
 #[test]
+fn key_history_takes_a_tree_or_two_a_week_and_every_welcome_still_lasts_for_a_term() {
+    for (version, trees) in [(14, 28..=29), (FORMAT_VERSION, 4..=8)] {
+        let mut dock = Dock::open(2);
+        dock.node.host.version = version;
+        dock.node.fail_over();
+        let mut absentees = Vec::new();
+        for _ in 0..28 {
+            dock.node.skip_days(0.6);
+            absentees.push(dock.enrol());
+            let add = dock.add(absentees[absentees.len() - 1]);
+            dock.commit(0, vec![add]);
+        }
+        let kept = dock.node.host.history[&Stream::Trees(GROUP)].len();
+        assert!(trees.contains(&kept), "{kept} trees in format {version}");
+        dock.node.skip_days(712.0);
+        dock.node.fail_over();
+        absentees.into_iter().for_each(|absent| dock.join(absent));
+    }
+}
+
+#[test]
 fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
     let mut dock = Dock::open(2);
     dock.node.host.keeps_key_history = false;
