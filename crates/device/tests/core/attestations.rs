@@ -478,8 +478,12 @@ fn a_newcomers_check_of_all_members_goes_on_where_the_last_run_left_it() {
     world.settle();
     world.go_offline(new);
     world.grant(0, group, add("zoe"));
+    // Nobody else is there to commit the removal, which would vouch for the group.
+    (1..9).for_each(|phone| world.go_offline(phone));
     lose(&mut world, 0);
     world.go_online(new);
+    world.settle();
+    world.go_online(1);
     world.settle();
     world.send(new, group, "hello");
     for run in 1..=4 {

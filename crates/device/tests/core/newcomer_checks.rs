@@ -51,10 +51,14 @@ fn any_checked_member_s_commit_spares_a_newcomer_the_check_of_all_even_after_a_r
 fn neither_a_thief_nor_an_unchecked_member_vouches_for_his_group() {
     let (mut world, _, stolen) = with_revived_phone();
     let group = thiefs_group(&mut world, stolen);
-    world.grant(stolen, group, add("p1"));
-    for phone in [stolen, 0, 1] {
-        world.grant(phone, group, Intent::Rotate);
+    world.request_change(stolen, group, add("p1"));
+    world.run(5000);
+    let epoch = world.view(stolen, group).epoch().unwrap();
+    for phone in [0, 1, stolen] {
+        world.request_change(phone, group, Intent::Rotate);
+        world.run(5000);
     }
+    assert!(world.view(1, group).epoch().unwrap() >= epoch + 3);
     for phone in [0, 1] {
         world.send(phone, group, "for Ana only");
     }
@@ -68,6 +72,7 @@ fn a_voucher_does_not_let_a_relay_hide_a_revocation_from_a_newcomer() {
     let (mut world, group, stolen) = with_revived_phone();
     let truth = std::mem::take(&mut world.attesters.true_lists);
     world.grant(1, group, add("ana"));
+    world.go_offline(stolen);
     let new = orphan(&mut world, group);
     world.grant(1, group, Intent::Rotate);
     world.attesters.true_lists = truth;
@@ -77,7 +82,7 @@ fn a_voucher_does_not_let_a_relay_hide_a_revocation_from_a_newcomer() {
     world.send(new, group, "for Ana only");
     world.run(30_000);
     assert!(lookups(&world, new).any(|it| it.devices.contains(&world.id(stolen))));
-    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+    assert!(!has_posted(&world, new));
 }
 
 /// The stolen phone is the only one to commit after Zoe's addition, and it has no doubt of its own.
@@ -159,7 +164,7 @@ fn a_captured_relay_revives_no_phone_in_a_batch() {
 #[test]
 fn a_relay_cannot_pass_off_a_batch_s_attestation_as_another_lookup_s() {
     let world = World::new(1);
-    let asked = Lookup { nonce: 7, devices: vec![world.id(0)], ..Lookup::default() };
+    let asked = Lookup { nonce: 7, devices: vec![<_>::default()], ..Lookup::default() };
     let altered = Lookup { names: vec!["nobody".into()], ..asked.clone() };
     let attestation = world.attesters.keys[0].attest(&altered, &Found::default());
     assert!(attestation.covers(&altered, &Found::default()));

@@ -58,7 +58,7 @@ impl Dock {
 #[test]
 fn a_newcomer_writes_only_once_the_relay_stops_altering_its_batches() {
     let lies: [fn(&mut Found); 2] = [
-        |it| it.lists.truncate(31),
+        |it| it.lists.truncate(9),
         |it| it.lists.iter_mut().skip(1).for_each(|it| it.entries.clear()),
     ];
     for (seed, lie) in (0..).zip(lies) {
