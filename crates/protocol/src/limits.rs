@@ -167,6 +167,9 @@ pub const KEY_PACKAGE_BYTES: usize = 4 << 10;
 /// How much longer than messages the relays keep a group's key history: its commits, Welcomes and
 /// trees. It is a device's default term, after which one that has not connected has expired.
 pub const KEY_HISTORY_MS: u64 = 730 * DAY_MS;
+/// How much older than a Welcome the tree may be from which it is entered. Relays keep key history
+/// for this much longer again.
+pub const LASTING_TREE_MS: u64 = 7 * DAY_MS;
 
 /// The longest lifetime of a key package, in seconds.
 pub const KEY_PACKAGE_LIFETIME_S: u64 = 730 * DAY_MS / 1000;

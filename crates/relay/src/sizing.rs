@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, fragments_needed, space_to_fit};
 use hawser_cluster::forwarding_pays;
-use hawser_protocol::limits::KEY_HISTORY_MS;
+use hawser_protocol::limits::{KEY_HISTORY_MS, LASTING_TREE_MS};
 use hawser_protocol::wire::Retention;
 use serde::Serialize;
 
@@ -110,7 +110,7 @@ impl Demand {
 
         let record = self.message_bytes + RECORD_OVERHEAD_BYTES;
         let kept_s = self.kept_s();
-        let key_days = (kept_s + KEY_HISTORY_MS as f64 / 1000.0) / DAY_S;
+        let key_days = (kept_s + (KEY_HISTORY_MS + LASTING_TREE_MS) as f64 / 1000.0) / DAY_S;
         let daily_keys = DEVICE_DAY_KEY_BYTES + self.page_loads * PAGE_LOAD_KEY_BYTES;
         let keys = self.devices * daily_keys * key_days;
         let history = self.mean_sends * record * kept_s + keys + self.file_bytes;
@@ -223,7 +223,7 @@ mod tests {
             demand.sizes().history
         };
         assert_eq!((history(1.0, 0.0) - history(0.0, 0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
-        assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 778.0);
-        assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 778.0);
+        assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 785.0);
+        assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 785.0);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::KEY_HISTORY_MS;
+use hawser_protocol::limits::{KEY_HISTORY_MS, LASTING_TREE_MS};
 use hawser_protocol::wire::{
     BlockList, Hold, ListEntry, Lookup, Message, Reason, Record, record::Body,
 };
@@ -211,10 +211,11 @@ impl StateMachine {
                     .iter()
                     .filter(is_disbanded)
                     .for_each(|id| effects.push.forget_group(*id));
+                let slack_ms = if thins_trees { LASTING_TREE_MS } else { 0 };
                 let expire = |before_ms: u64| Output::Expire {
                     shard,
                     before_ms,
-                    key_history_before_ms: before_ms.saturating_sub(KEY_HISTORY_MS),
+                    key_history_before_ms: before_ms.saturating_sub(KEY_HISTORY_MS + slack_ms),
                 };
                 effects.out.extend(swept.expire_before_ms.map(expire));
                 return Ok(Applied::Swept(swept));
@@ -292,11 +293,10 @@ impl Shard {
             (Some(group), _) => {
                 let group = Arc::make_mut(group);
                 let ending = seats_ended_by(&record, group);
-                let kept_ms = || self.retention.setting.kept_ms(record.time_ms);
                 has_tree = transition.is_some()
                     && (group.checkpoints.has_tree_after(group.epoch())
                         || (effects.thins_trees
-                            && group.checkpoints.has_recent_tree(record.time_ms, kept_ms())));
+                            && group.checkpoints.has_recent_tree(record.time_ms)));
                 group.apply(&record, transition)?;
                 if transition.is_some() && !effects.keeps_key_history {
                     group.checkpoints.note_passing();

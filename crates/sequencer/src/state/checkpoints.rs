@@ -2,6 +2,7 @@
 //!
 //! The tree of an epoch is the checkpoint before it, plus the commits since.
 
+use hawser_protocol::limits::LASTING_TREE_MS;
 use hawser_protocol::wire::Retention;
 use serde::{Deserialize, Serialize};
 
@@ -11,9 +12,8 @@ const COMMITS: u32 = 512;
 const COMMIT_BYTES: u64 = 64 << 10;
 /// How much longer than the retention period a checkpoint can hold history back.
 const AGE_MS: u64 = 12 * 60 * 60 * 1000;
-/// Key history takes one in so many checkpoints, and the first of each such period.
+/// Key history takes one in so many checkpoints, and the first of each [`LASTING_TREE_MS`].
 const LASTING_ONE_IN: u64 = 8;
-const LASTING_PERIOD_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// A checkpoint is given up as lost after this many failures to read it, at least this far apart.
 /// They are counted rather than timed, so that a stopped cluster or a leap of time loses none.
 const LOST_AFTER_FAILURES: u8 = 12;
@@ -128,13 +128,11 @@ impl Checkpoints {
         self.newest().is_some_and(|it| it.kind == MarkKind::BeforeCommit && it.epoch == epoch)
     }
 
-    /// Whether key history can do without the next checkpoint. A Welcome can be entered only until the
-    /// tree before it expires, so that is no older than `kept_ms`, by which key history outlasts a device's term.
-    pub(super) fn has_recent_tree(&self, time_ms: u64, kept_ms: u64) -> bool {
-        let period_ms = kept_ms.clamp(1, LASTING_PERIOD_MS);
+    /// Whether key history can do without the next checkpoint.
+    pub(super) fn has_recent_tree(&self, time_ms: u64) -> bool {
         self.newest().is_some_and(|it| {
             it.kind == MarkKind::Lasting
-                && it.time_ms / period_ms == time_ms / period_ms
+                && it.time_ms / LASTING_TREE_MS == time_ms / LASTING_TREE_MS
                 && !(it.number + 1).is_multiple_of(LASTING_ONE_IN)
         })
     }

@@ -154,7 +154,7 @@ fn upgrade_and_wait(cases: &[(u8, f64)], short_of_room: bool) {
 }
 
 #[test]
-fn key_history_alone_outlasts_retention_and_goes_730_days_later() {
+fn key_history_alone_outlasts_retention_and_goes_737_days_later() {
     let mut dock = Dock::open(2);
     let absent = add_an_absentee(&mut dock);
     let kept = |dock: &Dock| {
@@ -167,12 +167,12 @@ fn key_history_alone_outlasts_retention_and_goes_730_days_later() {
     assert_eq!(kept(&dock), [false, true, true, true]);
     dock.node.skip_days(59.9);
     assert_eq!(kept(&dock)[1..], [true; 3]);
-    dock.node.skip_days(2.0);
+    dock.node.skip_days(9.0);
     assert_eq!(kept(&dock)[1..], [false; 3]);
 }
 
 #[test]
-fn key_history_takes_a_tree_or_two_a_week_and_every_welcome_still_lasts_for_a_term() {
+fn key_history_takes_a_tree_or_two_a_week_and_every_welcome_still_lasts_760_days() {
     for (version, trees) in [(14, 28..=29), (FORMAT_VERSION, 4..=8)] {
         let mut dock = Dock::open(2);
         dock.node.host.version = version;
@@ -186,7 +186,7 @@ fn key_history_takes_a_tree_or_two_a_week_and_every_welcome_still_lasts_for_a_te
         }
         let kept = dock.node.host.history[&Stream::Trees(GROUP)].len();
         assert!(trees.contains(&kept), "{kept} trees in format {version}");
-        dock.node.skip_days(712.0);
+        dock.node.skip_days(743.0);
         dock.node.fail_over();
         absentees.into_iter().for_each(|absent| dock.join(absent));
     }

@@ -255,6 +255,6 @@ fn a_group_that_everyone_has_left_is_freed_thirty_days_later_but_keeps_its_id() 
     let key_history = [Stream::Epochs(GROUP), Stream::Trees(GROUP)];
     let mut history = dock.node.host.history.iter();
     assert!(history.all(|(stream, items)| items.is_empty() || key_history.contains(stream)));
-    dock.node.skip_days(701.0);
+    dock.node.skip_days(708.0);
     assert!(dock.node.host.history.values().all(|items| items.is_empty()));
 }
