@@ -50,6 +50,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A large group's members are checked in pages that are named by range](decisions/members-are-checked-by-range.md)
+- [A newcomer takes any checked member's word, or else checks all in batches](decisions/a-newcomer-takes-a-vouchers-word.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
 - [Lookups write nothing, and a join is a Claim and a commit](decisions/lookups-write-nothing.md)

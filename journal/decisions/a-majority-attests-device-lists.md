@@ -27,7 +27,7 @@ could have a reader added ([A25](../bugs/a25-a-captured-relay-can-revive-a-revok
 
 - A Lookup by handle takes a signature on every node, and about 175 bytes from each to the device: 7 kB on 40 nodes, of which it verifies 21. These figures are calculated. Nothing was timed at 40 nodes.
 - An addition by device id, a seating and a newcomer's first message each wait for one more Lookup, and so for every shard to have a leader. A removal does not.
-- A newcomer looks up every member if its adder has ended since, runs an earlier release, or made a Welcome that did not open. In a group of 8,000 people on 40 nodes, that is 56 MB, once.
+- A newcomer looks up every member if its adder has ended since, runs an earlier release, or made a Welcome that did not open. In a group of 8,000 people on 40 nodes, that was 63 MB, until [vouchers and batches](a-newcomer-takes-a-vouchers-word.md).
 
 **What it leaves.** A relay can hold answers back: a nonce and a verdict each last five minutes, and a claimed key package an hour. A device that has heard no honest relay since the cluster grew wants
 a majority of the old number. A removed node's directory key still counts.

@@ -25,6 +25,10 @@ At a Gap a device fetches the commits, applies them and reads on. It erases an o
 - If a majority of disks loses key history, a device that needs it waits, and the alert stays until it expires.
 - New formats: sequencer 12, archive-snapshot 2 and archive-datagram 8.
 
+**Fewer trees, later.** Trees were over half of key history, and serve only Welcomes that are older than the retention period. It now takes every eighth checkpoint, and the first of each week, which the last mark alone can tell.
+By the load model that is 40 TB in place of 73. One a week alone would have a late joiner of the largest group replay over 100,000 commits, and this bounds it at 4,096.
+We first left expiry as it was, and a test showed that a Welcome then lost its tree early. So key history is kept for a week longer.
+
 **Its limits.** What an earlier release logged still expires after 30 days. A device that was given a term of over 760 days can be away for longer than its commits are kept. In both cases it shows a gap and rejoins.
 
 **Tests.** `absences.rs` in the client's tests, and `a_device_that_is_back_after_100_days_reads_what_is_kept_although_every_node_has_restarted` in the simulator, whose checker no longer lets a device give up its keys after 30 days.

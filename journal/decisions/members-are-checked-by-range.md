@@ -28,7 +28,7 @@
 | A plain send | 0.46 and 0.63 s | 5.8 kB | 3.4 kB |
 | The day's first, three times | 1.14, 1.16 and 1.40 s. It was 5.2 s. | 8 kB. It was about 177. | 32 kB |
 
-Forty relays would not run on so busy a machine, so the goals for forty are not measured.
+[Forty relays were run later](a-newcomer-takes-a-vouchers-word.md).
 
 **At two million devices,** by arithmetic on the load model:
 
@@ -44,12 +44,12 @@ Forty relays would not run on so busy a machine, so the goals for forty are not 
 **Built and removed: a newcomer's check by the page.** Nodes signed which members were valid, and a hash of their handles. The first send after an unchecked Welcome then took 1.41 s and 33 kB on those nine relays, in place of 28 s.
 We took that for all that a list shows. But followers apply a list's entries and install snapshots without checking signatures, so the newcomer's own check of the list is the only one that does not rest on the leader.
 A captured leader with a revoked phone could log a link with a false signature, and every honest node would call that device valid. A review found this by reading. To be sound, each node would have to verify the lists that it speaks for.
-It is in the commit "Attest validity only of the members of the asker's group". **So a newcomer's full check is as slow as it was.**
+It is in the commit "Attest validity only of the members of the asker's group". [Vouchers and batches](a-newcomer-takes-a-vouchers-word.md) took its place.
 
 **Page loads.** `hawser size` now counts 5.4 KB of key history for each, at five a day, which takes Harborline's history from 110 TB to 152 and its disks from 10.5 TB to 14.6. That is by the load model, and is not measured.
-Keeping one lasting tree a week for each group might save 17 TB, and is not built.
+[Keeping fewer trees](key-history-outlasts-messages.md) then made that 3 KB, 118 TB and 11.3 TB.
 
 **The load generator.** Where phones come and go, they now look up names, and draw page loads and new days [for each message](../../testing/workload/src/habits.rs), at the rates of a steady state.
-They do that work just after a message, as if for the next one, so its load is there and most of its wait is hidden, as it is by typing. They still have no store, so they prefetch no commits.
+They do that work just after a message, as if for the next one, so its load is there and most of its wait is hidden, as it is by typing. With `stores` they also fetch a long backlog's commits first. They save only those pages, as encoding every phone's trees would swamp the generator, and wait for no disk.
 
 **Tests.** `large_checks` in the device's tests.
