@@ -70,6 +70,14 @@ enum Command {
         #[command(flatten)]
         lifetime: Lifetime,
     },
+    /// Make folders for new edges. Each takes devices as soon as it is started
+    CertifyEdge {
+        /// It takes devices at PORT (7400 by default), and monitoring at PORT+2
+        #[arg(required = true, value_name = "NAME,REGION,HOST[:PORT]")]
+        edges: Vec<String>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
     /// Undo `certify` for nodes that were never added, and free their names
     Forget {
         #[arg(required = true)]
@@ -127,9 +135,9 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Give nodes new keys and certificates, which they take up on SIGHUP
+    /// Give nodes or edges new keys and certificates, which they take up on SIGHUP
     Renew {
-        /// [default: every node of the cluster, and the operator]
+        /// [default: every node of the cluster, every edge, and the operator]
         nodes: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
@@ -262,6 +270,9 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
                 eprintln!("Warning: {lack}, and to each new node's folder.");
             }
             certificates::certify(directory, &nodes, lifetime.valid_for, json)
+        }
+        Command::CertifyEdge { edges, lifetime } => {
+            certificates::certify_edges(&directory, &edges, lifetime.valid_for, json)
         }
         Command::Renew { nodes, lifetime } => {
             let (mut directory, survey) = refreshed(directory)?;

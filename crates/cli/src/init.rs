@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_relay::federation::{Directory, NodePlan, Plan, found};
+use hawser_relay::federation::{Directory, EdgePlan, NodePlan, Plan, found_with_edges};
 use serde_json::json;
 
 use crate::output::say;
@@ -23,10 +23,13 @@ pub(crate) struct Args {
     /// A relay. It takes devices at PORT, peers at PORT+1 and administration at PORT+2
     #[arg(long = "node", value_name = "NAME,REGION,HOST[:PORT]")]
     nodes: Vec<String>,
+    /// An edge, which takes devices off the relays. It takes them at PORT, and monitoring at PORT+2
+    #[arg(long = "edge", value_name = "NAME,REGION,HOST[:PORT]")]
+    edges: Vec<String>,
     /// How many relays to lay out on this machine
     #[arg(long, default_value_t = 3, conflicts_with = "nodes")]
     local: u8,
-    /// The port of a relay that names none. Relays on this machine are ten apart from here up
+    /// The port of a relay or an edge that names none. Relays on this machine are ten apart from here up
     #[arg(long, default_value_t = 7400)]
     port: u16,
     /// Fixed for good, so allow for growth [default: the relays in the largest region]
@@ -62,13 +65,14 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         fallback.iter().all(|it| !it.address.starts_with(':')),
         "--fallback-address needs a host"
     );
-    let founded = found(&args.dir, &plan)?;
+    let founded = found_with_edges(&args.dir, &plan, &edges(&args.edges, args.port)?)?;
     if let Some(fallback) = fallback {
         Directory::open(&args.dir)?.set_fallback_address(fallback.address)?;
     }
 
     let dir = args.dir.display();
     let configs = Vec::from_iter(founded.configs.iter().map(|it| it.display().to_string()));
+    let edges = Vec::from_iter(founded.edge_configs.iter().map(|it| it.display().to_string()));
     let text = format!(
         "Made the federation \"{}\" in {dir}.\n\n\
          Start each relay. Each needs only its own folder, and all must be up the first time:\n{}\n\
@@ -76,16 +80,21 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
          Keep {dir}/authority off the relays, and back it up: it decides who belongs.\n\
          Keep {dir}/operator off them too: `hawser admin` proves itself with that.",
         plan.name,
-        start_commands(&configs),
+        start_commands("relay", &configs) + &start_commands("edge", &edges),
     );
     let object =
-        json!({ "federation": plan.name, "directory": dir.to_string(), "configs": configs });
+        json!({ "federation": plan.name, "directory": dir.to_string(), "configs": configs, "edge_configs": edges });
     say(json, object, text)
 }
 
-/// A line for each relay, with the command that starts it.
-pub(crate) fn start_commands(configs: &[String]) -> String {
-    configs.iter().map(|config| format!("  hawser relay --config {config}\n")).collect()
+/// A line for each relay or edge, with the command that starts it.
+pub(crate) fn start_commands(kind: &str, configs: &[String]) -> String {
+    configs.iter().map(|config| format!("  hawser {kind} --config {config}\n")).collect()
+}
+
+pub(crate) fn edges(specs: &[String], default_port: u16) -> Result<Vec<EdgePlan>> {
+    let edge = |spec: &String| node(spec, default_port).context(format!("edge \"{spec}\""));
+    specs.iter().map(|spec| edge(spec).map(EdgePlan::from)).collect()
 }
 
 pub(crate) fn node(spec: &str, default_port: u16) -> Result<NodePlan> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU8;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
+pub use self::edge::{EdgeConfig, EdgeFile, EdgeListen, EdgeThreads};
+use crate::credentials::Identity;
 use crate::federation::{Federation, Member, load_directory_key, split_address};
 use crate::file::{self, FileError};
 use crate::founding::Permit;
@@ -102,6 +105,8 @@ macro_rules! table {
         }
     };
 }
+
+mod edge;
 
 table!(Log, "The `[log]` table.":
     level: String = "info".into(),
@@ -251,6 +256,11 @@ impl Config {
         Some(u64::from(self.file.disk.reserve_mib) << 20).filter(|it| *it > 0)
     }
 
+    pub(crate) fn identity(&self) -> Identity {
+        let File { name, certificate, key, web, .. } = self.file.clone();
+        Identity { federation: self.federation.clone(), name, certificate, key, web }
+    }
+
     pub(crate) fn learned_nodes(&self) -> LearnedNodes {
         LearnedNodes::beside(&self.file.key)
     }
@@ -378,37 +388,12 @@ impl File {
     /// Returns the node's id, or says what is wrong, naming the key.
     fn check(&self, federation: &Federation) -> Result<u16, String> {
         let id = |name: &str| federation.node(name).map(|it| it.id);
-        for (name, address) in &self.dial {
-            id(name).ok_or(format!("`dial.{name}` is not a node of the federation"))?;
-            split_address(address).ok_or(format!("`dial.{name}` must be host:port"))?;
-        }
-        if self.log.level.parse::<tracing::Level>().is_err() {
-            return Err("`log.level` must be error, warn, info or debug".into());
-        }
-        if self.web.plain && !self.listen.devices.ip().is_loopback() {
-            return Err("`web.plain` needs `listen.devices` to be a loopback address".into());
-        }
-        if self.web.certificate.is_some() != self.web.key.is_some() {
-            return Err("`web.certificate` and `web.key` go together".into());
-        }
         let Self { limits, cluster, archive, threads, files, .. } = self;
+        check_dial(&self.dial, federation)?;
+        check_serving(&self.log, &self.web, self.listen.devices, limits, threads.rest_us)?;
         let any = u32::MAX.into();
         let elections = 3 * u64::from(cluster.heartbeat_ms)..=any;
-        for (key, value, range) in [
-            ("threads.rest_us", threads.rest_us.into(), 0..=100_000),
-            ("limits.connections", limits.connections as u64, 1..=10_000_000),
-            ("limits.handshakes", limits.handshakes as u64, 1..=any),
-            ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
-            ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
-            ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
-            ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
-            ("limits.file_kib_per_s", limits.file_kib_per_s.into(), 1..=any),
-            ("limits.burst_s", limits.burst_s.into(), 1..=any),
-            ("limits.flight_ms", limits.flight_ms.into(), 1..=any),
-            ("limits.flight_messages", limits.flight_messages as u64, 1..=1 << 30),
-            ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
-            ("limits.idle_s", limits.idle_s.into(), 1..=any),
-            ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
+        check_ranges([
             ("cluster.pulse_ms", cluster.pulse_ms.into(), 0..=1000),
             ("cluster.longest_pulse_ms", cluster.longest_pulse_ms.into(), 0..=1000),
             ("cluster.heartbeat_ms", cluster.heartbeat_ms.into(), 1..=60_000),
@@ -423,16 +408,59 @@ impl File {
             ("archive.person_mib_per_day", archive.person_mib_per_day.into(), 1..=any),
             ("archive.repair_mib_per_s", archive.repair_mib_per_s.into(), 1..=any),
             ("archive.scrub_mib_per_s", archive.scrub_mib_per_s.into(), 1..=any),
-        ] {
-            if !range.contains(&value) {
-                let (least, most) = range.into_inner();
-                return Err(format!("`{key}` must be from {least} to {most}, not {value}"));
-            }
-        }
+        ])?;
         let problem =
             || format!("`name` \"{}\" is not in {}", self.name, self.federation.display());
         id(&self.name).ok_or_else(problem)
     }
+}
+
+fn check_dial(dial: &BTreeMap<String, String>, federation: &Federation) -> Result<(), String> {
+    for (name, address) in dial {
+        federation.node(name).ok_or(format!("`dial.{name}` is not a node of the federation"))?;
+        split_address(address).ok_or(format!("`dial.{name}` must be host:port"))?;
+    }
+    Ok(())
+}
+
+/// Checks the settings that relays and edges have in common.
+fn check_serving(log: &Log, web: &Web, devices: SocketAddr, limits: &Limits, rest_us: u32) -> Result<(), String> {
+    if log.level.parse::<tracing::Level>().is_err() {
+        return Err("`log.level` must be error, warn, info or debug".into());
+    }
+    if web.plain && !devices.ip().is_loopback() {
+        return Err("`web.plain` needs `listen.devices` to be a loopback address".into());
+    }
+    if web.certificate.is_some() != web.key.is_some() {
+        return Err("`web.certificate` and `web.key` go together".into());
+    }
+    let any = u32::MAX.into();
+    check_ranges([
+            ("threads.rest_us", rest_us.into(), 0..=100_000),
+            ("limits.connections", limits.connections as u64, 1..=10_000_000),
+            ("limits.handshakes", limits.handshakes as u64, 1..=any),
+            ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
+            ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
+            ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
+            ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
+            ("limits.file_kib_per_s", limits.file_kib_per_s.into(), 1..=any),
+            ("limits.burst_s", limits.burst_s.into(), 1..=any),
+            ("limits.flight_ms", limits.flight_ms.into(), 1..=any),
+            ("limits.flight_messages", limits.flight_messages as u64, 1..=1 << 30),
+            ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
+            ("limits.idle_s", limits.idle_s.into(), 1..=any),
+            ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
+    ])
+}
+
+fn check_ranges<const N: usize>(keys: [(&str, u64, RangeInclusive<u64>); N]) -> Result<(), String> {
+    for (key, value, range) in keys {
+        if !range.contains(&value) {
+            let (least, most) = range.into_inner();
+            return Err(format!("`{key}` must be from {least} to {most}, not {value}"));
+        }
+    }
+    Ok(())
 }
 
 /// Reads `[dial]`, where a setting also lands if it is uncommented without its heading.

@@ -1,7 +1,7 @@
 //! A certificate from the federation's root, and its key.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +13,18 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
+use crate::config::Web;
 use crate::federation::{Federation, OPERATOR, named_generation};
 use crate::file::{self, FileError};
+
+/// Who a relay or an edge is, and where its certificates are.
+pub(crate) struct Identity {
+    pub(crate) federation: Federation,
+    pub(crate) name: String,
+    pub(crate) certificate: PathBuf,
+    pub(crate) key: PathBuf,
+    pub(crate) web: Web,
+}
 
 pub(crate) struct Credentials {
     pub(crate) certified: Arc<CertifiedKey>,

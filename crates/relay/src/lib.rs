@@ -46,7 +46,7 @@ mod trusted_time;
 
 pub use hawser_net::quic::send_resets;
 
-pub use config::Config;
+pub use config::{Config, EdgeConfig};
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};
 pub use overload::Refusals;

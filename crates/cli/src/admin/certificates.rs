@@ -1,4 +1,4 @@
-//! `hawser admin certify`, `forget`, `renew` and `enable-push`, which change the federation's directory.
+//! `hawser admin certify`, `certify-edge`, `forget`, `renew` and `enable-push`, which change the federation's directory.
 
 use std::time::Duration;
 
@@ -30,10 +30,25 @@ pub(super) fn certify(
     let names: Vec<_> = plans.iter().map(|plan| plan.name.as_str()).collect();
     let text = format!(
         "Copy each new node's folder to its machine, and start it:\n{}\nThen:\n  hawser admin add {}",
-        init::start_commands(&configs),
+        init::start_commands("relay", &configs),
         names.join(" ")
     );
     say(json, json!({ "nodes": names, "configs": configs }), text)
+}
+
+pub(super) fn certify_edges(
+    directory: &Directory,
+    specs: &[String],
+    lifetime: Duration,
+    json: bool,
+) -> Result<()> {
+    let plans = init::edges(specs, 7400)?;
+    let configs = directory.certify_edges(&plans, Some(lifetime))?;
+    let configs = Vec::from_iter(configs.iter().map(|it| it.display().to_string()));
+    let names = Vec::from_iter(plans.iter().map(|plan| &plan.name));
+    let commands = init::start_commands("edge", &configs);
+    let text = format!("Copy each edge's folder to its machine, and start it:\n{}", commands.trim_end());
+    say(json, json!({ "edges": names, "configs": configs }), text)
 }
 
 pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
@@ -72,21 +87,26 @@ pub(super) fn renew(
     json: bool,
 ) -> Result<()> {
     let federation = &directory.federation;
+    let mut edges = directory.edges();
+    edges.retain(|edge| names.is_empty() || names.contains(edge));
     let nodes: Vec<_> = match names {
         [] => federation.nodes.iter().filter(|node| node.listed).chain(joining).collect(),
-        _ => names.iter().map(|name| member(federation, name)).collect::<Result<_>>()?,
+        _ => names.iter().filter(|name| !edges.contains(*name)).map(|name| member(federation, name)).collect::<Result<_>>()?,
     };
     if names.is_empty() {
         directory.renew_operator(lifetime)?;
     }
     nodes.iter().try_for_each(|node| directory.renew(node, lifetime))?;
     let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
-    let folders = Vec::from_iter(names.iter().map(|it| directory.folder(it).display().to_string()));
+    edges.iter().try_for_each(|edge| directory.renew_edge(edge, lifetime))?;
+    let folders = names.iter().map(|it| directory.folder(it));
+    let folders = folders.chain(edges.iter().map(|it| directory.edge_folder(it)));
+    let folders = Vec::from_iter(folders.map(|it| it.display().to_string()));
     let text = format!(
-        "Copy node.crt and node.key to each node, and send it SIGHUP (systemctl reload hawser):\n  {}",
+        "Copy the .crt and .key files to each machine, and send it SIGHUP (systemctl reload hawser):\n  {}",
         folders.join("\n  ")
     );
-    say(json, json!({ "nodes": names, "folders": folders }), text)
+    say(json, json!({ "nodes": names, "edges": edges, "folders": folders }), text)
 }
 
 /// Fails if the nodes have a key for Web Push, and this directory has none or another.

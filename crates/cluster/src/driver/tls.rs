@@ -16,6 +16,14 @@ use rustls::{ServerConfig, ServerConnection};
 
 /// The name in an operator's certificate. No peer may have it, whatever a list of nodes says.
 pub const OPERATOR_NAME: &str = "operator.invalid";
+/// How the name in an edge's certificate ends. No peer may have such a name either.
+pub const EDGE_SUFFIX: &str = ".edge.invalid";
+
+/// Whether a name is the operator's or an edge's, and so cannot be a node's.
+pub fn is_reserved_name(name: &str) -> bool {
+    let name = name.trim_end_matches('.').to_ascii_lowercase();
+    name == OPERATOR_NAME || name.ends_with(EDGE_SUFFIX)
+}
 
 /// A node's certificate and key, and the authority that it trusts.
 #[derive(Debug)]
@@ -86,15 +94,15 @@ impl Authenticator {
 fn server_name(name: &str) -> Result<ServerName<'static>, Error> {
     ServerName::try_from(name.to_owned())
         .ok()
-        .filter(|_| !name.trim_end_matches('.').eq_ignore_ascii_case(OPERATOR_NAME))
+        .filter(|_| !is_reserved_name(name))
         .ok_or_else(|| Error::General(format!("`{name}` is not a valid node name")))
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
-    fn an_operators_certificate_is_never_a_peers() {
-        for name in ["operator.invalid", "Operator.INVALID", "operator.invalid."] {
+    fn neither_an_operators_certificate_nor_an_edges_is_ever_a_peers() {
+        for name in ["operator.invalid", "Operator.INVALID", "operator.invalid.", "a.Edge.invalid."] {
             assert!(super::server_name(name).is_err(), "{name}");
         }
         assert!(super::server_name("operator").is_ok());

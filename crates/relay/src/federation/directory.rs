@@ -214,10 +214,11 @@ impl Directory {
     }
 
     fn issue(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
-        // Peers and operators are known by name, so no node may be certified for another's.
-        let names = || self.federation.nodes.iter().map(|it| it.name.as_str()).chain([OPERATOR]);
+        // Peers, edges and operators are known by name, so no node may be certified for another's.
+        let names = || self.federation.nodes.iter().map(|it| it.name.as_str());
         let host = split_address(&node.address).map(|(host, _)| host);
         let host = host.filter(|host| !names().any(|name| name.eq_ignore_ascii_case(host)));
+        let host = host.filter(|host| !hawser_cluster::is_reserved_name(host));
         let files = ["node.crt", "node.key"].map(|name| self.folder(&node.name).join(name));
         write_pair(&files, &self.root()?.certify(&node.name, host, lifetime)?)
     }
@@ -275,15 +276,19 @@ impl Directory {
         Ok(())
     }
 
-    /// Writes the public file here, and in the folder of every node that still has one here.
+    /// Writes the public file here, and in the folder of every node or edge that still has one here.
     pub(super) fn publish(&mut self) -> Result<(), DirectoryError> {
-        let text =
-            HEADER.to_owned() + &toml::to_string(&self.federation).expect("it is plain data");
+        let text = self.text();
         let folders = self.federation.nodes.iter().map(|node| self.folder(&node.name));
+        let folders = folders.chain(self.edges().into_iter().map(|it| self.edge_folder(&it)));
         let mut folders = [self.path.clone()].into_iter().chain(folders).filter(|it| it.is_dir());
         folders.try_for_each(|folder| write(&folder.join(FILE), &text, PUBLIC))?;
         self.base = self.federation.nodes.clone();
         Ok(())
+    }
+
+    pub(super) fn text(&self) -> String {
+        HEADER.to_owned() + &toml::to_string(&self.federation).expect("it is plain data")
     }
 
     /// Changes the nodes in memory, if the result makes sense.
@@ -295,7 +300,7 @@ impl Directory {
         Ok(())
     }
 
-    fn root(&self) -> Result<Root, DirectoryError> {
+    pub(super) fn root(&self) -> Result<Root, DirectoryError> {
         Ok(Root::with_key(&self.federation.name, &file::read(&self.path.join(ROOT_KEY))?)?)
     }
 }
@@ -317,7 +322,7 @@ pub(super) fn lock(folder: &Path) -> Result<File, DirectoryError> {
     Ok(lock)
 }
 
-fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), DirectoryError> {
+pub(super) fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), DirectoryError> {
     write(key, &pem.key, SECRET)?;
     write(certificate, &pem.certificate, PUBLIC)
 }

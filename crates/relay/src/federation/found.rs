@@ -9,6 +9,7 @@ use super::certificates::Root;
 use super::directory::{
     Directory, DirectoryError, LIFETIME, PUBLIC, ROOT_KEY, SECRET, lock, write,
 };
+use super::edges::{EdgePlan, check_plans};
 use super::node_plan::NodePlan;
 use super::{AUTHORITY_KEY, FILE, Federation};
 use crate::founding;
@@ -36,16 +37,28 @@ pub struct Founded {
     /// Each node's config file, in the plan's order. Its optional tables are commented out,
     /// so any of them can be appended.
     pub configs: Vec<PathBuf>,
+    /// Each edge's, likewise.
+    pub edge_configs: Vec<PathBuf>,
 }
 
 /// Makes a federation in `dir`, with new keys. It never replaces another's.
 pub fn found(dir: &Path, plan: &Plan) -> Result<Founded, DirectoryError> {
+    found_with_edges(dir, plan, &[])
+}
+
+/// The same, with folders for these edges too.
+pub fn found_with_edges(
+    dir: &Path,
+    plan: &Plan,
+    edges: &[EdgePlan],
+) -> Result<Founded, DirectoryError> {
     let seed: [u8; 32] = rand::random();
     let authority = Authority::new(SigningKey::from_seed(&seed));
     let root = Root::generate(&plan.name)?;
     let federation = describe(plan, &authority, root.certificate);
     federation.check().map_err(DirectoryError::Plan)?;
-    let _lock = lock(dir)?;
+    check_plans(&federation, Default::default(), edges)?;
+    let lock = lock(dir)?;
     if [FILE, AUTHORITY_KEY, ROOT_KEY].iter().any(|file| dir.join(file).exists()) {
         return Err(DirectoryError::Exists(dir.into()));
     }
@@ -62,7 +75,9 @@ pub fn found(dir: &Path, plan: &Plan) -> Result<Founded, DirectoryError> {
         write(&config.with_file_name(founding::FILE), founding::TEXT, PUBLIC)?;
     }
     directory.publish()?;
-    Ok(Founded { federation: directory.federation, authority, configs })
+    drop(lock);
+    let edge_configs = directory.certify_edges(edges, None)?;
+    Ok(Founded { federation: directory.federation, authority, configs, edge_configs })
 }
 
 fn describe(plan: &Plan, authority: &Authority, tls_root: String) -> Federation {

@@ -6,10 +6,12 @@
 //! operator/              secret, and needed to give the nodes orders
 //! push.key               secret, and copied to every node, which signs pushes with it
 //! nodes/NAME/            all that one node needs: relay.toml, its key and its certificate
+//! edges/NAME/            the same for one edge, with edge.toml
 //! ```
 
 mod certificates;
 mod directory;
+mod edges;
 mod found;
 mod node_plan;
 
@@ -25,7 +27,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::directory::{Directory, DirectoryError};
 pub(crate) use self::directory::{PUBLIC, write};
-pub use self::found::{Founded, Plan, found};
+pub(crate) use self::edges::check_edge;
+pub use self::edges::{EdgePlan, edge_name, short_edge_name};
+pub use self::found::{Founded, Plan, found, found_with_edges};
 pub use self::node_plan::NodePlan;
 use crate::file::{self, FileError};
 
@@ -233,6 +237,8 @@ impl Federation {
             ensure(new, format!("node {name} has the `id`, the `uid` or the `name` of another"))?;
             let dns = DnsName::try_from(name.as_str()).is_ok();
             ensure(dns, format!("the `name` \"{name}\" must have the form of a DNS name"))?;
+            let is_free = !hawser_cluster::is_reserved_name(name);
+            ensure(is_free, format!("the `name` \"{name}\" is of a kind that no node may have"))?;
             let known = self.regions.contains(region);
             ensure(known, format!("the `region` of node {name} is not one of `regions`"))?;
             for (key, address) in [

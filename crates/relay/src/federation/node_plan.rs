@@ -75,17 +75,27 @@ impl NodePlan {
     }
 
     pub(super) fn config(&self) -> String {
-        let quoted = |text: &str| toml::Value::from(text).to_string();
-        let dial =
-            self.dial.iter().map(|(name, to)| format!("{} = {}\n", quoted(name), quoted(to)));
-        CONFIG
-            .replace("$name", &quoted(&self.name))
-            .replace("$devices", &quoted(&self.listen_devices.to_string()))
-            .replace("$peers", &quoted(&self.listen_peers.to_string()))
-            .replace("$admin", &quoted(&self.listen_admin.to_string()))
-            .replace("$dial\n", &dial.collect::<String>())
-            .replace("$data", &quoted(&self.data_dir.to_string_lossy()))
+        let values = [
+            ("$name", self.name.clone()),
+            ("$devices", self.listen_devices.to_string()),
+            ("$peers", self.listen_peers.to_string()),
+            ("$admin", self.listen_admin.to_string()),
+            ("$data", self.data_dir.to_string_lossy().into()),
+        ];
+        fill(CONFIG, &values, &self.dial)
     }
+}
+
+/// A config file, with these strings in the places of their keys, and this `[dial]` table.
+pub(super) fn fill(
+    template: &str,
+    values: &[(&str, String)],
+    dial: &BTreeMap<String, String>,
+) -> String {
+    let quoted = |text: &str| toml::Value::from(text).to_string();
+    let dial = dial.iter().map(|(name, to)| format!("{} = {}\n", quoted(name), quoted(to)));
+    let text = template.replace("$dial\n", &dial.collect::<String>());
+    values.iter().fold(text, |text, (key, value)| text.replace(key, &quoted(value)))
 }
 
 #[cfg(test)]

@@ -45,7 +45,7 @@ const NO_VMCLOCK: &str = "this is a virtual machine without /dev/vmclock0, so th
 /// be those that it noted as it started.
 pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
-    let certificate = Certificate::load(config)?;
+    let certificate = Certificate::load(config.identity())?;
     config.directory_key()?;
     config.push_key()?;
     if Site::load(&file.web)?.get("/", false).is_none() && file.web.root.is_some() {

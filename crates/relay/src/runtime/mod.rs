@@ -97,7 +97,7 @@ impl Relay {
     }
 
     fn open(config: Config) -> Result<Self, RelayError> {
-        let certificate = Certificate::load(&config)?;
+        let certificate = Certificate::load(config.identity())?;
         let directory_key = config.directory_key()?;
         let vapid_key = config.push_key()?;
         let push_key = vapid_key.as_ref().map(VapidKey::public_key).unwrap_or_default();

@@ -18,25 +18,24 @@ use rustls::sign::CertifiedKey;
 
 use super::web_certificate;
 use crate::admin::WebCertificate;
-use crate::config::{Config, File};
-use crate::credentials::{Credentials, read_pair, roots};
+use crate::credentials::{Credentials, Identity, read_pair, roots};
 use crate::file::FileError;
 
 pub(super) struct Certificate {
-    config: Config,
+    identity: Identity,
     current: RwLock<Credentials>,
     public: RwLock<Option<Arc<CertifiedKey>>>,
 }
 
 impl Certificate {
-    pub(super) fn load(config: &Config) -> Result<Arc<Self>, FileError> {
-        let (current, public) = (read(config)?.into(), read_public(config)?.into());
-        Ok(Arc::new(Self { config: config.clone(), current, public }))
+    pub(super) fn load(identity: Identity) -> Result<Arc<Self>, FileError> {
+        let (current, public) = (read(&identity)?.into(), read_public(&identity)?.into());
+        Ok(Arc::new(Self { identity, current, public }))
     }
 
     /// Reads the files again. If they are not sound, nothing changes.
     pub(super) fn reload(&self) -> Result<(), FileError> {
-        let (renewed, public) = (read(&self.config)?, read_public(&self.config)?);
+        let (renewed, public) = (read(&self.identity)?, read_public(&self.identity)?);
         *self.public.write().unwrap_or_else(PoisonError::into_inner) = public;
         *self.current.write().unwrap_or_else(PoisonError::into_inner) = renewed;
         Ok(())
@@ -49,12 +48,12 @@ impl Certificate {
     /// How the one for browsers stands now, if there is one, for devices that are told this address.
     pub(super) fn web_status(&self, address: &str) -> Option<WebCertificate> {
         let public = self.public.read().unwrap_or_else(PoisonError::into_inner).clone()?;
-        Some(web_certificate::judge(public.cert.first()?, address, &self.config))
+        Some(web_certificate::judge(public.cert.first()?, address, &self.identity))
     }
 
     /// A copy of the present one, which a reload does not change.
     pub(super) fn for_peers(&self) -> hawser_cluster::Tls {
-        let (authorities, current) = (vec![self.config.federation.root()], self.current());
+        let (authorities, current) = (vec![self.identity.federation.root()], self.current());
         hawser_cluster::Tls {
             authorities,
             chain: current.certified.cert.clone(),
@@ -75,7 +74,7 @@ impl Certificate {
 
     /// This lets in any certificate from the root, so the caller must still check its name.
     pub(super) fn for_operators(self: &Arc<Self>) -> Arc<ServerConfig> {
-        let roots = roots(&self.config.federation);
+        let roots = roots(&self.identity.federation);
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots, default_provider().into());
         self.server(verifier.build().expect("the root has verified this node's certificate"))
@@ -98,7 +97,7 @@ impl Certificate {
 
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
-        let name = &self.config.file.name;
+        let name = &self.identity.name;
         let knows_root = hello.alpn().is_some_and(|mut offered| offered.any(|it| it == ALPN));
         let browser =
             !knows_root && hello.server_name().is_some_and(|host| !host.eq_ignore_ascii_case(name));
@@ -109,16 +108,16 @@ impl ResolvesServerCert for Certificate {
 
 impl fmt::Debug for Certificate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the certificate of {}", self.config.file.name)
+        write!(f, "the certificate of {}", self.identity.name)
     }
 }
 
-fn read(config: &Config) -> Result<Credentials, FileError> {
-    let File { name, certificate, key, .. } = &config.file;
-    Credentials::load(&config.federation, name, certificate, key)
+fn read(identity: &Identity) -> Result<Credentials, FileError> {
+    let Identity { federation, name, certificate, key, .. } = identity;
+    Credentials::load(federation, name, certificate, key)
 }
 
-fn read_public(config: &Config) -> Result<Option<Arc<CertifiedKey>>, FileError> {
-    let files = config.file.web.certificate.as_ref().zip(config.file.web.key.as_ref());
+fn read_public(identity: &Identity) -> Result<Option<Arc<CertifiedKey>>, FileError> {
+    let files = identity.web.certificate.as_ref().zip(identity.web.key.as_ref());
     files.map(|(certificate, key)| Ok(read_pair(certificate, key)?.0.into())).transpose()
 }

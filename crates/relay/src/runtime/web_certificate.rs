@@ -8,19 +8,18 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 
 use crate::admin::WebCertificate;
-use crate::config::Config;
-use crate::credentials::validity_s;
+use crate::credentials::{Identity, validity_s};
 use crate::federation::split_address;
 
 const DAY_S: u64 = 86_400;
 /// Automatic renewal should have happened well before only this many days are left.
 const NOTICE_DAYS: u64 = 10;
 
-pub(super) fn judge(leaf: &CertificateDer, address: &str, config: &Config) -> WebCertificate {
-    let (valid, now_s) = (validity_s(&config.federation, leaf), UnixTime::now().as_secs());
+pub(super) fn judge(leaf: &CertificateDer, address: &str, identity: &Identity) -> WebCertificate {
+    let (valid, now_s) = (validity_s(&identity.federation, leaf), UnixTime::now().as_secs());
     let host = split_address(address).map_or("", |(host, _)| host);
     let name = ServerName::try_from(host).ok().filter(|it| matches!(it, ServerName::DnsName(_)));
-    let name = name.filter(|_| !host.eq_ignore_ascii_case(&config.file.name));
+    let name = name.filter(|_| !host.eq_ignore_ascii_case(&identity.name));
     let refusal = match (ParsedCertificate::try_from(leaf), name) {
         _ if now_s > *valid.end() => Some("has expired: renew it, and send SIGHUP".into()),
         _ if now_s < *valid.start() => Some("is not valid yet, by this machine's clock".into()),
