@@ -22,7 +22,11 @@ pub struct Observations {
     pub relay: RelayUse,
     /// What they counted, from time 0 to the end of traffic.
     pub relay_metrics: RelayMetrics,
-    /// The most that they held on each of the workload's `days`.
+    /// What the edges used, if there were any. They have no disks.
+    pub edges: Option<RelayUse>,
+    /// What they counted, likewise.
+    pub edge_metrics: RelayMetrics,
+    /// The most that the nodes held on each of the workload's `days`.
     pub days: Vec<Footprint>,
     /// The load generator's CPU time from time 0 to the end of traffic.
     pub client_cpu_s: f64,
@@ -45,13 +49,18 @@ pub struct Observations {
 }
 
 impl Observations {
+    /// Those of relays and of edges.
+    pub(crate) fn unplanned_exits(&self) -> u32 {
+        self.relay.unplanned_exits + self.edges.map_or(0, |it| it.unplanned_exits)
+    }
+
     /// Adds another part's. Parts that know of the same faults and relays do not count them twice.
     pub(crate) fn merge(&mut self, other: Self) {
         if other.faults.len() > self.faults.len() {
             self.faults = other.faults;
         }
         if other.relay.cpu_s > self.relay.cpu_s {
-            self.relay = other.relay;
+            (self.relay, self.edges) = (other.relay, other.edges);
         }
         self.client_cpu_s += other.client_cpu_s;
         self.frame_lag_p99_ms = self.frame_lag_p99_ms.max(other.frame_lag_p99_ms);
@@ -93,6 +102,14 @@ pub struct Struck {
     pub kind: FaultKind,
     /// To which nodes.
     pub nodes: Vec<String>,
+    /// To which edges. They excuse nothing, however many are down.
+    pub edges: Vec<String>,
+}
+
+impl Struck {
+    pub(crate) fn victims(&self) -> Vec<String> {
+        [&self.nodes[..], &self.edges].concat()
+    }
 }
 
 /// What the relay's nodes used, according to the operating system.

@@ -51,6 +51,12 @@ impl RelayMetrics {
         STAGES.into_iter().filter_map(|stage| Some((stage, self.stage(stage)?))).collect()
     }
 
+    /// The records that were sent to devices, live and from history.
+    pub(crate) fn deliveries(&self) -> u64 {
+        let kinds = ["live_deliveries_total", "history_deliveries_total"];
+        kinds.iter().filter_map(|key| self.sums.get(*key)).sum::<f64>() as u64
+    }
+
     /// The counters that grew, histograms apart.
     pub(crate) fn totals(&self) -> impl Iterator<Item = (&str, u64)> {
         let grown = self.sums.iter().filter(|(key, value)| key.contains("_total") && **value > 0.0);

@@ -112,6 +112,11 @@ impl Summary {
         self.observations.relay_metrics = metrics;
     }
 
+    /// The same for the edges.
+    pub fn set_edge_metrics(&mut self, metrics: RelayMetrics) {
+        self.observations.edge_metrics = metrics;
+    }
+
     /// Names the devices that are behind, given where all of its own stood at the end. A part finds
     /// only those that another of its devices has passed, or that know of it, so do this again
     /// after a merge.

@@ -73,6 +73,9 @@ enum Command {
         /// Add the relays' counters, from each one's /metrics in DIR/NAME/before and DIR/NAME/after
         #[arg(long, value_name = "DIR")]
         relay_metrics: Option<PathBuf>,
+        /// The same for the edges
+        #[arg(long, value_name = "DIR")]
+        edge_metrics: Option<PathBuf>,
         /// Where the report goes
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -108,8 +111,9 @@ fn perform(command: Command) -> anyhow::Result<ExitCode> {
             return peer::run(&options).map(pronounce);
         }
         Command::Run(options) => return run::run(&options).map(pronounce),
-        Command::Merge { summaries, partial, relay_metrics, out } => {
-            return part::merge(&summaries, partial, relay_metrics.as_deref(), &out).map(pronounce);
+        Command::Merge { summaries, partial, relay_metrics, edge_metrics, out } => {
+            let metrics = [relay_metrics.as_deref(), edge_metrics.as_deref()];
+            return part::merge(&summaries, partial, metrics, &out).map(pronounce);
         }
         Command::Follower(options) => follower::run(*options)?,
         Command::CatchUp(options) => catch_up::run(*options)?,

@@ -184,13 +184,13 @@ fn stand_in(plan: &Plan, own: &Casting) -> anyhow::Result<()> {
 /// Someone else strikes it, so a part knows only when that was meant to be.
 fn as_planned(fault: &Fault) -> Struck {
     let until = fault.lasts.map(|lasts| fault.at + lasts);
-    Struck { at: fault.at, until, kind: fault.kind, nodes: Vec::new() }
+    Struck { at: fault.at, until, kind: fault.kind, edges: Vec::new(), nodes: Vec::new() }
 }
 
 pub(crate) fn merge(
     summaries: &[PathBuf],
     partial: bool,
-    relay_metrics: Option<&Path>,
+    [relay_metrics, edge_metrics]: [Option<&Path>; 2],
     out: &Path,
 ) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Summary::load(path).with_context(|| path.display().to_string());
@@ -208,6 +208,9 @@ pub(crate) fn merge(
     if let Some(dir) = relay_metrics {
         summary.set_relay_metrics(read_metrics(dir).with_context(|| dir.display().to_string())?);
     }
+    if let Some(dir) = edge_metrics {
+        summary.set_edge_metrics(read_metrics(dir).with_context(|| dir.display().to_string())?);
+    }
     let report = Report::new(&summary);
     fs::create_dir_all(out)?;
     report.write(out)?;
@@ -220,7 +223,7 @@ fn read_metrics(dir: &Path) -> anyhow::Result<RelayMetrics> {
     for entry in fs::read_dir(dir)? {
         nodes.extend(Some(entry?.path()).filter(|path| path.is_dir()));
     }
-    ensure!(!nodes.is_empty(), "it needs a folder for each relay");
+    ensure!(!nodes.is_empty(), "it needs a folder for each relay or edge");
     nodes.sort();
     let mut metrics = RelayMetrics::default();
     for node in nodes {

@@ -136,20 +136,25 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let keys = Keys::load(&casting)?;
     let group_id = |group| keys.group_id(&plan, group);
     let director = Director::new(&stage, conductor.commits.clone(), &group_id, zero);
-    let ((relay_cpu, client_cpu, days, ended, relay_metrics), faults) =
+    let tiers = [stage.relays(), stage.edges()];
+    let (([relay_cpu, edge_cpu], client_cpu, days, ended, [relay_metrics, edge_metrics]), faults) =
         director.during(plan.faults(), || {
             performance::watch("Warming up", zero, Time::ZERO, || stage.notice_exits());
-            let (relays, clients) = (stage.cpu(), conductor.usage().cpu);
-            let (before, mut days) = (stage.metrics(), Vec::new());
+            let (servers, clients) = (tiers.map(|it| it.cpu()), conductor.usage().cpu);
+            let (before, mut days) = (tiers.map(|it| it.metrics()), Vec::new());
             match plan.workload().days {
                 0 => performance::watch("Measuring", zero, plan.end(), || stage.notice_exits()),
                 _ => days = calendar::play(&stage, &plan, zero)?,
             }
-            let used = (stage.cpu() - relays, conductor.usage().cpu.saturating_sub(clients));
-            let mut metrics = RelayMetrics::default();
-            for (before, after) in before.iter().zip(stage.metrics()) {
-                metrics.add(before.as_deref(), after.as_deref());
-            }
+            let servers = [0, 1].map(|tier| tiers[tier].cpu() - servers[tier]);
+            let used = (servers, conductor.usage().cpu.saturating_sub(clients));
+            let metrics = [0, 1].map(|tier| {
+                let mut metrics = RelayMetrics::default();
+                for (before, after) in before[tier].iter().zip(tiers[tier].metrics()) {
+                    metrics.add(before.as_deref(), after.as_deref());
+                }
+                metrics
+            });
             let ended = performance::drain(&mut conductor, &plan, zero, || stage.notice_exits())?;
             Ok((used.0, used.1, days, ended, metrics))
         })?;
@@ -176,13 +181,15 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         days,
         relay_metrics,
         unsettled_devices,
-        relay: stage.usage(relay_cpu),
+        relay: stage.relays().usage(relay_cpu),
+        edges: (plan.workload().cluster.edges != [0; 3]).then(|| stage.edges().usage(edge_cpu)),
+        edge_metrics,
         searched: Some(searched),
         ..findings.observations(options.script.name(), client_cpu)
     };
-    let memory = [client_memory, stage.memory()].map(|bytes| bytes as f64 / 1e9);
+    let memory = [client_memory, tiers.iter().map(|it| it.memory()).sum()].map(|bytes| bytes as f64 / 1e9);
     drop((stage, phase));
-    eprintln!("Peak memory: {:.1} GB of phones, {:.1} GB of relays", memory[0], memory[1]);
+    eprintln!("Peak memory: {:.1} GB of phones, {:.1} GB of relays and edges", memory[0], memory[1]);
 
     let _phase = Phase::begin("Checking");
     let mut summary = hawser_checker::check(&out, &plan, Part::WHOLE, observations)?;

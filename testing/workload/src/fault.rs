@@ -68,6 +68,7 @@ pub(crate) fn schedule(workload: &Workload) -> Vec<Fault> {
                     Target::Any => Target::Any,
                     Target::Minority => Target::Minority,
                     Target::All => Target::All,
+                    Target::Edges(edges) => Target::Edges(edges),
                     Target::Region(region) => Target::Region(region),
                     Target::Orderer(named) => Target::Orderer(id(named)),
                 },

@@ -9,7 +9,7 @@ use crate::error::Error;
 use crate::ids::Region;
 use crate::section::{Bounds, Section, count, number};
 use crate::workload::{
-    Churn, Cluster, EventEntry, EventKind, FaultEntry, FaultKind, NamedGroup, Population, Target,
+    Churn, Cluster, EdgeTarget, EventEntry, EventKind, FaultEntry, FaultKind, NamedGroup, Population, Target,
     Traffic, Tree, Workload,
 };
 use crate::{link, overrides};
@@ -29,7 +29,7 @@ const RESERVED: [&str; 5] = ["all", "upto_100", "upto_1000", "over_1000", "unnam
 
 const TOP: &str =
     "seed warmup_s duration_s days drain_s cluster population group link traffic churn event fault";
-const CLUSTER: &str = "nodes rtt_ms client_rtt_ms";
+const CLUSTER: &str = "nodes edges rtt_ms client_rtt_ms";
 const POPULATION: &str = "devices groups size_median size_sigma size_max region_share locality device_sigma online push unwatched";
 const GROUP: &str = "name size home locality rate tree past_epochs past_messages past_days";
 const TRAFFIC: &str =
@@ -95,12 +95,16 @@ impl Workload {
 }
 
 fn cluster(mut s: Section) -> Result<Cluster, Error> {
-    let nodes = s.triple("nodes", [3; 3], "three counts of at most 1000", |value| {
-        count(value).filter(|&nodes| nodes <= 1000)
-    })?;
+    let mut counts = |key, default| {
+        s.triple(key, [default; 3], "three counts of at most 1000", |value| {
+            count(value).filter(|&nodes| nodes <= 1000)
+        })
+    };
+    let (nodes, edges) = (counts("nodes", 3)?, counts("edges", 0)?);
     s.ensure(nodes != [0; 3], "nodes", "at least one node in all")?;
     Ok(Cluster {
         nodes,
+        edges,
         rtt_ms: s.triple("rtt_ms", [70.0, 80.0, 150.0], "three round trips", |value| {
             number(value, &MILLISECONDS)
         })?,
@@ -208,18 +212,22 @@ fn event(mut s: Section, workload: &Workload) -> Result<EventEntry, Error> {
 }
 
 fn fault(mut s: Section, workload: &Workload) -> Result<FaultEntry, Error> {
+    let region = |text: &str| text.parse().ok().filter(|&r| r < 3).map(Region);
     let target = |value: &Value| match value.as_str()? {
         "any" => Some(Target::Any),
         "minority" => Some(Target::Minority),
         "all" => Some(Target::All),
+        "edge" => Some(Target::Edges(EdgeTarget::Any)),
+        "edges" => Some(Target::Edges(EdgeTarget::All)),
         text => match text.split_once(':')? {
-            ("region", r) => r.parse().ok().filter(|&r| r < 3).map(Region).map(Target::Region),
+            ("region", r) => region(r).map(Target::Region),
+            ("edges", r) => region(r).map(EdgeTarget::Region).map(Target::Edges),
             ("orderer", name) => workload.named(name).map(Target::Orderer),
             _ => None,
         },
     };
-    let targets =
-        "any, minority, all, region:R for R of 0, 1 or 2, or orderer:NAME for a [[group]]";
+    let targets = "any, minority, all, edge, edges, region:R or edges:R for R of 0, 1 or 2, \
+        or orderer:NAME for a [[group]]";
     let sync_ms = s.optional("sync_ms", "from 1 to 60000", |it| number(it, &(1.0..=60_000.0)))?;
     let factor = s.optional("factor", "from 1 to 100", |it| number(it, &(1.0..=100.0)))?;
     let fault = FaultEntry {
@@ -238,6 +246,14 @@ fn fault(mut s: Section, workload: &Workload) -> Result<FaultEntry, Error> {
     let FaultEntry { kind, age_s, one_way, .. } = fault;
     s.ensure(age_s == 0.0 || kind == FaultKind::Restore, "age_s", "0, except in restore")?;
     s.ensure(!one_way || kind == FaultKind::Partition, "one_way", "false, except in partition")?;
+    let spares_edges = !matches!(fault.target, Target::Edges(_));
+    let has_edges = workload.cluster.edges != [0; 3];
+    s.ensure(spares_edges || has_edges, "target", "of nodes, as cluster.edges has none")?;
+    let suits_edges = matches!(
+        kind,
+        FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Pause | FaultKind::Partition
+    );
+    s.ensure(spares_edges || suits_edges, "kind", "kill, power_loss, pause or partition, for edges")?;
     let is_disk = kind == FaultKind::SlowDisk;
     s.ensure(sync_ms.is_none() || is_disk, "sync_ms", "absent, except in slow_disk")?;
     let expected = "absent, except in slow_processor and slow_network";

@@ -23,6 +23,7 @@ impl Workload {
         population.size_max = population.size_max.min(cap).max(3);
         self.traffic.rate = (self.traffic.rate / k).ceil();
         self.cluster.nodes = self.cluster.nodes.map(|n| n.min(3).max(divide(n)));
+        self.cluster.edges = self.cluster.edges.map(|n| n.min(2).max(divide(n)));
         let capped = |size: u32| size.min(cap).max(2);
         for event in &mut self.events {
             event.count = match event.group.map(|named| self.groups[named].size) {

@@ -63,6 +63,8 @@ impl Workload {
 pub struct Cluster {
     /// Nodes in each region.
     pub nodes: [u32; 3],
+    /// Edges in each region.
+    pub edges: [u32; 3],
     /// Round trips between regions 0–1, 0–2 and 1–2.
     pub rtt_ms: [f64; 3],
     /// Round trip from a device to its own region.
@@ -376,4 +378,17 @@ pub enum Target<G> {
     Region(Region),
     /// The node that orders a group's commits.
     Orderer(G),
+    /// Edges, and no node.
+    Edges(EdgeTarget),
+}
+
+/// The edges that a fault strikes, of those under no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EdgeTarget {
+    /// One.
+    Any,
+    /// Those of a region.
+    Region(Region),
+    /// All.
+    All,
 }

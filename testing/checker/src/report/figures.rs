@@ -155,10 +155,10 @@ impl Figures {
         self.counts.rotation_uploads as f64 / self.counts.rotations.max(1) as f64
     }
 
-    /// `None` if the relay's CPU time is not known.
+    /// Over relays and edges together. `None` if their CPU time is not known.
     pub(super) fn deliveries_per_cpu_s(&self) -> Option<u64> {
-        let (deliveries, cpu_s) =
-            (self.counts.live + self.counts.catch_up, self.observed.relay.cpu_s);
+        let deliveries = self.counts.live + self.counts.catch_up;
+        let cpu_s = self.observed.relay.cpu_s + self.observed.edges.map_or(0.0, |it| it.cpu_s);
         (cpu_s > 0.0).then(|| (deliveries as f64 / cpu_s) as u64)
     }
 

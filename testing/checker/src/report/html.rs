@@ -248,7 +248,7 @@ fn faults(figures: &Figures) -> String {
     let rows = figures.faults().map(|(fault, stall_ms)| {
         let lasted =
             fault.until.map(|until| format!("{:.1} s", until.since(fault.at).as_secs_f64()));
-        let (kind, nodes) = (fault.kind.name().replace('_', " "), escape(&fault.nodes.join(", ")));
+        let (kind, nodes) = (fault.kind.name().replace('_', " "), escape(&fault.victims().join(", ")));
         vec![fault.at.to_string(), kind, nodes, lasted.unwrap_or("for good".into()), wait(stall_ms)]
     });
     let note = "A stall is the longest wait for an acknowledgement, up to the next fault.";
@@ -273,7 +273,9 @@ fn totals(figures: &Figures) -> String {
         ("Relay CPU", format!("{:.1} s", observed.relay.cpu_s)),
         ("Largest relay's memory", format!("{:.0} MB", observed.relay.peak_rss_mb)),
         ("Relay disks", bytes(observed.relay.disk_bytes)),
-        ("Unplanned relay exits", observed.relay.unplanned_exits.to_string()),
+        ("Unplanned exits", observed.unplanned_exits().to_string()),
+        ("Edge CPU", observed.edges.map_or("–".into(), |it| format!("{:.1} s", it.cpu_s))),
+        ("Largest edge's memory", observed.edges.map_or("–".into(), |it| format!("{:.0} MB", it.peak_rss_mb))),
         ("Client CPU", format!("{:.1} s", observed.client_cpu_s)),
         ("Client lateness, p99", wait(figures.lateness_p99_ms)),
         ("Frames' wait for a CPU, p99", wait(observed.frame_lag_p99_ms)),

@@ -37,6 +37,7 @@ pub(super) fn render(figures: &Figures) -> Value {
             "at_s": fault.at.as_secs(),
             "kind": fault.kind.name(),
             "nodes": fault.nodes,
+            "edges": fault.edges,
             "stall_ms": stall_ms,
         })
     });
@@ -95,6 +96,9 @@ pub(super) fn render(figures: &Figures) -> Value {
         "relay": Relay { used: observed.relay, replication: observed.relay_metrics.replication() },
         "stage_wait_ms": object(observed.relay_metrics.stages()),
         "relay_counters": object(observed.relay_metrics.totals()),
+        "edges": observed.edges,
+        "edge_stage_wait_ms": object(observed.edge_metrics.stages()),
+        "edge_counters": object(observed.edge_metrics.totals()),
         "days": figures.days,
         "still_growing": figures.growing,
         "clients": {

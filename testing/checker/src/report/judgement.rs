@@ -67,9 +67,9 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
             violations.flag(Promise::RemovedCannotRead, what);
         }
     }
-    let exits = observations.relay.unplanned_exits;
+    let exits = observations.unplanned_exits();
     if exits > 0 {
-        let what = format_args!("relays exited {exits} times when no fault told them to");
+        let what = format_args!("relays or edges exited {exits} times when no fault told them to");
         violations.flag(Promise::AnyMinority, what);
     }
     let stall_ms = findings.measures.majority_stall.ms();

@@ -57,6 +57,16 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "relay       {:.1} CPU-s, {rate} deliveries a CPU-s, ", relay.cpu_s)?;
         writeln!(f, "{:.0} MB at most, {disk} on disk", relay.peak_rss_mb)?;
     }
+    let by_edges = observed.edge_metrics.deliveries();
+    if by_edges > 0 || observed.edges.is_some() {
+        let share = 100 * by_edges / (by_edges + observed.relay_metrics.deliveries()).max(1);
+        let rate = grouped((by_edges as f64 / figures.run.duration_s) as u64);
+        write!(f, "edges       {rate} deliveries a second, {share}% of all")?;
+        if let Some(edges) = observed.edges {
+            write!(f, "; {:.1} CPU-s, {:.0} MB at most", edges.cpu_s, edges.peak_rss_mb)?;
+        }
+        writeln!(f)?;
+    }
     let replication = observed.relay_metrics.replication();
     if let (Some(log), Some(crossings), Some(busiest)) =
         (replication.log_bytes, replication.wide_area_crossings, replication.busiest_over_mean)
@@ -64,16 +74,16 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "log         {}; {crossings:.1} times that crossed the wide area; ", bytes(log))?;
         writeln!(f, "the busiest node sent {busiest:.2} times the mean")?;
     }
-    if observed.relay.unplanned_exits > 0 {
-        writeln!(f, "            {} UNPLANNED EXITS", observed.relay.unplanned_exits)?;
+    if let exits @ 1.. = observed.unplanned_exits() {
+        writeln!(f, "            {exits} UNPLANNED EXITS")?;
     }
     let (late, lag) = (wait(figures.lateness_p99_ms), wait(observed.frame_lag_p99_ms));
     let cpu_s = observed.client_cpu_s;
     writeln!(f, "clients     {cpu_s:.1} CPU-s; at p99, {late} late to act and {lag} to read")?;
     for (fault, stall_ms) in figures.faults() {
         write!(f, "fault       {}", fault.kind.name())?;
-        if !fault.nodes.is_empty() {
-            write!(f, " of {}", fault.nodes.join(" "))?;
+        if !fault.victims().is_empty() {
+            write!(f, " of {}", fault.victims().join(" "))?;
         }
         writeln!(f, " at {}: sends stalled for {}", fault.at, wait(stall_ms))?;
     }

@@ -19,6 +19,7 @@ use crate::script::Zero;
 pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let script = options.script.without_key_churn();
     let plan = script.plan()?;
+    anyhow::ensure!(plan.workload().cluster.edges == [0; 3], "a peer has no cluster.edges");
     anyhow::ensure!(plan.workload().population.push == 0.0, "a peer cannot play population.push");
     anyhow::ensure!(
         plan.workload().days == 0,

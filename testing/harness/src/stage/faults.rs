@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use hawser_checker::Struck;
-use hawser_workload::{Fault, FaultKind, GroupId, Target, Time};
+use hawser_workload::{EdgeTarget, Fault, FaultKind, GroupId, Target, Time};
 
 use super::disk::Image;
 use super::local::Stage;
@@ -107,6 +107,9 @@ impl<'a> Director<'a> {
                 self.stage.nodes.iter().map(|node| node.disk.image()).collect::<Result<_, _>>()?;
         }
         let Some(orderer) = self.await_moment(fault) else { return Ok(None) };
+        if let Target::Edges(target) = fault.target {
+            return self.play_on_edges(fault, target).map(Some);
+        }
         let victims = self.choose(fault, orderer);
         let at = self.zero.now();
         self.strike(fault, &victims)?;
@@ -120,7 +123,18 @@ impl<'a> Director<'a> {
             self.relent(fault, &victims, &images)?;
         }
         let nodes = victims.iter().map(|&victim| self.stage.nodes[victim].name.clone()).collect();
-        Ok(Some(Struck { at, until, kind: fault.kind, nodes }))
+        Ok(Some(Struck { at, until, kind: fault.kind, nodes, edges: Vec::new() }))
+    }
+
+    fn play_on_edges(&self, fault: &Fault, target: EdgeTarget) -> io::Result<Struck> {
+        let (edges, at, mut until) = (&self.stage.edges, self.zero.now(), None);
+        let victims = edges.strike(fault, target);
+        if fault.lasts.is_some_and(|lasts| self.sleep_until(at + lasts)) {
+            until = Some(self.zero.now());
+            edges.relent(fault, &victims)?;
+        }
+        let edges = victims.iter().map(|&victim| edges.all[victim].name.clone()).collect();
+        Ok(Struck { at, until, kind: fault.kind, nodes: Vec::new(), edges })
     }
 
     /// Lets the victims run for one part in `factor` of the time, until `end` or the run's end.
@@ -172,6 +186,7 @@ impl<'a> Director<'a> {
             Target::Any | Target::Minority => fault
                 .pick(up.filter(|&node| conditions[node].partitions == 0).collect(), nodes.len()),
             Target::All => up.collect(),
+            Target::Edges(_) => Vec::new(),
             Target::Region(region) => up.filter(|&node| nodes[node].region == region).collect(),
             Target::Orderer(_) => up.filter(|&node| Some(node) == orderer).collect(),
         };

@@ -16,8 +16,9 @@ use hawser_relay::Layout;
 use hawser_relay::federation::{self, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
 
+use super::edges::{self, EdgeOptions, Edges};
 use super::network::Network;
-use super::node::{Launcher, Node};
+use super::node::{Launcher, Node, Role};
 use super::probe::Probe;
 use super::shim::{Ailment, Shim};
 use super::status::{self, Status};
@@ -44,6 +45,8 @@ pub(crate) struct StageOptions {
     // journal/decisions/the-backlog-waits-on-the-phones.md.
     #[arg(long, value_name = "LIST")]
     pub(crate) relay_cores: Option<Cores>,
+    #[command(flatten)]
+    edges: EdgeOptions,
     /// Put the relays' archives in this new folder, apart from their logs, and leave them there
     // With --out on a tmpfs, this spares the disk the logs' writes (gain not measured).
     // It is off because a real relay has one file system, and faults do not follow it. Give it only
@@ -92,6 +95,7 @@ impl StageOptions {
 pub(crate) struct Stage {
     pub(super) nodes: Vec<Node>,
     pub(super) network: Network,
+    pub(super) edges: Edges,
     launcher: Arc<Launcher>,
     /// How far back the nodes' agreed time stood when they were last asked.
     known_behind: Duration,
@@ -126,19 +130,19 @@ impl Stage {
         });
         launcher.shim.set_clock_back(behind)?;
 
-        let (regions, plans, network) = lay_out(plan)?;
+        let (regions, plans, network, edges) = lay_out(plan)?;
         let description = federation::Plan {
             name: "Harborline".into(),
             regions: REGIONS.map(Into::into).into(),
             shards_per_region: options.shards_per_region,
             nodes: plans,
         };
-        let founded = federation::found(home, &description)?;
+        let founded = federation::found_with_edges(home, &description, &edges.plans)?;
         let settings = options.settings(plan, description.nodes.len());
         let mut nodes = Vec::new();
         for ((node, region), config) in description.nodes.iter().zip(regions).zip(founded.configs) {
             writeln!(OpenOptions::new().append(true).open(&config)?, "{settings}")?;
-            let node = Node::new(node, region, config, launcher.clone())?;
+            let node = Node::new(Role::Relay, node, region, config, launcher.clone())?;
             if let Some(archives) = &options.archives {
                 let (archive, data) = (archives.join(&node.name), node.home().join("data"));
                 fs::create_dir_all(archives).and_then(|()| fs::create_dir_all(&data))?;
@@ -148,10 +152,12 @@ impl Stage {
             node.start().with_context(|| format!("starting {}", node.name))?;
             nodes.push(node);
         }
+        let edges = edges.start(founded.edge_configs, &options.edges, &launcher)?;
         let (layout, keep_disks) = (founded.federation.layout(), options.keep_disks);
         Ok(Self {
             nodes,
             network,
+            edges,
             launcher,
             known_behind: behind,
             layout,
@@ -165,17 +171,26 @@ impl Stage {
         &self.home
     }
 
-    /// Waits until every node is ready and knows a leader for every shard.
+    /// Waits until every node is ready and knows a leader for every shard, and every edge is ready.
     pub(crate) fn await_readiness(&self) -> anyhow::Result<()> {
         let _phase = Phase::begin("Starting relays");
-        self.await_all(|status| status.ready && status.shards.iter().all(|s| s.leader.is_some()))
+        self.await_all(|status| status.ready && status.shards.iter().all(|s| s.leader.is_some()))?;
+        self.await_each(&self.edges.all, |it| status::get(it.admin, "/readyz").is_some_and(|it| it == "ready\n"))
+    }
+
+    fn processes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().chain(&self.edges.all)
     }
 
     fn await_all(&self, ready: impl Fn(Status) -> bool) -> anyhow::Result<()> {
+        self.await_each(&self.nodes, |node| Status::of(node.admin).is_some_and(&ready))
+    }
+
+    fn await_each(&self, nodes: &[Node], ready: impl Fn(&Node) -> bool) -> anyhow::Result<()> {
         let began = Instant::now();
-        for node in &self.nodes {
-            while !Status::of(node.admin).is_some_and(&ready) {
-                ensure!(self.nodes.iter().all(Node::is_running), "a relay ended during set-up");
+        for node in nodes {
+            while !ready(node) {
+                ensure!(self.processes().all(Node::is_running), "a relay ended during set-up");
                 ensure!(
                     began.elapsed() < STARTING,
                     "{} is not ready after {STARTING:?}",
@@ -219,6 +234,7 @@ impl Stage {
 
     pub(crate) fn start_delays(&self) {
         self.network.start_delays();
+        self.edges.network.start_delays();
     }
 
     /// The node that orders a group's commits, according to the first `sound` one that knows.
@@ -244,13 +260,13 @@ impl Stage {
 
     /// Reports any node that has ended by itself.
     pub(crate) fn notice_exits(&self) {
-        self.nodes.iter().for_each(|node| _ = node.is_running());
+        self.processes().for_each(|node| _ = node.is_running());
     }
 
     /// Saves each node's last status and metrics beside its log, and kills it.
     pub(crate) fn stop(&self) {
         thread::scope(|scope| {
-            for node in &self.nodes {
+            for node in self.processes() {
                 scope.spawn(|| {
                     for page in ["status", "metrics"] {
                         let text = status::get(node.admin, &format!("/{page}"));
@@ -259,49 +275,63 @@ impl Stage {
                 });
             }
         });
-        self.nodes.iter().for_each(Node::kill);
+        self.processes().for_each(Node::kill);
     }
 
     /// All that the relays have written, and what they have since overwritten if that was kept.
     pub(crate) fn disks_and_logs(&self) -> Vec<PathBuf> {
-        self.nodes.iter().map(|node| node.home().to_owned()).collect()
+        self.processes().map(|node| node.home().to_owned()).collect()
     }
 
-    /// Each node's `/metrics`, or nothing from one that does not answer promptly.
+    pub(crate) fn relays(&self) -> Tier<'_> {
+        Tier(&self.nodes)
+    }
+
+    pub(crate) fn edges(&self) -> Tier<'_> {
+        Tier(&self.edges.all)
+    }
+}
+
+/// A stage's relays, or its edges.
+#[derive(Clone, Copy)]
+pub(crate) struct Tier<'a>(&'a [Node]);
+
+impl Tier<'_> {
+    /// Each one's `/metrics`, or nothing from one that does not answer promptly.
     pub(crate) fn metrics(&self) -> Vec<Option<String>> {
         thread::scope(|scope| {
             let ask = |node: &Node| {
                 let admin = node.admin;
                 scope.spawn(move || status::metrics(admin))
             };
-            let asked = Vec::from_iter(self.nodes.iter().map(ask));
+            let asked = Vec::from_iter(self.0.iter().map(ask));
             asked.into_iter().map(|it| it.join().ok().flatten()).collect()
         })
     }
 
     pub(crate) fn cpu(&self) -> Duration {
-        self.nodes.iter().map(Node::cpu).sum()
+        self.0.iter().map(Node::cpu).sum()
     }
 
     /// The sum of the nodes' peaks.
     pub(crate) fn memory(&self) -> u64 {
-        self.nodes.iter().map(Node::peak_rss_bytes).sum()
+        self.0.iter().map(Node::peak_rss_bytes).sum()
     }
 
     pub(crate) fn usage(&self, cpu: Duration) -> RelayUse {
-        let peak = self.nodes.iter().map(Node::peak_rss_bytes).max().unwrap_or(0);
+        let peak = self.0.iter().map(Node::peak_rss_bytes).max().unwrap_or(0);
         RelayUse {
             cpu_s: cpu.as_secs_f64(),
             peak_rss_mb: peak as f64 / 1e6,
-            disk_bytes: self.nodes.iter().map(|node| node.disk.usage("").1).sum(),
-            unplanned_exits: self.nodes.iter().map(Node::unplanned_exits).sum(),
+            disk_bytes: self.0.iter().map(|node| node.disk.usage("").1).sum(),
+            unplanned_exits: self.0.iter().map(Node::unplanned_exits).sum(),
         }
     }
 }
 
 impl Drop for Stage {
     fn drop(&mut self) {
-        for node in &self.nodes {
+        for node in self.processes() {
             node.kill();
             if !self.keep_disks {
                 node.disk.discard();
@@ -317,22 +347,28 @@ fn slack(age: Duration) -> Duration {
     retention.checked_sub(age).map_or(day, |left| day.min(left / 4).min(age))
 }
 
-/// Gives each node its region, its ports, and its ways to the others.
-fn lay_out(plan: &Plan) -> anyhow::Result<(Vec<Region>, Vec<NodePlan>, Network)> {
+/// Gives each node and edge its region, its ports, and its ways to the others.
+fn lay_out(plan: &Plan) -> anyhow::Result<(Vec<Region>, Vec<NodePlan>, Network, edges::Layout)> {
     let cluster = &plan.workload().cluster;
     // No other process has our id, so no other run has this loopback address.
     let host = IpAddr::from(Ipv4Addr::from_bits(127 << 24 | 1 << 23 | std::process::id()));
     let mut free = PORTS.filter(|&port| TcpListener::bind((host, port)).is_ok());
-    let (mut regions, mut nodes) = (Vec::new(), Vec::new());
-    for ((region, name), count) in (0..).map(Region).zip(REGIONS).zip(cluster.nodes) {
-        for number in 0..count {
-            let ports: Vec<u16> = free.by_ref().take(3).collect();
-            let ports =
-                ports.try_into().ok().with_context(|| format!("no port is free on {host}"))?;
-            nodes.push(NodePlan::new(&format!("{name}n{number}"), name, &host.to_string(), ports));
-            regions.push(region);
+    let mut place = |counts: [u32; 3], letter| {
+        let mut places = Vec::new();
+        for ((region, name), count) in (0..).map(Region).zip(REGIONS).zip(counts) {
+            for number in 0..count {
+                let ports: Vec<u16> = free.by_ref().take(3).collect();
+                let ports =
+                    ports.try_into().ok().with_context(|| format!("no port is free on {host}"))?;
+                let own = format!("{name}{letter}{number}");
+                places.push((region, NodePlan::new(&own, name, &host.to_string(), ports)));
+            }
         }
-    }
+        anyhow::Ok(places)
+    };
+    let relays = place(cluster.nodes, 'n')?;
+    let edges = edges::Layout::new(plan, host, &relays, place(cluster.edges, 'e')?)?;
+    let (regions, mut nodes): (Vec<_>, Vec<_>) = relays.into_iter().unzip();
     let peers: Vec<_> = nodes.iter().map(|node| node.listen_peers).collect();
     let network = Network::start(host, &peers, |from, to| {
         let delay = cluster.rtt(regions[from], regions[to]) / 2;
@@ -345,5 +381,5 @@ fn lay_out(plan: &Plan) -> anyhow::Result<(Vec<Region>, Vec<NodePlan>, Network)>
             .map(|(to, name)| (name.clone(), network.address(from, to).to_string()))
             .collect();
     }
-    Ok((regions, nodes, network))
+    Ok((regions, nodes, network, edges))
 }

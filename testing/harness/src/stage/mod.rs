@@ -4,6 +4,7 @@
 //! proxies between them, and lost writes and moved clocks in a preloaded library.
 
 mod disk;
+mod edges;
 mod faults;
 mod journal;
 mod local;

@@ -1,4 +1,4 @@
-//! One relay, through all its lives.
+//! One relay or edge, through all its lives.
 
 use std::fs::{self, OpenOptions};
 use std::io;
@@ -28,7 +28,14 @@ pub(super) struct Launcher {
     pub(super) ails: bool,
 }
 
+pub(super) enum Role {
+    Relay,
+    /// With its cores, unless they are the relays'.
+    Edge(Option<Cores>),
+}
+
 pub(super) struct Node {
+    role: Role,
     pub(super) name: String,
     pub(super) region: Region,
     pub(super) admin: SocketAddr,
@@ -55,6 +62,7 @@ struct Life {
 impl Node {
     /// A node whose files are all beside its `config`.
     pub(super) fn new(
+        role: Role,
         plan: &NodePlan,
         region: Region,
         config: PathBuf,
@@ -64,7 +72,7 @@ impl Node {
             (plan.name.clone(), plan.listen_admin, config.with_file_name("log"));
         let disk = Disk::new(config.parent().expect("a file is in a directory"))?;
         let (devices, life) = (plan.listen_devices, Mutex::default());
-        Ok(Self { name, region, admin, devices, disk, config, log, launcher, life })
+        Ok(Self { role, name, region, admin, devices, disk, config, log, launcher, life })
     }
 
     pub(super) fn home(&self) -> &Path {
@@ -79,7 +87,11 @@ impl Node {
         let Launcher { binary, cores, shim, watch_disk, move_clock, ails } = &*self.launcher;
         let log = OpenOptions::new().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(binary);
-        command.arg("relay").arg("--config").arg(&self.config);
+        let (verb, cores) = match &self.role {
+            Role::Relay => ("relay", cores),
+            Role::Edge(own) => ("edge", own.as_ref().unwrap_or(cores)),
+        };
+        command.arg(verb).arg("--config").arg(&self.config);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         if *watch_disk {
             shim.watch_disk(&mut command, &self.disk.journal());

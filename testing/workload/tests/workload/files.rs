@@ -9,7 +9,7 @@ use crate::load;
 #[test]
 fn every_shipped_workload_parses() {
     for name in
-        "ailments blackout catch-up decay failover flapping harbor-day minority minority-worst \
+        "ailments blackout catch-up decay edges failover flapping harbor-day minority minority-worst \
         morning peak smoke storm huge-groups tiny-groups short-connections"
             .split(' ')
     {
@@ -45,7 +45,7 @@ fn an_error_names_its_key() {
         group.0.name=all group.0.home=3 group.0.tree=oak group.7.size=3 event.0.kind=dance \
         event.0.group=attic event.0.batch=2 event.0.region=1 event.0.for_s=1 event.2.epochs=11 \
         event.0.at_s=-2 fault.0.target=region:3 fault.0.target=orderer:attic fault.0.one_way=true \
-        fault.0.age_s=1 fault.0.sync_ms=20 fault.0.factor=2 fault.0.mid_commit=attic";
+        fault.0.target=edges cluster.edges=[1] fault.0.age_s=1 fault.0.sync_ms=20 fault.0.factor=2 fault.0.mid_commit=attic";
     for mistake in mistakes.split_whitespace() {
         let error = load("smoke", &[mistake]).unwrap_err().to_string();
         let key = mistake.split('=').next().unwrap();
