@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::value_parser;
-use hawser_relay::sizing::{Demand, Sizes};
+use hawser_relay::sizing::{Demand, EdgeSizes, Sizes};
 use indicatif::DecimalBytes;
 
 /// Work out the disk, memory and network that each relay needs
@@ -16,6 +16,9 @@ pub(crate) struct Args {
     #[arg(long, value_name = "COUNTS", value_delimiter = ',', default_value = "14,13,13")]
     #[arg(value_parser = value_parser!(u8).range(1..))]
     nodes: Vec<u8>,
+    /// How many edges each region has, if edges take the devices
+    #[arg(long, value_name = "COUNTS", value_delimiter = ',')]
+    edges: Vec<u16>,
     /// Enrolled devices
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, value_parser = value_parser!(u32).range(1..))]
     devices: u32,
@@ -45,6 +48,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let demand = Demand {
         regions: args.nodes.into_iter().map(usize::from).collect(),
+        edges: args.edges.into_iter().map(usize::from).collect(),
         devices: args.devices.into(),
         connections: args.connections.into(),
         peak_sends: args.peak_sends.into(),
@@ -86,6 +90,15 @@ fn describe(sizes: &Sizes) -> String {
          Scrub      {scrub} to read a disk back once.\n\
          Rebuild    {rebuild} to fill an emptied disk.\n\
          Recode     {recode} to code all history afresh."
+    ) + &sizes.edge.as_ref().map_or(String::new(), describe_edge)
+}
+
+fn describe_edge(edge: &EdgeSizes) -> String {
+    let EdgeSizes { connections, cores, .. } = edge;
+    let (memory, [ingress, egress]) = (DecimalBytes(edge.memory as u64), [edge.ingress, edge.egress].map(rate));
+    format!(
+        "\nEdge       {connections:.0} devices, {memory}, {cores:.1} cores, {ingress} in and {egress} out, \
+         without the region that has most."
     )
 }
 

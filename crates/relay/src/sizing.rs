@@ -20,6 +20,9 @@ use crate::node::FileLimits;
 const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 /// A connection's memory in the process. The kernel's buffers come on top.
 const CONNECTION_BYTES: f64 = 12e3;
+/// An edge's memory with no devices, and for each connection with the groups that it follows.
+const EDGE_BYTES: f64 = 50e6;
+const EDGE_CONNECTION_BYTES: f64 = 30e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
 /// What a device adds to key history each day: 8.3 KB of commits, as much in trees for those, and its
@@ -41,6 +44,8 @@ const DAY_S: f64 = 86_400.0;
 pub struct Demand {
     /// How many nodes each region has. There must be at least one, and none may be zero.
     pub regions: Vec<usize>,
+    /// How many edges each region has. If there are any, they hold all the connections.
+    pub edges: Vec<usize>,
     /// Enrolled devices.
     pub devices: f64,
     /// Connections at the peak.
@@ -92,6 +97,24 @@ pub struct Sizes {
     pub rebuild_s: f64,
     /// Seconds to code all history afresh.
     pub recode_s: f64,
+    /// What an edge needs, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edge: Option<EdgeSizes>,
+}
+
+/// What one edge needs at the peak, once the region with most edges is lost.
+#[derive(Debug, Clone, Serialize)]
+pub struct EdgeSizes {
+    /// Its devices.
+    pub connections: f64,
+    /// Memory, with its caches full.
+    pub memory: f64,
+    /// Busy cores.
+    pub cores: f64,
+    /// What it takes from its relay, if its devices share no more groups than by chance.
+    pub ingress: f64,
+    /// What it sends to its devices.
+    pub egress: f64,
 }
 
 impl Demand {
@@ -128,7 +151,10 @@ impl Demand {
             true => (self.regions.len() - 1) as f64,
             false => elsewhere as f64 / nodes as f64,
         };
+        let edge = self.edge(record);
+        let deliveries = if edge.is_some() { 0.0 } else { self.recipients };
         Sizes {
+            edge,
             record,
             history,
             share,
@@ -136,7 +162,7 @@ impl Demand {
             disk: space.saturating_add(DiskSpace::default_reserve(space)) as f64,
             memory: self.memory(history, nodes - lost_nodes, self.regions.len() * largest),
             cores: self.peak_sends
-                * (APPLY_S + self.recipients * DELIVERY_S / (nodes - lost_nodes) as f64),
+                * (APPLY_S + deliveries * DELIVERY_S / (nodes - lost_nodes) as f64),
             egress: [nodes, nodes - lost_nodes].map(|live| self.egress(record, live, nodes)),
             wide_area: self.peak_sends * record * copies(self.peak_sends),
             wide_area_month: self.mean_sends * record * copies(self.mean_sends) * 30.0 * DAY_S,
@@ -146,6 +172,39 @@ impl Demand {
             rebuild_s: history / (repair_rate * (nodes - 1).max(1) as f64),
             recode_s: history / (repair_rate * self.leaders()),
         }
+    }
+
+    /// The edges that are left without the region that has most, unless that has them all.
+    fn live_edges(&self) -> f64 {
+        let (all, most) = (self.edges.iter().sum(), self.edges.iter().copied().max().unwrap_or(0));
+        (if most == all { all } else { all - most }) as f64
+    }
+
+    /// The recipients of the mean message that are not connected.
+    fn absent(&self) -> f64 {
+        self.recipients * (1.0 - self.connections / self.devices).max(0.0)
+    }
+
+    /// How many times the relays send the mean message on: to each edge that has a connected recipient
+    /// or else to that recipient, and later for each who was away.
+    fn copies_out(&self) -> f64 {
+        let (edges, present) = (self.live_edges(), self.recipients - self.absent());
+        let live = if edges == 0.0 { present } else { edges * (1.0 - (1.0 - 1.0 / edges).powf(present)) };
+        live + self.absent()
+    }
+
+    fn edge(&self, record: f64) -> Option<EdgeSizes> {
+        let edges = Some(self.live_edges()).filter(|edges| *edges > 0.0)?;
+        let (connections, sends) = (self.connections / edges, self.peak_sends / edges);
+        let cores = sends * self.recipients * DELIVERY_S;
+        let caches = cores.ceil().clamp(1.0, GATEWAYS) * Limits::default().page_cache_mib as f64 * MIB;
+        Some(EdgeSizes {
+            connections,
+            memory: EDGE_BYTES + caches + connections * EDGE_CONNECTION_BYTES,
+            cores,
+            ingress: sends * self.copies_out() * record,
+            egress: sends * self.recipients * record,
+        })
     }
 
     /// The age of the oldest record under a hold that is about to lapse, and a day to free it.
@@ -177,8 +236,7 @@ impl Demand {
             false => (live - 1) as f64 / leaders,
         };
         let log = self.peak_sends * record * copies;
-        let offline = (1.0 - self.connections / self.devices).max(0.0);
-        log + self.peak_sends * self.recipients * record * (1.0 + offline) / live as f64
+        log + self.peak_sends * (self.copies_out() + self.absent()) * record / live as f64
     }
 
     fn memory(&self, history: f64, live: usize, shards: usize) -> f64 {
@@ -186,10 +244,11 @@ impl Demand {
         let caches_mib = f64::from(archive.recent_mib + archive.cache_mib + archive.file_cache_mib)
             + 5.0 * f64::from(FileLimits::default().upload_mib)
             + GATEWAYS * Limits::default().page_cache_mib as f64;
+        let connections = if self.live_edges() > 0.0 { 0.0 } else { self.connections };
         let backlog_mib = shards as f64 * f64::from(archive.backlog_mib);
         (caches_mib + backlog_mib) * MIB
             + self.devices * DEVICE_BYTES
-            + self.connections / live as f64 * CONNECTION_BYTES
+            + connections / live as f64 * CONNECTION_BYTES
             + history * INDEX_RATIO
     }
 }
@@ -204,6 +263,7 @@ mod tests {
         let history = |mean_sends| {
             let demand = Demand {
                 regions: vec![3],
+                edges: Vec::new(),
                 devices: 1.0,
                 connections: 1.0,
                 peak_sends: 1.0,

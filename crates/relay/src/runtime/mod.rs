@@ -35,14 +35,14 @@ mod workers;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_archive::FileDisk;
 use hawser_cluster::{DiskError, Driver, DriverError, Site};
-use hawser_net::quic::ResetTable;
 
 pub use self::check::check;
+use self::devices::{Front, RESETS};
 pub use self::error::RelayError;
 use self::listener::Listener;
 use self::mailbox::{Mailbox, Sleeper};
@@ -67,9 +67,6 @@ pub struct Relay {
     certificate: Arc<Certificate>,
     restart_marker: Option<PathBuf>,
 }
-
-/// It is the process's, so that it can be handed over before any relay starts.
-static RESETS: LazyLock<Option<Arc<ResetTable>>> = LazyLock::new(devices::reset_table);
 
 /// Controls a [`Relay`] from any thread.
 #[derive(Clone)]
@@ -101,13 +98,9 @@ impl Relay {
         let directory_key = config.directory_key()?;
         let vapid_key = config.push_key()?;
         let push_key = vapid_key.as_ref().map(VapidKey::public_key).unwrap_or_default();
-        let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
-        let app = Arc::new(devices::Site::load(&config.file.web)?);
-        let places = Arc::new(devices::Places::new(&config.file.limits));
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
-        let devices = Listener::bind("devices", listen.devices)?;
-        let idle = Duration::from_secs(config.file.limits.idle_s.into());
-        devices.set_silence_limit(idle)?;
+        let (limits, web) = (&config.file.limits, &config.file.web);
+        let mut front = Front::open(listen.devices, limits, web, certificate.clone())?;
         let admin = Listener::bind("admin", listen.admin)?;
         let dial = config.file.dial.clone();
         let run_dir = Some(config.file.cluster.run_dir.clone());
@@ -117,7 +110,7 @@ impl Relay {
             vmclock: Some(VMCLOCK.into()),
             listen: listen.peers,
             dial,
-            tls: peers_tls,
+            tls: certificate.for_peers(),
             formats: formats::for_peers(),
         };
         check::check_folders(&config)?;
@@ -139,28 +132,12 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
-        let (mut servers, mut posts) = (Vec::new(), Vec::new());
-        for index in 0..config.gateways() {
-            let (poll, mailbox) = devices::poll()?;
+        let posts = (0..config.gateways()).map(|index| {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
             gateway.set_push(push_key.clone(), config.push_policy().hosts);
-            posts.push((mailbox, gateway.followed_groups()));
-            let (tls, app) = (devices_tls.clone(), app.clone());
-            let mut udp = certificate
-                .listen_for_quic(listen.devices)
-                .map_err(|error| RelayError::ListenForQuic(listen.devices, error))?;
-            udp.set_silence_limit(idle);
-            udp.set_reset_table(RESETS.clone());
-            servers.push(devices::Server::new(
-                index,
-                gateway,
-                poll,
-                tls,
-                app,
-                udp,
-                places.clone(),
-            )?);
-        }
+            front.add(gateway)
+        });
+        let posts = posts.collect::<Result<_, _>>()?;
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let (sleeper, node_mailbox) = Sleeper::new()?;
         let consensus_mailbox = Mailbox::new(move || waker.wake());
@@ -182,15 +159,13 @@ impl Relay {
         let orders = history::start(history, links, &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
-        let balanced = config.file.cluster.balance.then(|| places.clone());
+        let balanced = config.file.cluster.balance.then(|| front.places.clone());
         let permit = config.permit.clone();
         threads.spawn("consensus", |shared| consensus::run(consensus, driver, permit, shared))?;
         threads.spawn("node", move |shared| {
             ordering::run(node, sleeper, (workers, pushes, orders), rest, balanced, shared)
         })?;
-        for server in servers {
-            threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
-        }
+        front.start(&mut threads)?;
         let learned = config.learned_nodes();
         threads.spawn("members", move |shared| {
             members::watch(&learned, shared);
@@ -198,10 +173,6 @@ impl Relay {
         })?;
         threads.spawn("undone", move |shared| {
             undone::watch(&data_dir, shared);
-            Ok(())
-        })?;
-        threads.spawn("acceptor", move |shared| {
-            devices::accept(devices, &places, shared);
             Ok(())
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());

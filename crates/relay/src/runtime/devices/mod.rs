@@ -2,6 +2,7 @@
 
 mod channel;
 mod connection;
+mod front;
 mod places;
 mod quic;
 mod server;
@@ -17,8 +18,8 @@ use std::sync::Arc;
 
 use hawser_net::quic::ResetTable;
 
+pub(super) use self::front::{Front, RESETS};
 pub(super) use self::places::Places;
-pub(super) use self::server::{Server, poll};
 pub(crate) use self::site::Site;
 use super::listener::Listener;
 use super::shared::{GatewayMail, Shared};
@@ -27,7 +28,7 @@ use crate::gateway::Resource;
 /// Unsent bytes that the kernel may hold for a device. More would only hide that it is slow.
 const UNSENT_BYTES: u32 = 128 << 10;
 
-pub(super) fn reset_table() -> Option<Arc<ResetTable>> {
+fn reset_table() -> Option<Arc<ResetTable>> {
     #[cfg(target_os = "linux")]
     if let Ok(file) = rustix::fs::memfd_create("resets", rustix::fs::MemfdFlags::CLOEXEC) {
         return Some(ResetTable::new(file.into()));
@@ -36,7 +37,7 @@ pub(super) fn reset_table() -> Option<Arc<ResetTable>> {
 }
 
 /// Gives each new TCP connection to the gateway that has fewest, until the relay stops.
-pub(super) fn accept(mut listener: Listener, places: &Places, shared: &Shared) {
+fn accept(mut listener: Listener, places: &Places, shared: &Shared) {
     while !shared.is_stopped() {
         let Some(socket) = listener.accept() else { continue };
         let Ok(peer) = socket.peer_addr() else { continue };
