@@ -7,6 +7,7 @@ mod certificates;
 mod clerks;
 mod console;
 mod disks;
+mod edge_table;
 mod forecast;
 mod halts;
 mod holdings;
@@ -50,7 +51,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show the nodes, what they lead, how far they lag, and how many more may be lost
+    /// Show the nodes and edges, what they lead, how far they lag, and how many more may be lost
     ///
     /// Exits with 9 if writes have stopped, and with 5 if no node answers.
     Status,

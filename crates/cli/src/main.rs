@@ -10,6 +10,7 @@ macro_rules! eprintln {
 }
 
 mod admin;
+mod edge;
 mod exit;
 mod init;
 mod invite;
@@ -53,6 +54,7 @@ enum Command {
     Init(init::Args),
     Invite(invite::Args),
     Relay(relay::Args),
+    Edge(edge::Args),
     /// Wait for the relay that started this process to end, and then reset its QUIC connections
     #[command(hide = true)]
     ResetConnections,
@@ -123,6 +125,7 @@ fn run(command: Command, options: member::Options) -> Result<()> {
         Command::Init(args) => init::run(args, options.json),
         Command::Invite(args) => invite::run(args, options.json),
         Command::Relay(args) => relay::run(args, options.json),
+        Command::Edge(args) => edge::run(&args),
         Command::ResetConnections => relay::resets::run(),
         Command::Size(args) => size::run(args, options.json),
         Command::Completions { shell } => {

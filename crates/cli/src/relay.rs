@@ -1,15 +1,15 @@
 //! `hawser relay`.
 
-mod logging;
+pub(crate) mod logging;
 pub(crate) mod resets;
 
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{Child, Command}Ext;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
-use hawser_relay::{Config, Relay, RelayError, divergence};
+use hawser_relay::{Config, FileError, Relay, RelayError, divergence};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -83,30 +83,13 @@ fn start_afresh(program: &Path, config: &Config) -> Result<()> {
 
 fn serve(config: &Config, beside: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let _resets = resets::start().inspect_err(|error| {
-        tracing::warn!(%error, "if this process dies, its idle QUIC devices will be slow to notice");
-    });
-    let Some(relay) = start_when_there_is_room(config, &mut signals)? else { return Ok(()) };
-    // A node that limps on without one of its threads is worse than one that is down. This comes
-    // after the start, which recovers from a damaged log that makes its engine panic.
-    let (report, witness) = (std::panic::take_hook(), relay.restart_marker());
-    std::panic::set_hook(Box::new(move |panic| {
-        witness.iter().for_each(|path| _ = std::fs::remove_file(path));
-        report(panic);
-        logging::finish(101);
-        std::process::exit(101);
-    }));
-    let remote = relay.remote();
-    std::thread::spawn(move || {
-        for signal in signals.forever() {
-            if signal != SIGHUP {
-                remote.stop();
-            } else if let Err(error) = remote.renew() {
-                tracing::error!(%error, "keeping the old certificate");
-            }
-        }
-    });
+    let mut supervisor = Supervisor::new()?;
+    let Some(relay) = start_when_there_is_room(config, &mut supervisor.signals)? else {
+        return Ok(());
+    };
+    // This comes after the start, which recovers from a damaged log that makes its engine panic.
+    let ([stopping, renewing], witness) = ([relay.remote(), relay.remote()], relay.restart_marker());
+    let _resets = supervisor.watch(witness, move || stopping.stop(), move || renewing.renew());
     let (remote, (failed, failure)) = (relay.remote(), std::sync::mpsc::channel());
     std::thread::spawn(move || {
         if let Err(error) = beside() {
@@ -117,6 +100,50 @@ fn serve(config: &Config, beside: impl FnOnce() -> Result<()> + Send + 'static) 
     relay.wait()?;
     tracing::info!("stopped");
     failure.try_recv().map_or(Ok(()), Err)
+}
+
+/// What a relay's process and an edge's do about signals, panics and their own death.
+pub(crate) struct Supervisor {
+    signals: Signals,
+    resets: Option<Child>,
+}
+
+impl Supervisor {
+    /// Call this before opening any file or port.
+    pub(crate) fn new() -> Result<Self> {
+        let signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+        let resets = resets::start().inspect_err(|error| {
+            tracing::warn!(%error, "if this process dies, its idle QUIC devices will be slow to notice");
+        });
+        Ok(Self { signals, resets: resets.ok() })
+    }
+
+    /// Obeys signals from now on. Keep the result for as long as there may be connections.
+    pub(crate) fn watch(
+        self,
+        restart_marker: Option<PathBuf>,
+        stop: impl Fn() + Send + 'static,
+        renew: impl Fn() -> Result<(), FileError> + Send + 'static,
+    ) -> Option<Child> {
+        // A process that limps on without one of its threads is worse than one that is down.
+        let (report, mut signals) = (std::panic::take_hook(), self.signals);
+        std::panic::set_hook(Box::new(move |panic| {
+            restart_marker.iter().for_each(|path| _ = std::fs::remove_file(path));
+            report(panic);
+            logging::finish(101);
+            std::process::exit(101);
+        }));
+        std::thread::spawn(move || {
+            for signal in signals.forever() {
+                if signal != SIGHUP {
+                    stop();
+                } else if let Err(error) = renew() {
+                    tracing::error!(%error, "keeping the old certificate");
+                }
+            }
+        });
+        self.resets
+    }
 }
 
 /// Waits rather than exit, which would only be a crash loop. `None` if told to stop meanwhile.

@@ -424,7 +424,13 @@ fn check_dial(dial: &BTreeMap<String, String>, federation: &Federation) -> Resul
 }
 
 /// Checks the settings that relays and edges have in common.
-fn check_serving(log: &Log, web: &Web, devices: SocketAddr, limits: &Limits, rest_us: u32) -> Result<(), String> {
+fn check_serving(
+    log: &Log,
+    web: &Web,
+    devices: SocketAddr,
+    limits: &Limits,
+    rest_us: u32,
+) -> Result<(), String> {
     if log.level.parse::<tracing::Level>().is_err() {
         return Err("`log.level` must be error, warn, info or debug".into());
     }
@@ -436,20 +442,20 @@ fn check_serving(log: &Log, web: &Web, devices: SocketAddr, limits: &Limits, res
     }
     let any = u32::MAX.into();
     check_ranges([
-            ("threads.rest_us", rest_us.into(), 0..=100_000),
-            ("limits.connections", limits.connections as u64, 1..=10_000_000),
-            ("limits.handshakes", limits.handshakes as u64, 1..=any),
-            ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
-            ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
-            ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
-            ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
-            ("limits.file_kib_per_s", limits.file_kib_per_s.into(), 1..=any),
-            ("limits.burst_s", limits.burst_s.into(), 1..=any),
-            ("limits.flight_ms", limits.flight_ms.into(), 1..=any),
-            ("limits.flight_messages", limits.flight_messages as u64, 1..=1 << 30),
-            ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
-            ("limits.idle_s", limits.idle_s.into(), 1..=any),
-            ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
+        ("threads.rest_us", rest_us.into(), 0..=100_000),
+        ("limits.connections", limits.connections as u64, 1..=10_000_000),
+        ("limits.handshakes", limits.handshakes as u64, 1..=any),
+        ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
+        ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
+        ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
+        ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
+        ("limits.file_kib_per_s", limits.file_kib_per_s.into(), 1..=any),
+        ("limits.burst_s", limits.burst_s.into(), 1..=any),
+        ("limits.flight_ms", limits.flight_ms.into(), 1..=any),
+        ("limits.flight_messages", limits.flight_messages as u64, 1..=1 << 30),
+        ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
+        ("limits.idle_s", limits.idle_s.into(), 1..=any),
+        ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
     ])
 }
 

@@ -14,7 +14,7 @@ use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
 use crate::config::Web;
-use crate::federation::{Federation, OPERATOR, named_generation};
+use crate::federation::{Federation, OPERATOR, named_generation, short_edge_name};
 use crate::file::{self, FileError};
 
 /// Who a relay or an edge is, and where its certificates are.
@@ -113,6 +113,16 @@ pub(crate) fn operator_generation(
 ) -> Option<u64> {
     verify(federation, OPERATOR, chain, UnixTime::now()).ok()?;
     named_generation(&chain[0])
+}
+
+/// The name that the operator gave a chain's holder, if it is an edge's and is valid now. It may
+/// have been revoked.
+pub(crate) fn certified_edge(federation: &Federation, chain: &[CertificateDer]) -> Option<String> {
+    let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+    // The first name is the holder's own. A node's host comes second.
+    let name = leaf.valid_dns_names().next()?;
+    verify(federation, name, chain, UnixTime::now()).ok()?;
+    short_edge_name(name).map(Into::into)
 }
 
 /// The federation's root, alone.

@@ -51,4 +51,4 @@ pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};
 pub use overload::Refusals;
 pub use queue_quota::Charge;
-pub use runtime::{Relay, RelayError, Remote, check};
+pub use runtime::{Edge, EdgeRemote, Relay, RelayError, Remote, check};

@@ -189,7 +189,8 @@ impl Demand {
     /// or else to that recipient, and later for each who was away.
     fn copies_out(&self) -> f64 {
         let (edges, present) = (self.live_edges(), self.recipients - self.absent());
-        let live = if edges == 0.0 { present } else { edges * (1.0 - (1.0 - 1.0 / edges).powf(present)) };
+        let live =
+            if edges == 0.0 { present } else { edges * (1.0 - (1.0 - 1.0 / edges).powf(present)) };
         live + self.absent()
     }
 
@@ -197,7 +198,8 @@ impl Demand {
         let edges = Some(self.live_edges()).filter(|edges| *edges > 0.0)?;
         let (connections, sends) = (self.connections / edges, self.peak_sends / edges);
         let cores = sends * self.recipients * DELIVERY_S;
-        let caches = cores.ceil().clamp(1.0, GATEWAYS) * Limits::default().page_cache_mib as f64 * MIB;
+        let caches =
+            cores.ceil().clamp(1.0, GATEWAYS) * Limits::default().page_cache_mib as f64 * MIB;
         Some(EdgeSizes {
             connections,
             memory: EDGE_BYTES + caches + connections * EDGE_CONNECTION_BYTES,

@@ -27,7 +27,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (plan, dir) = (Plan::new(Workload::load(file.as_ref(), settings)?), Path::new(dir));
     let faults = plan.faults().iter().map(|fault| {
         let until = fault.lasts.map(|lasts| fault.at + lasts);
-        Struck { at: fault.at, until, kind: fault.kind, edges: Vec::new(), nodes: vec!["model".into()] }
+        Struck {
+            at: fault.at,
+            until,
+            kind: fault.kind,
+            edges: Vec::new(),
+            nodes: vec!["model".into()],
+        }
     });
     let excess = |at: Time, device: DeviceId| {
         let luck = (at.0.unsigned_abs() / 1000 + u64::from(device.0) * 7919) % 997;

@@ -187,9 +187,13 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         searched: Some(searched),
         ..findings.observations(options.script.name(), client_cpu)
     };
-    let memory = [client_memory, tiers.iter().map(|it| it.memory()).sum()].map(|bytes| bytes as f64 / 1e9);
+    let memory =
+        [client_memory, tiers.iter().map(|it| it.memory()).sum()].map(|bytes| bytes as f64 / 1e9);
     drop((stage, phase));
-    eprintln!("Peak memory: {:.1} GB of phones, {:.1} GB of relays and edges", memory[0], memory[1]);
+    eprintln!(
+        "Peak memory: {:.1} GB of phones, {:.1} GB of relays and edges",
+        memory[0], memory[1]
+    );
 
     let _phase = Phase::begin("Checking");
     let mut summary = hawser_checker::check(&out, &plan, Part::WHOLE, observations)?;

@@ -48,6 +48,6 @@ pub use population::{Device, Group, KeptBack};
 pub use time::Time;
 pub use timeline::{Arrival, Seat, Session};
 pub use workload::{
-    Churn, Cluster, EdgeTarget, EventEntry, EventKind, FaultEntry, FaultKind, Link, NamedGroup, Population,
-    Target, Traffic, Tree, Workload,
+    Churn, Cluster, EdgeTarget, EventEntry, EventKind, FaultEntry, FaultKind, Link, NamedGroup,
+    Population, Target, Traffic, Tree, Workload,
 };

@@ -9,8 +9,8 @@ use crate::error::Error;
 use crate::ids::Region;
 use crate::section::{Bounds, Section, count, number};
 use crate::workload::{
-    Churn, Cluster, EdgeTarget, EventEntry, EventKind, FaultEntry, FaultKind, NamedGroup, Population, Target,
-    Traffic, Tree, Workload,
+    Churn, Cluster, EdgeTarget, EventEntry, EventKind, FaultEntry, FaultKind, NamedGroup,
+    Population, Target, Traffic, Tree, Workload,
 };
 use crate::{link, overrides};
 
@@ -253,7 +253,11 @@ fn fault(mut s: Section, workload: &Workload) -> Result<FaultEntry, Error> {
         kind,
         FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Pause | FaultKind::Partition
     );
-    s.ensure(spares_edges || suits_edges, "kind", "kill, power_loss, pause or partition, for edges")?;
+    s.ensure(
+        spares_edges || suits_edges,
+        "kind",
+        "kill, power_loss, pause or partition, for edges",
+    )?;
     let is_disk = kind == FaultKind::SlowDisk;
     s.ensure(sync_ms.is_none() || is_disk, "sync_ms", "absent, except in slow_disk")?;
     let expected = "absent, except in slow_processor and slow_network";

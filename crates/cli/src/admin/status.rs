@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey, joiners};
 use super::nodes::describe_delay;
-use super::{call_off, rollback, warnings};
+use super::{call_off, edge_table, rollback, warnings};
 use crate::exit::Stop;
 
 const HEADINGS: [&str; 10] = [
@@ -53,8 +53,9 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     let own = |node: &NodeStatus| survey.of(&node.name).or(joining.of(&node.name));
     let rows = members.map(|node| row(node, view, own(node)));
     let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
+    let (edges, edge_table) = edge_table::describe(console, survey);
     let text = format!(
-        "{}, as {} sees it\n\n{}\n{}",
+        "{}, as {} sees it\n\n{}\n{edge_table}{}",
         view.federation,
         view.name,
         table(&rows),
@@ -66,6 +67,7 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     let (nodes, stopped) = (Value::Object(Map::from_iter(answers)), view.writes_stopped());
     let json = json!({
         "view": view, "nodes": nodes, "writes_stopped": stopped, "history_unreadable": unreadable,
+        "edges": edges,
     });
     console.say(json, text)?;
     stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why)))?;
@@ -188,7 +190,6 @@ fn confirm(mut view: Status, asked: Instant, look: impl Fn() -> Option<Status>) 
 
 fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 10] {
     let figure = |of: &dyn Fn(&Status) -> String| own.map_or("-".into(), of);
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let state = match (own, node.live) {
         (Some(own), _) => own.waiting_for.as_deref().unwrap_or("ready"),
         (None, true) if node.condition.certificate_expired => {
@@ -205,15 +206,20 @@ fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 10] {
         view.shards.iter().filter(|it| it.leader.as_ref() == Some(&node.name)).count().to_string(),
         figure(&|own| own.shards.iter().map(|shard| shard.lag).sum::<u64>().to_string()),
         figure(&|own| own.connections.to_string()),
-        figure(&|own| format!("{} days", own.certificate_expires_s.saturating_sub(now_s) / 86_400)),
+        figure(&|own| days_left(own.certificate_expires_s)),
         figure(&|own| own.version.clone()),
         state.into(),
     ]
 }
 
-fn table(rows: &[[String; 10]]) -> String {
+pub(super) fn days_left(expires_s: u64) -> String {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    format!("{} days", expires_s.saturating_sub(now_s) / 86_400)
+}
+
+pub(super) fn table<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String {
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let line = |row: &[String; 10]| {
+    let line = |row: &[String; COLUMNS]| {
         let cells = row.iter().enumerate().map(|(at, cell)| format!("{cell:0$}  ", width(at)));
         cells.collect::<String>().trim_end().to_owned() + "\n"
     };

@@ -46,7 +46,7 @@ impl Write for Output {
 }
 
 /// Sends events and panics to the log. Call [`finish`] before the process ends.
-pub(super) fn start(log: &Log) -> Result<()> {
+pub(crate) fn start(log: &Log) -> Result<()> {
     let level: Level = log.level.parse()?;
     let filter = Targets::new().with_default(level.min(Level::WARN)).with_target("hawser", level);
     let queue = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(QUEUED_LINES);
@@ -70,7 +70,7 @@ pub(super) fn start(log: &Log) -> Result<()> {
 }
 
 /// Writes out what is queued. If that or any later write hangs, the process ends with `code`.
-pub(super) fn finish(code: i32) {
+pub(crate) fn finish(code: i32) {
     _ = thread::Builder::new().spawn(move || {
         thread::sleep(EXIT_TIMEOUT);
         std::process::exit(code);

@@ -102,7 +102,8 @@ fn server_name(name: &str) -> Result<ServerName<'static>, Error> {
 mod tests {
     #[test]
     fn neither_an_operators_certificate_nor_an_edges_is_ever_a_peers() {
-        for name in ["operator.invalid", "Operator.INVALID", "operator.invalid.", "a.Edge.invalid."] {
+        for name in ["operator.invalid", "Operator.INVALID", "operator.invalid.", "a.Edge.invalid."]
+        {
             assert!(super::server_name(name).is_err(), "{name}");
         }
         assert!(super::server_name("operator").is_ok());

@@ -4,6 +4,7 @@
 //! certificates from the federation's root, and the caller's must be the operator's. Every order
 //! can be repeated safely, and none waits for its effect: the caller watches for that.
 
+mod edge_status;
 mod impairment;
 mod operator;
 pub(crate) mod pass;
@@ -18,6 +19,7 @@ pub use hawser_sequencer::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::edge_status::EdgeStatus;
 pub use self::impairment::Impairment;
 pub(crate) use self::impairment::is_indispensable;
 pub use self::operator::{Operator, OrderError};

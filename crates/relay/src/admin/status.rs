@@ -78,6 +78,9 @@ pub struct Status {
     pub operator_generation: u64,
     /// Devices' connections to this node.
     pub connections: u64,
+    /// The edges that it feeds.
+    #[serde(default)]
+    pub edges: Vec<super::EdgeStatus>,
     /// The halted groups among those that this node leads.
     #[serde(default)]
     pub halts: HaltCounts,

@@ -29,6 +29,7 @@ pub struct EdgeFile {
     pub name: String,
     pub region: String,
     pub address: String,
+    pub first_relay: Option<String>,
     pub federation: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
@@ -97,6 +98,12 @@ impl EdgeConfig {
 
     pub(crate) fn identity(&self) -> Identity {
         let EdgeFile { name, certificate, key, web, .. } = self.file.clone();
-        Identity { federation: self.federation.clone(), name: edge_name(&name), certificate, key, web }
+        Identity {
+            federation: self.federation.clone(),
+            name: edge_name(&name),
+            certificate,
+            key,
+            web,
+        }
     }
 }

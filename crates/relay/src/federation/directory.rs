@@ -322,7 +322,10 @@ pub(super) fn lock(folder: &Path) -> Result<File, DirectoryError> {
     Ok(lock)
 }
 
-pub(super) fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), DirectoryError> {
+pub(super) fn write_pair(
+    [certificate, key]: &[PathBuf; 2],
+    pem: &Pem,
+) -> Result<(), DirectoryError> {
     write(key, &pem.key, SECRET)?;
     write(certificate, &pem.certificate, PUBLIC)
 }

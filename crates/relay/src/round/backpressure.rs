@@ -44,11 +44,11 @@ impl Backpressure {
     }
 
     /// The node is carrying out a command.
-    pub(super) fn obey(&self, charge: Option<&Charge>) {
+    pub(crate) fn obey(&self, charge: Option<&Charge>) {
         self.commanded.fetch_sub(weight(charge), Relaxed);
     }
 
-    pub(super) fn set_late(&self, late: bool) {
+    pub(crate) fn set_late(&self, late: bool) {
         self.late.store(late, Relaxed);
     }
 

@@ -10,7 +10,7 @@ use hawser_cluster::{Cluster, Driver};
 use super::admin;
 use super::check::NO_SPARE_NODE;
 use super::error::RelayError;
-use super::shared::{ConsensusMail, GatewayMail, NodeMail, Shared, now};
+use super::shared::{ConsensusMail, NodeMail, Shared, now};
 use crate::admin::is_indispensable;
 use crate::consensus::Consensus;
 use crate::founding::Permit;
@@ -52,9 +52,7 @@ pub(super) fn run(
         began = now.instant;
         let report = consensus.run(now, commands).map_err(NodeError::from)?;
         if consensus.take_alarm() {
-            for gateway in &shared.gateways {
-                gateway.mailbox.post([GatewayMail::Update(Update::Stuck)]);
-            }
+            shared.update(Update::Stuck);
         }
         if shared.reports.put(report) {
             shared.node.wake();
@@ -87,7 +85,8 @@ fn warn_if_indispensable(cluster: &Cluster, shared: &Shared) {
 fn has_left(cluster: &Cluster, shared: &Shared, since: Instant) -> bool {
     let alone =
         cluster.members().all(|other| other.id == cluster.id() || !cluster.is_live(other.id));
-    let has_devices = shared.gateways.iter().any(|it| it.taken(Resource::Connections) > 0);
+    let has_devices = shared.gateways.iter().any(|it| it.taken(Resource::Connections) > 0)
+        || !shared.edges.edges().is_empty();
     since.elapsed()
         >= match (alone, cluster.has_handed_over(), has_devices) {
             (true, ..) | (_, true, false) => LEAVING[0],

@@ -11,7 +11,7 @@ use hawser_archive::{FileDisk, Job};
 use hawser_cluster::{DirectLinks, DirectSender};
 
 use super::job_queue::JobQueue;
-use super::shared::{GatewayMail, NodeMail, Shared};
+use super::shared::{NodeMail, Shared};
 use super::threads::Threads;
 use crate::history::{History, Input, Output};
 
@@ -128,13 +128,7 @@ fn run(
         }
         ports.peers.send(datagrams);
         shared.set_history_stats(history.stats());
-        for update in updates {
-            if let Some(gateway) =
-                update.gateway().and_then(|it| shared.gateways.get(usize::from(it)))
-            {
-                gateway.mailbox.post([GatewayMail::Update(update)]);
-            }
-        }
+        updates.into_iter().for_each(|update| shared.update(update));
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use mio::{Events, Poll, Token};
 use rustix::event::{PollFd, PollFlags};
 
 use crate::consensus::Merge;
@@ -89,14 +90,37 @@ impl<T: Merge> Slot<T> {
     }
 }
 
+/// The token of the wake-ups in a poll from [`with_poll`].
+pub(super) const WAKER: Token = Token(usize::MAX);
+
+/// A poll for a collector's sockets, and the mailbox that wakes it.
+pub(super) fn with_poll<T>() -> io::Result<(Poll, Mailbox<T>)> {
+    let poll = Poll::new()?;
+    let waker = mio::Waker::new(poll.registry(), WAKER)?;
+    // If this fails, the mail waits for the collector's next tick.
+    Ok((poll, Mailbox::new(move || drop(waker.wake()))))
+}
+
+/// Waits for sockets, mail or the deadline. With no deadline it only looks.
+pub(super) fn wait<T>(
+    poll: &mut Poll,
+    events: &mut Events,
+    mailbox: &Mailbox<T>,
+    deadline: Option<Instant>,
+) -> io::Result<()> {
+    let deadline = deadline.filter(|_| mailbox.may_sleep());
+    match poll.poll(events, Some(deadline.map_or(Duration::ZERO, |at| at - Instant::now()))) {
+        Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// How a collector that has no sockets waits for its mail.
-pub(super) struct Sleeper(mio::Poll, mio::Events);
+pub(super) struct Sleeper(Poll, Events);
 
 impl Sleeper {
     pub(super) fn new<T>() -> io::Result<(Self, Mailbox<T>)> {
-        let poll = mio::Poll::new()?;
-        let waker = mio::Waker::new(poll.registry(), mio::Token(0))?;
-        Ok((Self(poll, mio::Events::with_capacity(1)), Mailbox::new(move || drop(waker.wake()))))
+        with_poll().map(|(poll, mailbox)| (Self(poll, Events::with_capacity(1)), mailbox))
     }
 
     /// `Poll` would round the wait up to whole milliseconds. An interruption just ends it early.

@@ -1,7 +1,8 @@
-//! The thread that saves the cluster's members outside the data directory.
+//! The thread that saves the cluster's members outside the data directory, and has the edges told of them.
 
 use std::time::Duration;
 
+use super::edge::feeding::Mail;
 use super::shared::Shared;
 use crate::federation::Member;
 use crate::learned_nodes::LearnedNodes;
@@ -21,6 +22,7 @@ pub(super) fn watch(file: &LearnedNodes, shared: &Shared) {
             if let Err(error) = file.save(&members) {
                 tracing::warn!(%error, "if this node loses its disk, it will need a recent federation.toml");
             }
+            shared.edges.mailbox.post([Mail::Members(members.clone())]);
             last = members;
         }
         std::thread::sleep(INTERVAL);

@@ -4,6 +4,7 @@
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
 //!                       gateways ◀── history ◀─ node      history ◀──▶ peers, disk
+//!         edges ◀─────▶ edges ◀──as a gateway─▶ node
 //!  push services ◀───── push ◀──────pushes────▶ node
 //!                       admin ◀─────visits────▶ node ◀─reports─ consensus ◀──▶ peers
 //!                                              node ─commands▶ consensus ◀──▶ log
@@ -13,6 +14,7 @@ pub(crate) mod admin;
 mod check;
 mod consensus;
 pub(crate) mod devices;
+mod edge;
 mod error;
 mod handshake_limiter;
 mod history;
@@ -34,8 +36,8 @@ mod web_certificate;
 mod workers;
 
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hawser_archive::FileDisk;
@@ -43,6 +45,8 @@ use hawser_cluster::{DiskError, Driver, DriverError, Site};
 
 pub use self::check::check;
 use self::devices::{Front, RESETS};
+use self::edge::feeding;
+pub use self::edge::{Edge, EdgeRemote};
 pub use self::error::RelayError;
 use self::listener::Listener;
 use self::mailbox::{Mailbox, Sleeper};
@@ -141,7 +145,10 @@ impl Relay {
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let (sleeper, node_mailbox) = Sleeper::new()?;
         let consensus_mailbox = Mailbox::new(move || waker.wake());
-        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, posts));
+        let mut shared = Shared::new(node_mailbox, consensus_mailbox, posts);
+        let (edges_poll, edges_mailbox) = mailbox::with_poll()?;
+        shared.edges = feeding::Post::new(edges_mailbox);
+        let mut threads = Threads::new(shared);
 
         threads.shared.certificate_expires_s.store(certificate.expires_s(), Relaxed);
 
@@ -166,6 +173,9 @@ impl Relay {
             ordering::run(node, sleeper, (workers, pushes, orders), rest, balanced, shared)
         })?;
         front.start(&mut threads)?;
+        let push = (push_key.to_vec(), config.push_policy().hosts);
+        let feeding = feeding::Thread::new(edges_poll, config.federation.clone(), push);
+        threads.spawn("edges", |shared| Ok(feeding.run(shared)?))?;
         let learned = config.learned_nodes();
         threads.spawn("members", move |shared| {
             members::watch(&learned, shared);

@@ -16,6 +16,7 @@ use super::mailbox::Sleeper;
 use super::rest::Rest;
 use super::shared::{GatewayMail, GatewayPost, Shared, now};
 use super::workers::Workers;
+use crate::edge;
 use crate::flow::PacketCounters;
 use crate::history::Input;
 use crate::latency::Stage;
@@ -25,7 +26,7 @@ use crate::round::{GatewayLoad, Machine, Round};
 
 /// The real clock and kernel.
 #[derive(Default)]
-struct Host(Drops);
+pub(super) struct Host(Drops);
 
 impl Machine for Host {
     fn instant(&mut self) -> Instant {
@@ -49,7 +50,7 @@ pub(super) fn run(
     balanced: Option<Arc<Places>>,
     shared: &Shared,
 ) -> Result<(), RelayError> {
-    let (mut mail, mut round) = (Vec::new(), Round::default());
+    let (mut mail, mut edges, mut round) = (Vec::new(), Vec::new(), Round::default());
     let mut batches: Vec<Vec<Update>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut began, mut host) = (Instant::now(), Host::default());
     let mut watchdog = Watchdog::default();
@@ -86,13 +87,12 @@ pub(super) fn run(
         if shared.commands.put(node.cluster_mut().take_commands(applied)) {
             shared.consensus.wake();
         }
-        if sort_updates(&mut node, &mut batches) {
+        if sort_updates(&mut node, &mut batches, &mut edges) {
             node.record_latency(Stage::Apply, applied - began);
         }
+        shared.edges.update(edges.drain(..));
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
-            if !batch.is_empty() {
-                post_updates(gateway, began, batch);
-            }
+            post_updates(gateway, began, batch);
         }
         while let Some(order) = node.poll_order() {
             drop(history.send(Input::Order(order)));
@@ -106,28 +106,42 @@ pub(super) fn run(
     Ok(())
 }
 
-/// Adds the node's updates to each gateway's batch. Returns whether there were any records.
-fn sort_updates(node: &mut Node, batches: &mut [Vec<Update>]) -> bool {
+/// Adds the node's updates to each gateway's batch and to the edges'. Returns whether there were
+/// any records.
+fn sort_updates(node: &mut Node, batches: &mut [Vec<Update>], edges: &mut Vec<Update>) -> bool {
     let mut has_records = false;
-    loop {
-        let Some(update) = node.poll_update() else { return has_records };
+    while let Some(update) = node.poll_update() {
+        has_records |= matches!(update, Update::Publish(_) | Update::Messages(_));
         match update.gateway() {
-            // An answer to an earlier run of this node may name a gateway that it now lacks.
-            Some(index) => {
-                if let Some(batch) = batches.get_mut(usize::from(index)) {
-                    batch.push(update);
-                }
-            }
+            Some(edge::GATEWAY) => edges.push(update),
+            Some(_) => sort_update(update, batches),
             None => {
-                has_records |= matches!(update, Update::Publish(_) | Update::Messages(_));
-                batches.iter_mut().for_each(|it| it.push(update.clone()));
+                edges.push(update.clone());
+                sort_update(update, batches);
             }
         }
+    }
+    has_records
+}
+
+/// Adds an update to the batch of each gateway that it is for.
+pub(super) fn sort_update(update: Update, batches: &mut [Vec<Update>]) {
+    match update.gateway() {
+        // An answer to an earlier run of this node may name a gateway that it now lacks.
+        Some(index) => {
+            if let Some(batch) = batches.get_mut(usize::from(index)) {
+                batch.push(update);
+            }
+        }
+        None => batches.iter_mut().for_each(|it| it.push(update.clone())),
     }
 }
 
 /// Wakes the gateway, unless all are messages that nobody there follows.
-fn post_updates(gateway: &GatewayPost, applied: Instant, updates: &mut Vec<Update>) {
+pub(super) fn post_updates(gateway: &GatewayPost, applied: Instant, updates: &mut Vec<Update>) {
+    if updates.is_empty() {
+        return;
+    }
     gateway.mailbox.post_with(|mail| {
         let earlier = mail.len();
         mail.extend(updates.drain(..).map(|update| match &update {

@@ -1,4 +1,6 @@
 //! What the runtime's threads have in common.
+//!
+//! An edge has no node and no consensus. Its uplink takes the node's mail.
 
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -7,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hawser_sequencer::Now;
 
+use super::edge::feeding;
 use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::{Mailbox, Slot};
 use crate::consensus::{Commands, Consensus, Report};
@@ -17,7 +20,7 @@ use crate::link::{Command, Update};
 use crate::queue_quota::Charge;
 pub(super) use crate::round::NodeMail;
 use crate::round::{Backpressure, GatewayLoad};
-use crate::{gateway, node};
+use crate::{edge, gateway, node};
 
 /// A thread that takes longer than this to get to a visit is stuck.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,6 +30,8 @@ const ROUND_GAP: Duration = Duration::from_secs(1);
 pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
     pub(super) gateways: Vec<GatewayPost>,
+    /// The thread that feeds the edges. An edge has none.
+    pub(super) edges: feeding::Post,
     /// How many connections were closed at once, for want of a place.
     pub(super) shut_out: AtomicU64,
     pub(super) backpressure: Backpressure,
@@ -61,6 +66,8 @@ pub(super) enum GatewayMail {
     Records(Instant, Update),
     /// Messages that nobody there seemed to follow, which have waited for the gateway to wake.
     Unfollowed(Update),
+    /// The public key and the allowed hosts for push, which an edge learns from its relay.
+    Push(bytes::Bytes, Vec<String>),
     Connection(TcpStream, Place),
     /// A connection, perhaps of another gateway, has lost its place.
     Evict(Occupant),
@@ -123,6 +130,7 @@ impl Shared {
         Self {
             node,
             gateways: gateways.into_iter().map(post).collect(),
+            edges: feeding::Post::new(Mailbox::new(|| {})),
             shut_out: 0.into(),
             backpressure: Backpressure::default(),
             consensus,
@@ -150,6 +158,17 @@ impl Shared {
                 .post(commands.drain(..).map(|(it, charge)| NodeMail::Command(it, charge, now)));
         }
         self.backpressure.is_congested()
+    }
+
+    /// Passes on an update that comes from another thread than the node's.
+    pub(super) fn update(&self, update: Update) {
+        let is_for = |index| update.gateway().is_none_or(|it| usize::from(it) == index);
+        for (_, gateway) in self.gateways.iter().enumerate().filter(|(index, _)| is_for(*index)) {
+            gateway.mailbox.post([GatewayMail::Update(update.clone())]);
+        }
+        if is_for(edge::GATEWAY.into()) {
+            self.edges.update([update]);
+        }
     }
 
     /// What all the gateways but this one are using.

@@ -10,12 +10,13 @@ use std::{fmt, io};
 
 use hawser_net::quic;
 use hawser_protocol::ALPN;
-use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, ServerConfig};
 
+use super::edge::pipe;
 use super::web_certificate;
 use crate::admin::WebCertificate;
 use crate::credentials::{Credentials, Identity, read_pair, roots};
@@ -77,7 +78,22 @@ impl Certificate {
         let roots = roots(&self.identity.federation);
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots, default_provider().into());
-        self.server(verifier.build().expect("the root has verified this node's certificate"))
+        let verifier = verifier.build().expect("the root has verified this node's certificate");
+        let mut tls = Arc::unwrap_or_clone(self.server(verifier));
+        tls.alpn_protocols = vec![pipe::ALPN.into(), b"http/1.1".into()];
+        tls.into()
+    }
+
+    /// How an edge dials a relay.
+    pub(super) fn for_relays(&self) -> Arc<ClientConfig> {
+        let own = SingleCertAndKey::from(self.current().certified.clone());
+        let mut tls = ClientConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_root_certificates(roots(&self.identity.federation))
+            .with_client_cert_resolver(Arc::new(own));
+        tls.alpn_protocols = vec![pipe::ALPN.into()];
+        tls.into()
     }
 
     fn server(self: &Arc<Self>, callers: Arc<dyn ClientCertVerifier>) -> Arc<ServerConfig> {

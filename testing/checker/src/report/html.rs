@@ -248,7 +248,8 @@ fn faults(figures: &Figures) -> String {
     let rows = figures.faults().map(|(fault, stall_ms)| {
         let lasted =
             fault.until.map(|until| format!("{:.1} s", until.since(fault.at).as_secs_f64()));
-        let (kind, nodes) = (fault.kind.name().replace('_', " "), escape(&fault.victims().join(", ")));
+        let (kind, nodes) =
+            (fault.kind.name().replace('_', " "), escape(&fault.victims().join(", ")));
         vec![fault.at.to_string(), kind, nodes, lasted.unwrap_or("for good".into()), wait(stall_ms)]
     });
     let note = "A stall is the longest wait for an acknowledgement, up to the next fault.";
@@ -275,7 +276,10 @@ fn totals(figures: &Figures) -> String {
         ("Relay disks", bytes(observed.relay.disk_bytes)),
         ("Unplanned exits", observed.unplanned_exits().to_string()),
         ("Edge CPU", observed.edges.map_or("–".into(), |it| format!("{:.1} s", it.cpu_s))),
-        ("Largest edge's memory", observed.edges.map_or("–".into(), |it| format!("{:.0} MB", it.peak_rss_mb))),
+        (
+            "Largest edge's memory",
+            observed.edges.map_or("–".into(), |it| format!("{:.0} MB", it.peak_rss_mb)),
+        ),
         ("Client CPU", format!("{:.1} s", observed.client_cpu_s)),
         ("Client lateness, p99", wait(figures.lateness_p99_ms)),
         ("Frames' wait for a CPU, p99", wait(observed.frame_lag_p99_ms)),

@@ -185,7 +185,13 @@ fn after_an_outage(until_s: f64, dropped: u32) -> Run {
     let held_up = |at, _| if at >= outage.start { outage.end.since(at) } else { Duration::ZERO };
     run.lines = model::play(plan, &held_up);
     let (at, until) = (outage.start, Some(outage.end));
-    run.observations.faults.push(Struck { at, until, kind: FaultKind::Kill, edges: Vec::new(), nodes: vec![] });
+    run.observations.faults.push(Struck {
+        at,
+        until,
+        kind: FaultKind::Kill,
+        edges: Vec::new(),
+        nodes: vec![],
+    });
     run
 }
 
@@ -338,7 +344,13 @@ fn added_only_the_second_time(first_ends: Ending) -> [f64; 3] {
         true
     });
     run.lines.sort_by_key(|line| line.t);
-    let fault = Struck { at: Time::ZERO, until: None, kind: FaultKind::Kill, edges: Vec::new(), nodes: vec![] };
+    let fault = Struck {
+        at: Time::ZERO,
+        until: None,
+        kind: FaultKind::Kill,
+        edges: Vec::new(),
+        nodes: vec![],
+    };
     run.observations.faults.push(fault);
     let report = run.whole().json();
     let figure = |path| report.pointer(path).unwrap().as_f64().unwrap();
@@ -372,7 +384,8 @@ fn a_stall_is_laid_at_the_right_fault() {
             at,
             until: Some(at),
             kind: FaultKind::Kill,
-            edges: Vec::new(), nodes: vec![],
+            edges: Vec::new(),
+            nodes: vec![],
         });
     }
     for report in [run.whole().json(), run.in_parts().json()] {

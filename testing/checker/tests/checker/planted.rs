@@ -187,6 +187,7 @@ fn a_skipped_sync_when_a_minority_is_lost() {
     });
     let nodes = vec!["a".into()];
     run.observations.faults.push(Struck {
+        edges: Vec::new(),
         at: too_late,
         until: None,
         kind: FaultKind::PowerLoss,

@@ -42,9 +42,8 @@ impl Layout {
         relays: &[(Region, NodePlan)],
         mut places: Vec<(Region, NodePlan)>,
     ) -> io::Result<Self> {
-        let cuts = |it: &Fault| {
-            it.kind == FaultKind::Partition && matches!(it.target, Target::Edges(_))
-        };
+        let cuts =
+            |it: &Fault| it.kind == FaultKind::Partition && matches!(it.target, Target::Edges(_));
         let all = Vec::from_iter(relays.iter().chain(&places));
         let ports = Vec::from_iter(all.iter().map(|(_, node)| node.listen_admin));
         let network = Network::start(host, &ports, |from, to| {
@@ -102,7 +101,9 @@ impl Edges {
         let sound = (0..self.all.len()).filter(|&it| !struck[it] && self.all[it].is_running());
         let victims = match target {
             EdgeTarget::Any => fault.pick(sound.collect(), self.all.len()),
-            EdgeTarget::Region(region) => sound.filter(|&it| self.all[it].region == region).collect(),
+            EdgeTarget::Region(region) => {
+                sound.filter(|&it| self.all[it].region == region).collect()
+            }
             EdgeTarget::All => sound.collect(),
         };
         for &victim in &victims {

@@ -175,7 +175,9 @@ impl Stage {
     pub(crate) fn await_readiness(&self) -> anyhow::Result<()> {
         let _phase = Phase::begin("Starting relays");
         self.await_all(|status| status.ready && status.shards.iter().all(|s| s.leader.is_some()))?;
-        self.await_each(&self.edges.all, |it| status::get(it.admin, "/readyz").is_some_and(|it| it == "ready\n"))
+        self.await_each(&self.edges.all, |it| {
+            status::get(it.admin, "/readyz").is_some_and(|it| it == "ready\n")
+        })
     }
 
     fn processes(&self) -> impl Iterator<Item = &Node> {

@@ -4,10 +4,12 @@ use hawser_archive::{DiskSpace, SpaceLevel};
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
+use super::edge::EdgeReport;
 use super::report::Report;
 use crate::admin::{NodeState, NodeStatus, ShardStatus};
 use crate::flow::Class;
-use crate::latency::{BOUNDS_US, Stage};
+use crate::latency::{BOUNDS_US, Latencies, Stage};
+use crate::node;
 use crate::runtime::shared::Figures;
 
 type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
@@ -23,6 +25,9 @@ const NODE: &[Metric<Report>] = &[
     ("change_waiting", "Whether a change waits for old images to expire, with every joining node up.",
         |it| (it.status.completion_delay_s > 0
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
+    ("edges", "Edges that this node feeds.", |it| it.status.edges.len() as u64),
+    ("edge_connections", "Devices' connections to them.", |it| it.status.edges.iter().map(|edge| edge.connections).sum()),
+    ("edge_unsent_bytes", "What waits here to be sent to them.", |it| it.status.edges.iter().map(|edge| edge.unsent_bytes).sum()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
     ("invitations_held", "Whether invitations from before a cold start wait for `hawser admin resume`.",
@@ -152,6 +157,19 @@ const NODE: &[Metric<Report>] = &[
     ("archive_recodes_total", "Segments that this node coded afresh.", |it| it.archive.recodes),
 ];
 
+/// An edge has no `ready`, as the rules that alert on a cluster take that for a relay's word.
+#[rustfmt::skip]
+const EDGE: &[Metric<EdgeReport>] = &[
+    ("edge_ready", "Whether the edge takes devices.", |it| it.waiting_for.is_none().into()),
+    ("uplinks_total", "Times that it has begun to serve from a relay.", |it| it.link.links),
+    ("uplink_received_bytes_total", "Bytes from its relays, before TLS.", |it| it.link.received_bytes),
+    ("uplink_delay_milliseconds", "How long a round trip to its relay waits in queues.", |it| it.link.delay.as_millis() as u64),
+    ("write_limit", "Writes to devices a second, while the way out is crowded; otherwise 0.",
+        |it| it.write_limit.unwrap_or(0.0) as u64),
+    ("certificate_expiry_timestamp_seconds", "When the edge's certificate expires.", |it| it.certificate_expires_s),
+    ("resident_bytes", "The process's memory.", |it| it.machine.resident_bytes),
+];
+
 #[rustfmt::skip]
 const GATEWAYS: &[Metric<Figures>] = &[
     ("connections", "Devices' connections.", |it| it.gateway.sessions),
@@ -201,35 +219,12 @@ fn shards(report: &Report, test: impl Fn(&ShardStatus) -> bool) -> u64 {
 }
 
 pub(super) fn render(report: &Report) -> String {
-    let mut families = Vec::new();
+    let mut families = common(&report.gateways, Some(&report.node));
     let mut put =
         |name, help, samples: Vec<(Label, u64)>| families.push(scalars(name, help, samples));
-    let label = |name, value: &dyn ToString| Some((name, value.to_string()));
-    put("build_info", "Always 1.", vec![(label("version", &report.status.version), 1)]);
     for (name, help, value) in NODE {
         put(name, help, vec![(None, value(report))]);
     }
-    for (name, help, value) in GATEWAYS {
-        put(name, help, vec![(None, report.gateways.iter().map(value).sum())]);
-    }
-    let by_class = |value: fn(&Figures, usize) -> u64| {
-        Vec::from(Class::ALL.map(|class| {
-            let total = report.gateways.iter().map(|it| value(it, class as usize)).sum();
-            (label("class", &class.name()), total)
-        }))
-    };
-    put("socket_writes_total", "Writes to devices.", by_class(|it, class| it.writes[class]));
-    let bytes = by_class(|it, class| it.written_bytes[class]);
-    put("sent_bytes_total", "Bytes written to devices, before TLS.", bytes);
-    let mut refusals = Vec::from_iter(report.node.refusals.iter());
-    for gateway in &report.gateways {
-        refusals
-            .iter_mut()
-            .zip(gateway.gateway.refusals.iter())
-            .for_each(|(all, one)| all.1 += one.1);
-    }
-    let labelled = refusals.iter().map(|(reason, count)| (label("reason", reason), *count));
-    put("refusals_total", "Requests told to come back later.", labelled.collect());
     let node = &report.node;
     let lags =
         [("consensus", node.consensus.lag), ("node", node.lag), ("gateway", node.gateway_lag)]
@@ -240,12 +235,57 @@ pub(super) fn render(report: &Report) -> String {
         let sample = |it: &ShardStatus| (label("shard", &it.shard), value(it));
         put(name, help, report.status.shards.iter().map(sample).collect());
     }
-    let (help, stages) = ("How long messages spend in each stage.", Stage::ALL);
-    let stages = stages.into_iter().map(|stage| histogram(report, stage)).collect();
+    encode(families)
+}
+
+pub(super) fn render_edge(report: &EdgeReport) -> String {
+    let own =
+        EDGE.iter().map(|(name, help, value)| scalars(name, help, vec![(None, value(report))]));
+    encode(common(&report.gateways, None).into_iter().chain(own).collect())
+}
+
+/// What relays and edges both have.
+fn common(gateways: &[Figures], node: Option<&node::Stats>) -> Vec<MetricFamily> {
+    let mut families = Vec::new();
+    let mut put =
+        |name, help, samples: Vec<(Label, u64)>| families.push(scalars(name, help, samples));
+    put("build_info", "Always 1.", vec![(label("version", &env!("CARGO_PKG_VERSION")), 1)]);
+    for (name, help, value) in GATEWAYS {
+        put(name, help, vec![(None, gateways.iter().map(value).sum())]);
+    }
+    let by_class = |value: fn(&Figures, usize) -> u64| {
+        Vec::from(Class::ALL.map(|class| {
+            let total = gateways.iter().map(|it| value(it, class as usize)).sum();
+            (label("class", &class.name()), total)
+        }))
+    };
+    put("socket_writes_total", "Writes to devices.", by_class(|it, class| it.writes[class]));
+    let bytes = by_class(|it, class| it.written_bytes[class]);
+    put("sent_bytes_total", "Bytes written to devices, before TLS.", bytes);
+    let mut refusals = Vec::from_iter(node.map(|it| it.refusals).unwrap_or_default().iter());
+    for gateway in gateways {
+        refusals
+            .iter_mut()
+            .zip(gateway.gateway.refusals.iter())
+            .for_each(|(all, one)| all.1 += one.1);
+    }
+    let labelled = refusals.iter().map(|(reason, count)| (label("reason", reason), *count));
+    put("refusals_total", "Requests told to come back later.", labelled.collect());
+    let threads = gateways.iter().map(|it| &it.latencies).chain(node.map(|it| &it.latencies));
+    let (help, threads) = ("How long messages spend in each stage.", Vec::from_iter(threads));
+    let stages = Stage::ALL.into_iter().map(|stage| histogram(&threads, stage)).collect();
     families.push(family("stage_seconds", help, MetricType::HISTOGRAM, stages));
+    families
+}
+
+fn encode(mut families: Vec<MetricFamily>) -> String {
     // The encoder refuses a family that has no sample.
     families.retain(|family| !family.get_metric().is_empty());
     TextEncoder::new().encode_to_string(&families).expect("each family has a name and a sample")
+}
+
+fn label(name: &'static str, value: &dyn ToString) -> Label {
+    Some((name, value.to_string()))
 }
 
 /// A sample's one label, if it has any, as a name and a value.
@@ -266,9 +306,8 @@ fn scalars(name: &str, help: &str, samples: Vec<(Label, u64)>) -> MetricFamily {
     family(name, help, kind, samples.collect())
 }
 
-fn histogram(report: &Report, stage: Stage) -> proto::Metric {
-    let threads = report.gateways.iter().map(|it| &it.latencies).chain([&report.node.latencies]);
-    let threads = Vec::from_iter(threads.map(|it| it.of(stage)));
+fn histogram(threads: &[&Latencies], stage: Stage) -> proto::Metric {
+    let threads = Vec::from_iter(threads.iter().map(|it| it.of(stage)));
     let count_of = |buckets: usize| threads.iter().flat_map(|it| &it.counts[..buckets]).sum();
     let buckets = BOUNDS_US.iter().enumerate().map(|(place, bound_us)| {
         let mut bucket = proto::Bucket::default();

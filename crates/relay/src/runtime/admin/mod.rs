@@ -5,11 +5,13 @@
 //! | Anyone | read `/healthz` and `/readyz` |
 //! | This machine, or anyone if `listen.open_metrics` | also read `/status` and `/metrics` |
 //! | The holder of the operator's certificate | also give [orders](crate::admin) |
+//! | The holder of an edge's certificate | also ask for a [link](super::edge) |
 //!
 //! Every answer needs a visit to the consensus thread and to the node's, so a relay is not healthy
 //! if either is stuck. Nor is it if a gateway's is, or the history's.
 
 mod callers;
+mod edge;
 mod http;
 mod metrics;
 mod orders;
@@ -26,12 +28,16 @@ use tokio::runtime::Runtime;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use self::callers::{Caller, Callers};
+pub(super) use self::edge::serve_edge;
 use self::http::{Request, Response};
 use self::report::Report;
 pub(super) use self::report::nodes;
 use self::revoked_operators::RevokedOperators;
+use super::edge::feeding::{Credential, Mail};
+use super::edge::pipe::{self, Pipe};
 use super::listener::Listener;
 use super::shared::Shared;
 use super::tls::Certificate;
@@ -43,6 +49,9 @@ use crate::credentials;
 const HANDSHAKE: u8 = 22;
 /// How long a caller keeps its place at most, if it does not take its answer.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+const MONITORS_ONLY: &str = "only this machine may read that, unless `listen.open_metrics` is set";
+const PATHS: &str = "try /healthz, /readyz, /status or /metrics";
 
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
 enum Rank {
@@ -67,27 +76,16 @@ impl Port {
         Self { revoked, config, tls: certificate.for_operators().into(), certificate, push_key }
     }
 
-    /// Answers each caller in a task of its own, until the relay stops.
-    pub(super) fn serve(self, mut listener: Listener, runtime: &Runtime, shared: &Arc<Shared>) {
-        let (port, callers, mut calls) = (Arc::new(self), Callers::default(), JoinSet::new());
-        while !shared.is_stopped() {
-            while calls.try_join_next().is_some() {}
-            let Some(socket) = listener.accept().map(Arc::new) else { continue };
-            let Ok(peer) = socket.peer_addr() else { continue };
-            let reserved = port.shows_pass(&socket).then(|| callers.enter_with_pass()).flatten();
-            let Some(caller) = reserved.or_else(|| callers.enter(&socket, peer.ip())) else {
-                continue;
-            };
+    /// Answers callers until the relay stops.
+    pub(super) fn serve(self, listener: Listener, runtime: &Runtime, shared: &Arc<Shared>) {
+        let port = Arc::new(self);
+        let reserve = |callers: &Callers, socket: &TcpStream| {
+            port.shows_pass(socket).then(|| callers.enter_with_pass()).flatten()
+        };
+        attend_all(listener, runtime, shared, reserve, |socket, caller| {
             let (port, shared) = (port.clone(), shared.clone());
-            let call = async move {
-                let outcome = timeout(CALL_TIMEOUT, port.attend(&socket, &caller, &shared)).await;
-                if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
-                    tracing::debug!(%error, "an administrative request failed");
-                }
-            };
-            calls.spawn_on(call, runtime.handle());
-        }
-        runtime.block_on(calls.join_all());
+            async move { port.attend(&socket, &caller, &shared).await }
+        });
     }
 
     /// Whether the operator's pass has arrived already, as it has after any wait to be accepted.
@@ -125,10 +123,29 @@ impl Port {
             return http::converse(socket, deadline, |request| answer(rank, request)).await;
         }
         let stream = timeout_at(deadline, self.tls.accept(socket)).await??;
+        if stream.get_ref().1.alpn_protocol() == Some(pipe::ALPN) {
+            return self.link_edge(stream, shared);
+        }
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let generation = credentials::operator_generation(&self.config.federation, chain);
         let rank = generation.map_or(rank, Rank::Operator);
         http::converse(stream, deadline, |request| answer(rank, request)).await
+    }
+
+    /// Hands the connection to the thread that feeds the edges, if the caller is one.
+    fn link_edge(
+        &self,
+        stream: TlsStream<tokio::net::TcpStream>,
+        shared: &Shared,
+    ) -> io::Result<()> {
+        let ((socket, tls), federation) = (stream.into_inner(), &self.config.federation);
+        let chain = tls.peer_certificates().unwrap_or_default();
+        let name = credentials::certified_edge(federation, chain);
+        let name = name.ok_or_else(|| io::Error::other("only an edge may ask for a link"))?;
+        let expires_s = *credentials::validity_s(federation, &chain[0]).end();
+        let pipe = Pipe::new(socket.into_std()?, tls.into())?;
+        shared.edges.mailbox.post([Mail::Link(pipe.into(), Credential { name, expires_s })]);
+        Ok(())
     }
 
     /// Takes the caller's pass, if it shows one, and peeks at the byte that comes next.
@@ -176,10 +193,7 @@ impl Port {
                 None => Response::text(200, "ready"),
                 Some(why) => Response::text(503, why),
             },
-            "/status" | "/metrics" if rank < Rank::Monitor => Response::text(
-                403,
-                "only this machine may read that, unless `listen.open_metrics` is set",
-            ),
+            "/status" | "/metrics" if rank < Rank::Monitor => Response::text(403, MONITORS_ONLY),
             "/status" => Response::json(&report()?.status),
             "/metrics" => Response::metrics(metrics::render(&report()?)),
             PATH if rank <= Rank::Monitor => {
@@ -189,9 +203,35 @@ impl Port {
             path if path.ends_with("/order") => {
                 Response::text(404, format!("this release takes orders only of the version {PATH}"))
             }
-            _ => Response::text(404, "try /healthz, /readyz, /status or /metrics"),
+            _ => Response::text(404, PATHS),
         })
     }
+}
+
+/// Attends each caller that has a place in a task of its own, until the threads are told to stop.
+fn attend_all<F: Future<Output = io::Result<()>> + Send + 'static>(
+    mut listener: Listener,
+    runtime: &Runtime,
+    shared: &Shared,
+    reserve: impl Fn(&Callers, &TcpStream) -> Option<Caller>,
+    attend: impl Fn(Arc<TcpStream>, Caller) -> F,
+) {
+    let (callers, mut calls) = (Callers::default(), JoinSet::new());
+    while !shared.is_stopped() {
+        while calls.try_join_next().is_some() {}
+        let Some(socket) = listener.accept().map(Arc::new) else { continue };
+        let Ok(peer) = socket.peer_addr() else { continue };
+        let place = reserve(&callers, &socket).or_else(|| callers.enter(&socket, peer.ip()));
+        let Some(call) = place.map(|caller| attend(socket, caller)) else { continue };
+        let call = async move {
+            let outcome = timeout(CALL_TIMEOUT, call).await;
+            if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
+                tracing::debug!(%error, "an administrative request failed");
+            }
+        };
+        calls.spawn_on(call, runtime.handle());
+    }
+    runtime.block_on(calls.join_all());
 }
 
 /// Where callers are attended, while the port's own thread waits for the next.

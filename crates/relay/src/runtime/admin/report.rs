@@ -157,6 +157,7 @@ impl Report {
                 repair_bytes_per_s: u64::from(config.file.archive.repair_mib_per_s) << 20,
             },
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
+            edges: shared.edges.edges(),
             halts: inside.halts,
             certificate_expires_s: certificate.expires_s(),
             web_certificate: certificate.web_status(address),
@@ -364,7 +365,7 @@ pub(in crate::runtime) fn nodes(node: &Node, cluster: &hawser_cluster::Status) -
 }
 
 impl Machine {
-    fn measure() -> Self {
+    pub(super) fn measure() -> Self {
         let process = fs::read_to_string("/proc/self/status").unwrap_or_default();
         let resident = process.lines().find_map(|line| line.strip_prefix("VmRSS:"));
         let kib = resident.and_then(|it| it.trim_end_matches("kB").trim().parse().ok());

@@ -1,25 +1,26 @@
 //! All that faces devices, which a relay and an edge run alike: the ports, and the gateways' threads.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use std::io;
 
 use hawser_net::quic::ResetTable;
 
-use super::server::{Server, poll};
+use super::server::Server;
 use super::{Places, Site, accept, reset_table};
 use crate::config::Web;
 use crate::gateway::{FollowedGroups, Gateway, Limits};
 use crate::runtime::error::RelayError;
 use crate::runtime::listener::Listener;
-use crate::runtime::mailbox::Mailbox;
+use crate::runtime::mailbox::{Mailbox, with_poll};
 use crate::runtime::shared::GatewayMail;
 use crate::runtime::threads::Threads;
 use crate::runtime::tls::Certificate;
 
 /// It is the process's, so that it can be handed over before anything starts.
-pub(in crate::runtime) static RESETS: LazyLock<Option<Arc<ResetTable>>> = LazyLock::new(reset_table);
+pub(in crate::runtime) static RESETS: LazyLock<Option<Arc<ResetTable>>> =
+    LazyLock::new(reset_table);
 
 pub(in crate::runtime) struct Front {
     pub(in crate::runtime) places: Arc<Places>,
@@ -51,7 +52,7 @@ impl Front {
         &mut self,
         gateway: Gateway,
     ) -> Result<(Mailbox<GatewayMail>, FollowedGroups), RelayError> {
-        let ((poll, mailbox), followed) = (poll()?, gateway.followed_groups());
+        let ((poll, mailbox), followed) = (with_poll()?, gateway.followed_groups());
         let udp = self.certificate.listen_for_quic(self.address);
         let mut udp = udp.map_err(|error| RelayError::ListenForQuic(self.address, error))?;
         udp.set_silence_limit(self.idle);

@@ -5,7 +5,7 @@
 //! delays a small message by more than a round.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +16,7 @@ use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::Reason;
 use hawser_sequencer::Now;
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Token};
 use rustls::{ServerConfig, ServerConnection};
 
 use super::connection::{Connection, Transport};
@@ -31,11 +31,10 @@ use crate::latency::Stage;
 use crate::link::{Command, SessionId};
 use crate::queue_quota::Charge;
 use crate::runtime::handshake_limiter::Place;
-use crate::runtime::mailbox::Mailbox;
+use crate::runtime::mailbox::{self, Mailbox, WAKER};
 use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 
-const WAKER: Token = Token(usize::MAX);
-const UDP: Token = Token(usize::MAX - 1);
+const UDP: Token = Token(WAKER.0 - 1);
 /// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
 /// How soon to look again at work that the budget did not cover.
@@ -47,14 +46,6 @@ const READ_BYTES: usize = 64 << 10;
 const LIVE_READ_BYTES: usize = 8 << 10;
 /// Memory for frames that are not whole yet, from strangers and from greeted devices.
 const PARTIAL_BYTES: [usize; 2] = [32 << 20, 16 * FRAME_BYTES];
-
-/// A gateway thread's poll, and the mailbox that wakes it.
-pub(in crate::runtime) fn poll() -> io::Result<(Poll, Mailbox<GatewayMail>)> {
-    let poll = Poll::new()?;
-    let waker = Waker::new(poll.registry(), WAKER)?;
-    // If this fails, the mail waits for the gateway's next tick.
-    Ok((poll, Mailbox::new(move || drop(waker.wake()))))
-}
 
 struct Slot {
     connection: Connection,
@@ -180,6 +171,7 @@ impl Server {
                     applied.get_or_insert(now.instant);
                     self.gateway.handle_update(now, update);
                 }
+                GatewayMail::Push(key, hosts) => self.gateway.set_push(key, hosts),
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),
                 GatewayMail::Evict(occupant) => {
                     occupant.get().into_iter().for_each(|id| self.evict(*id))
@@ -249,16 +241,9 @@ impl Server {
         }
         let tick = self.gateway.deadline();
         let deadline = self.udp.deadline().map_or(tick, |at| at.min(tick));
-        let timeout = match !busy && mailbox.may_sleep() {
-            true => deadline.saturating_duration_since(Instant::now()),
-            false => Duration::ZERO,
-        };
-        let outcome = self.poll.poll(events, Some(timeout));
+        mailbox::wait(&mut self.poll, events, mailbox, (!busy).then_some(deadline))?;
         self.hurried = !events.is_empty() && began.elapsed() < rest * 3 / 2;
-        match outcome {
-            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     fn send_commands(&mut self, now: Now, shared: &Shared) {

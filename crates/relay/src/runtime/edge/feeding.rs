@@ -1,0 +1,273 @@
+//! The thread that feeds a relay's edges. To the node it is one more gateway.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token};
+
+use super::control::{FromEdge, FromRelay, Hello, Member, Report};
+use super::pipe::{Frame, Pipe};
+use crate::admin::EdgeStatus;
+use crate::edge::{EdgeId, Feeder, VERSION};
+use crate::federation::{self, Federation, check_edge};
+use crate::link::Update;
+use crate::runtime::mailbox::{self, Mailbox};
+use crate::runtime::shared::Shared;
+
+/// How often the edges' figures are published.
+const REVIEW: Duration = Duration::from_millis(100);
+/// An edge reports ten times a second, so one that is silent for this long is gone.
+const SILENCE: Duration = Duration::from_secs(3);
+
+pub(in crate::runtime) enum Mail {
+    Update(Update),
+    /// The edge of this name has finished its handshake.
+    Link(Box<Pipe>, Credential),
+    Members(Vec<federation::Member>),
+}
+
+/// What an edge's certificate says.
+pub(in crate::runtime) struct Credential {
+    /// Without the suffix.
+    pub(in crate::runtime) name: String,
+    pub(in crate::runtime) expires_s: u64,
+}
+
+/// How to reach the thread, and what it says of itself.
+pub(in crate::runtime) struct Post {
+    pub(in crate::runtime) mailbox: Mailbox<Mail>,
+    /// Set before any edge's command reaches the node.
+    has_edges: AtomicBool,
+    edges: Mutex<Vec<EdgeStatus>>,
+}
+
+impl Post {
+    pub(in crate::runtime) fn new(mailbox: Mailbox<Mail>) -> Self {
+        Self { mailbox, has_edges: false.into(), edges: Mutex::default() }
+    }
+
+    /// With no edge, nobody follows any record, and the rest can wait until the thread next wakes.
+    pub(in crate::runtime) fn update(&self, updates: impl IntoIterator<Item = Update>) {
+        let has_edges = self.has_edges.load(Relaxed);
+        let is_wanted =
+            |it: &_| has_edges || !matches!(it, Update::Messages(_) | Update::Publish(_));
+        let mut updates = updates.into_iter().filter(is_wanted).peekable();
+        if updates.peek().is_some() {
+            self.mailbox.post_with(|mail| {
+                mail.extend(updates.map(Mail::Update));
+                has_edges
+            });
+        }
+    }
+
+    pub(in crate::runtime) fn edges(&self) -> Vec<EdgeStatus> {
+        self.edges.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+pub(in crate::runtime) struct Thread {
+    poll: Poll,
+    feeder: Feeder,
+    federation: Federation,
+    push: (Vec<u8>, Vec<String>),
+    members: Vec<Member>,
+    /// By their sockets' tokens, which are never used again.
+    links: BTreeMap<Token, Link>,
+    next_token: usize,
+    next_review: Instant,
+}
+
+struct Link {
+    credential: Credential,
+    pipe: Pipe,
+    /// Once it has said hello.
+    greeted: Option<(EdgeId, Hello)>,
+    report: Report,
+    heard: Instant,
+}
+
+impl Thread {
+    pub(in crate::runtime) fn new(
+        poll: Poll,
+        federation: Federation,
+        push: (Vec<u8>, Vec<String>),
+    ) -> Self {
+        let (now, (members, links)) = (Instant::now(), Default::default());
+        let feeder = Feeder::new(now);
+        Self { poll, feeder, federation, push, members, links, next_token: 0, next_review: now }
+    }
+
+    pub(in crate::runtime) fn run(mut self, shared: &Shared) -> io::Result<()> {
+        let (mut events, mut mail, mut commands) =
+            (Events::with_capacity(256), Vec::new(), Vec::new());
+        let (post, mut began) = (&shared.edges, Instant::now());
+        while !shared.is_stopped() {
+            let is_busy = self.links.values().any(|it| it.pipe.is_readable);
+            if !is_busy {
+                std::thread::sleep(shared.rest().saturating_sub(began.elapsed()));
+            }
+            let deadline = Some(self.feeder.deadline().min(self.next_review)).filter(|_| !is_busy);
+            mailbox::wait(&mut self.poll, &mut events, &post.mailbox, deadline)?;
+            let now = Instant::now();
+            began = now;
+            for event in
+                events.iter().filter(|it| it.is_readable() || it.is_read_closed() || it.is_error())
+            {
+                self.links.entry(event.token()).and_modify(|it| it.pipe.is_readable = true);
+            }
+            post.mailbox.collect(&mut mail);
+            mail.drain(..).for_each(|mail| self.open(now, mail));
+            post.has_edges.store(!self.links.is_empty(), Relaxed);
+
+            self.feeder.set_pressure(&shared.backpressure);
+            self.for_each_link(|this, link| this.receive(now, link));
+            if self.feeder.deadline() <= now {
+                self.feeder.handle_timeout(now);
+            }
+            commands.extend(std::iter::from_fn(|| self.feeder.poll_command()));
+            shared.command(now, &mut commands);
+            while let Some((id, fault)) = self.feeder.poll_cut_off() {
+                self.for_each_link(|_, link| {
+                    match link.greeted.as_ref().is_some_and(|it| it.0 == id) {
+                        true => Err(io::Error::other(format!("{fault:?}"))),
+                        false => Ok(()),
+                    }
+                });
+            }
+            self.for_each_link(|this, Link { pipe, greeted, .. }| {
+                pipe.flush(|| this.feeder.poll_frame(greeted.as_ref()?.0))
+            });
+            if self.next_review <= now {
+                self.review(now, post);
+            }
+        }
+        Ok(())
+    }
+
+    /// Closes those for which the work fails.
+    fn for_each_link(&mut self, mut work: impl FnMut(&mut Self, &mut Link) -> io::Result<()>) {
+        let mut links = std::mem::take(&mut self.links);
+        links.retain(|_, link| {
+            let Err(error) = work(self, link) else { return true };
+            if let Some((id, _)) = link.greeted {
+                tracing::info!(edge = link.credential.name, %error, "an edge has gone");
+                self.feeder.close(id);
+            }
+            false
+        });
+        self.links = links;
+    }
+
+    fn open(&mut self, now: Instant, mail: Mail) {
+        match mail {
+            Mail::Update(update) => self.feeder.handle_update(now, &update),
+            Mail::Link(mut pipe, credential) => {
+                // So one certificate never holds more than one link's worth of memory.
+                self.for_each_link(|_, link| match link.credential.name == credential.name {
+                    true => Err(io::Error::other("it has dialled again")),
+                    false => Ok(()),
+                });
+                self.next_token += 1;
+                if pipe.register(self.poll.registry(), Token(self.next_token)).is_ok() {
+                    let link = Link {
+                        credential,
+                        pipe: *pipe,
+                        greeted: None,
+                        report: Report::default(),
+                        heard: now,
+                    };
+                    self.links.insert(Token(self.next_token), link);
+                }
+            }
+            Mail::Members(members) => {
+                self.members = members.iter().map(Member::from).collect();
+                let news = FromRelay::Members(self.members.clone());
+                let greeted = self.links.values_mut().filter(|it| it.greeted.is_some());
+                greeted.for_each(|it| it.pipe.say(&news));
+            }
+        }
+    }
+
+    fn receive(&mut self, now: Instant, link: &mut Link) -> io::Result<()> {
+        if !link.pipe.is_readable {
+            return Ok(());
+        }
+        let mut frames = Vec::new();
+        let outcome = link.pipe.receive(&mut frames);
+        for frame in frames {
+            link.heard = now;
+            match (frame, &link.greeted) {
+                (Frame::Core(frame), Some((id, _))) => self.feeder.handle_frame(now, *id, &frame),
+                (Frame::Control(FromEdge::Report(report)), Some(_)) => {
+                    link.report = report;
+                    link.pipe.say(&FromRelay::Echo);
+                }
+                (Frame::Control(FromEdge::Hello(hello)), None) => self.greet(now, link, hello)?,
+                _ => return Err(io::Error::other("a frame is out of turn")),
+            }
+        }
+        outcome
+    }
+
+    fn greet(&mut self, now: Instant, link: &mut Link, hello: Hello) -> io::Result<()> {
+        let edge = &link.credential.name;
+        if let Err(why) = self.judge(edge, &hello) {
+            tracing::debug!(edge, why, "refused an edge");
+            link.pipe.say(&FromRelay::Refused(why.clone()));
+            return link.pipe.flush(|| None).and(Err(io::Error::other(why)));
+        }
+        tracing::info!(edge, address = hello.address, "an edge has linked");
+        let (push_key, push_hosts) = self.push.clone();
+        link.pipe.say(&FromRelay::Welcome { push_key, push_hosts });
+        if !self.members.is_empty() {
+            link.pipe.say(&FromRelay::Members(self.members.clone()));
+        }
+        link.greeted = Some((self.feeder.open(now), hello));
+        Ok(())
+    }
+
+    /// Says why an edge may not be linked, if it may not.
+    fn judge(&self, edge: &str, hello: &Hello) -> Result<(), String> {
+        if hello.protocol != u32::from(VERSION) {
+            let ours = env!("CARGO_PKG_VERSION");
+            return Err(format!("this relay runs {ours}, whose protocol for edges is another"));
+        }
+        check_edge(&self.federation, edge, &hello.region, &hello.address)
+    }
+
+    fn review(&mut self, now: Instant, post: &Post) {
+        self.next_review = now + REVIEW;
+        let now_s = crate::runtime::shared::now().wall_ms / 1000;
+        self.for_each_link(|_, link| match now - link.heard > SILENCE {
+            true => Err(io::Error::other("it is silent")),
+            false if now_s > link.credential.expires_s => {
+                Err(io::Error::other("its certificate has expired"))
+            }
+            false => Ok(()),
+        });
+        let status = |Link { credential, greeted, report, .. }: &Link| {
+            let (id, hello) = greeted.as_ref()?;
+            let figures = self.feeder.figures(*id)?;
+            Some(EdgeStatus {
+                name: credential.name.clone(),
+                region: hello.region.clone(),
+                address: hello.address.clone(),
+                version: hello.version.clone(),
+                certificate_expires_s: credential.expires_s,
+                serving: report.is_serving,
+                draining: report.is_draining,
+                connections: report.connections.into(),
+                room: report.room.into(),
+                delay_ms: report.delay_ms.into(),
+                groups: figures.groups as u64,
+                unsent_bytes: figures.unsent_bytes as u64,
+            })
+        };
+        let edges = Vec::from_iter(self.links.values().filter_map(status));
+        *post.edges.lock().unwrap_or_else(PoisonError::into_inner) = edges;
+    }
+}
