@@ -82,8 +82,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         plan.name,
         start_commands("relay", &configs) + &start_commands("edge", &edges),
     );
-    let object =
-        json!({ "federation": plan.name, "directory": dir.to_string(), "configs": configs, "edge_configs": edges });
+    let object = json!({ "federation": plan.name, "directory": dir.to_string(), "configs": configs, "edge_configs": edges });
     say(json, object, text)
 }
 

@@ -3,9 +3,9 @@
 pub(crate) mod logging;
 pub(crate) mod resets;
 
-use std::os::unix::process::{Child, Command}Ext;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
@@ -88,7 +88,8 @@ fn serve(config: &Config, beside: impl FnOnce() -> Result<()> + Send + 'static) 
         return Ok(());
     };
     // This comes after the start, which recovers from a damaged log that makes its engine panic.
-    let ([stopping, renewing], witness) = ([relay.remote(), relay.remote()], relay.restart_marker());
+    let ([stopping, renewing], witness) =
+        ([relay.remote(), relay.remote()], relay.restart_marker());
     let _resets = supervisor.watch(witness, move || stopping.stop(), move || renewing.renew());
     let (remote, (failed, failure)) = (relay.remote(), std::sync::mpsc::channel());
     std::thread::spawn(move || {

@@ -95,7 +95,8 @@ fn describe(sizes: &Sizes) -> String {
 
 fn describe_edge(edge: &EdgeSizes) -> String {
     let EdgeSizes { connections, cores, .. } = edge;
-    let (memory, [ingress, egress]) = (DecimalBytes(edge.memory as u64), [edge.ingress, edge.egress].map(rate));
+    let (memory, [ingress, egress]) =
+        (DecimalBytes(edge.memory as u64), [edge.ingress, edge.egress].map(rate));
     format!(
         "\nEdge       {connections:.0} devices, {memory}, {cores:.1} cores, {ingress} in and {egress} out, \
          without the region that has most."

@@ -47,7 +47,8 @@ pub(super) fn certify_edges(
     let configs = Vec::from_iter(configs.iter().map(|it| it.display().to_string()));
     let names = Vec::from_iter(plans.iter().map(|plan| &plan.name));
     let commands = init::start_commands("edge", &configs);
-    let text = format!("Copy each edge's folder to its machine, and start it:\n{}", commands.trim_end());
+    let text =
+        format!("Copy each edge's folder to its machine, and start it:\n{}", commands.trim_end());
     say(json, json!({ "edges": names, "configs": configs }), text)
 }
 
@@ -91,7 +92,11 @@ pub(super) fn renew(
     edges.retain(|edge| names.is_empty() || names.contains(edge));
     let nodes: Vec<_> = match names {
         [] => federation.nodes.iter().filter(|node| node.listed).chain(joining).collect(),
-        _ => names.iter().filter(|name| !edges.contains(*name)).map(|name| member(federation, name)).collect::<Result<_>>()?,
+        _ => names
+            .iter()
+            .filter(|name| !edges.contains(*name))
+            .map(|name| member(federation, name))
+            .collect::<Result<_>>()?,
     };
     if names.is_empty() {
         directory.renew_operator(lifetime)?;

@@ -14,16 +14,24 @@ const HEADINGS: [&str; 9] =
 /// Each edge that a relay feeds or that has a folder here, as JSON and as text.
 pub(super) fn describe(console: &Console, survey: &Survey) -> (Value, String) {
     let mut edges = BTreeMap::from_iter(console.directory.edges().into_iter().map(|it| (it, None)));
-    let mut links = Vec::from_iter(survey.statuses().flat_map(|relay| relay.edges.iter().map(|it| (&*relay.name, it))));
+    let mut links = Vec::from_iter(
+        survey.statuses().flat_map(|relay| relay.edges.iter().map(|it| (&*relay.name, it))),
+    );
     // For a moment after an edge moves, two relays list it.
     links.sort_by_key(|(_, edge)| edge.serving);
     edges.extend(links.into_iter().map(|link| (link.1.name.clone(), Some(link))));
     let objects = edges.iter().map(|(name, link)| {
-        (name.clone(), json!(link.map(|(relay, status)| json!({ "relay": relay, "status": status }))))
+        (
+            name.clone(),
+            json!(link.map(|(relay, status)| json!({ "relay": relay, "status": status }))),
+        )
     });
     let rows = edges.iter().map(|(name, link)| row(name, *link));
     let rows = Vec::from_iter([HEADINGS.map(String::from)].into_iter().chain(rows));
-    (Value::Object(objects.collect()), if edges.is_empty() { String::new() } else { table(&rows) + "\n" })
+    (
+        Value::Object(objects.collect()),
+        if edges.is_empty() { String::new() } else { table(&rows) + "\n" },
+    )
 }
 
 fn row(name: &str, link: Option<(&str, &EdgeStatus)>) -> [String; 9] {

@@ -48,7 +48,7 @@ impl Bench {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
         let site = Site::load(&Web { plain: true, ..Web::default() }).unwrap();
-        let (poll, mailbox) = poll().unwrap();
+        let (poll, mailbox) = mailbox::with_poll().unwrap();
         let mailbox = (mailbox, gateway.followed_groups());
         let udp = Listener::bind(([127, 0, 0, 1], 0).into(), tls.clone(), b"secret").unwrap();
         let places = Places::new(&Limits::default()).into();
