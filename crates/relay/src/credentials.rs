@@ -147,3 +147,31 @@ pub(crate) fn verify(
     let name = ServerName::try_from(name).map_err(|error| general(&error))?;
     verifier.verify_server_cert(leaf, rest, &name, &[], now).map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::federation::{NodePlan, Plan, found_with_edges};
+
+    #[test]
+    fn only_this_federations_edge_passes_as_an_edge_and_it_passes_as_nothing_else() {
+        // The node's host, which is the second name in its certificate, looks like an edge's name.
+        let place = |name| NodePlan::new(name, "east", "quay.edge.invalid", [1, 2, 3]);
+        let (name, regions) = ("harbor".into(), vec!["east".into()]);
+        let plan = Plan { name, regions, shards_per_region: None, nodes: vec![place("n0")] };
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ours, _] = dirs.each_ref().map(|dir| {
+            found_with_edges(dir.path(), &plan, &[place("quay").into()]).unwrap().federation
+        });
+        let chain = |dir: usize, path| [CertificateDer::from_pem_file(dirs[dir].path().join(path)).unwrap()];
+        let (edge, node) = (chain(0, "edges/quay/edge.crt"), chain(0, "nodes/n0/node.crt"));
+        assert_eq!(certified_edge(&ours, &edge).as_deref(), Some("quay"));
+        for other in [&node, &chain(0, "operator/operator.crt"), &chain(1, "edges/quay/edge.crt")] {
+            assert_eq!(certified_edge(&ours, other), None);
+            assert!(verify(&ours, "quay.edge.invalid", other, UnixTime::now()).is_err());
+        }
+        assert_eq!(operator_generation(&ours, &edge), None);
+        assert!(verify(&ours, "quay", &edge, UnixTime::now()).is_err());
+        assert!(!dirs[0].path().join("edges/quay/directory.key").exists());
+    }
+}

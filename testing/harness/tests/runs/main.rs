@@ -1,5 +1,6 @@
 //! Whole runs of `hawser-load`. They need `hawser` beside it: `cargo test --workspace` builds both.
 
+mod edges;
 mod links;
 mod local;
 mod operating;
