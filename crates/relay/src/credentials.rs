@@ -163,7 +163,9 @@ mod tests {
         let [ours, _] = dirs.each_ref().map(|dir| {
             found_with_edges(dir.path(), &plan, &[place("quay").into()]).unwrap().federation
         });
-        let chain = |dir: usize, path| [CertificateDer::from_pem_file(dirs[dir].path().join(path)).unwrap()];
+        let chain = |dir: usize, path| {
+            [CertificateDer::from_pem_file(dirs[dir].path().join(path)).unwrap()]
+        };
         let (edge, node) = (chain(0, "edges/quay/edge.crt"), chain(0, "nodes/n0/node.crt"));
         assert_eq!(certified_edge(&ours, &edge).as_deref(), Some("quay"));
         for other in [&node, &chain(0, "operator/operator.crt"), &chain(1, "edges/quay/edge.crt")] {

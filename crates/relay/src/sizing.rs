@@ -176,7 +176,8 @@ impl Demand {
 
     /// The edges that are left without the region that has most, unless that has them all.
     fn live_edges(&self) -> f64 {
-        let (all, most) = (self.edges.iter().sum(), self.edges.iter().copied().max().unwrap_or(0));
+        let (all, most) =
+            (self.edges.iter().sum::<usize>(), self.edges.iter().copied().max().unwrap_or(0));
         (if most == all { all } else { all - most }) as f64
     }
 

@@ -74,7 +74,9 @@ fn a_new_edge_takes_a_device_keeps_it_when_its_relay_hangs_and_hands_it_back_on_
         ana.ok(&["send", "Tides", words]);
         assert_eq!(follower.next_messages(1), [format!("ana: {words}")]);
     };
-    eventually("the device to move to the edge", || (edge.metric("greetings_total") > 0).then_some(()));
+    eventually("the device to move to the edge", || {
+        (edge.metric("greetings_total") > 0).then_some(())
+    });
     eventually("a delivery by the edge", || {
         hears("high water");
         (edge.metric("live_deliveries_total") > 0).then_some(())
@@ -92,7 +94,9 @@ fn a_new_edge_takes_a_device_keeps_it_when_its_relay_hangs_and_hands_it_back_on_
     assert!(edge.end("TERM").success());
     hears("low water");
     let is_listed = |line: &str| line.starts_with("quay") && line.ends_with("not linked");
-    eventually("the status to show it", || fleet.admin(&["status"]).lines().any(is_listed).then_some(()));
+    eventually("the status to show it", || {
+        fleet.admin(&["status"]).lines().any(is_listed).then_some(())
+    });
 }
 
 #[test]

@@ -4,6 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The version of these frames and of the cores', which both ends must share.
+pub(super) const VERSION: u32 = 1;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum FromEdge {
     /// The first frame. The edge's name is in its certificate.
@@ -14,7 +17,6 @@ pub(super) enum FromEdge {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Hello {
-    /// That of the cores' frames.
     pub(super) protocol: u32,
     pub(super) version: String,
     pub(super) region: String,

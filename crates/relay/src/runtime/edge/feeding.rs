@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report};
+use super::control::{FromEdge, FromRelay, Hello, Member, Report, VERSION};
 use super::pipe::{Frame, Pipe};
 use crate::admin::EdgeStatus;
-use crate::edge::{EdgeId, Feeder, VERSION};
-use crate::federation::{self, Federation, check_edge};
+use crate::edge::{EdgeId, Feeder};
+use crate::federation::{self, Federation, check_edge, edge_name};
 use crate::link::Update;
 use crate::runtime::mailbox::{self, Mailbox};
 use crate::runtime::shared::Shared;
@@ -226,13 +226,13 @@ impl Thread {
         if !self.members.is_empty() {
             link.pipe.say(&FromRelay::Members(self.members.clone()));
         }
-        link.greeted = Some((self.feeder.open(now), hello));
+        link.greeted = Some((self.feeder.open(now, &edge_name(edge)), hello));
         Ok(())
     }
 
     /// Says why an edge may not be linked, if it may not.
     fn judge(&self, edge: &str, hello: &Hello) -> Result<(), String> {
-        if hello.protocol != u32::from(VERSION) {
+        if hello.protocol != VERSION {
             let ours = env!("CARGO_PKG_VERSION");
             return Err(format!("this relay runs {ours}, whose protocol for edges is another"));
         }

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use hawser_protocol::wire::Relay;
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report};
+use super::control::{FromEdge, FromRelay, Hello, Member, Report, VERSION};
 use super::pipe::{Frame, Pipe};
 use super::{State, dial};
-use crate::edge::{Action, Uplink, VERSION};
+use crate::config::EdgeConfig;
+use crate::edge::{Action, Identity, Uplink};
 use crate::federation::edge_name;
 use crate::flow::{Controller, Signals};
 use crate::gateway::Resource;
@@ -77,8 +78,15 @@ impl Thread {
     ) -> Self {
         let listed = state.config.federation.nodes.iter().filter(|node| node.listed);
         let (members, now) = (Vec::from_iter(listed.map(Member::from)), Instant::now());
+        let EdgeConfig { file, federation } = &state.config;
+        let identity = Identity {
+            name: edge_name(&file.name),
+            region: federation.regions.iter().position(|it| *it == file.region).unwrap_or(0) as u32,
+            address: file.address.clone(),
+            gateways: shared.gateways.len(),
+        };
         Self {
-            uplink: Uplink::new(now, dial::by_preference(&members, &state.config.file)),
+            uplink: Uplink::new(now, identity, dial::by_preference(&members, &state.config.file)),
             batches: shared.gateways.iter().map(|_| Vec::new()).collect(),
             state,
             shared,
@@ -152,9 +160,7 @@ impl Thread {
     fn act(&mut self) -> io::Result<()> {
         while let Some(action) = self.uplink.poll_action() {
             self.dial = None;
-            if let Some(Link { relay, .. }) = self.link.take() {
-                tracing::info!(relay, "leaving the relay");
-            }
+            self.link = None;
             let Action::Dial(name) = action else { continue };
             let listed = self.members.iter().find(|it| it.name == name).map(|it| &it.address);
             let address = self.state.config.file.dial.get(&name).or(listed).cloned();
@@ -178,7 +184,7 @@ impl Thread {
         let (mut pipe, file) = (outcome?, &self.state.config.file);
         pipe.register(self.poll.registry(), Token(0))?;
         pipe.say(&FromEdge::Hello(Hello {
-            protocol: VERSION.into(),
+            protocol: VERSION,
             version: env!("CARGO_PKG_VERSION").into(),
             region: file.region.clone(),
             address: file.address.clone(),
@@ -303,7 +309,6 @@ impl Thread {
         }
         let (mut figures, relay) = (self.state.link(), self.uplink.relay().filter(|_| is_serving));
         if relay.is_some() && (figures.relay.as_deref() != relay || figures.failure.is_some()) {
-            tracing::info!(relay, "linked");
             (figures.links, figures.failure) = (figures.links + 1, None);
         }
         figures.relay = relay.map(Into::into);

@@ -1,5 +1,6 @@
 //! A server on real sockets, turned by hand while its clock stands still.
 
+use std::io::ErrorKind;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
