@@ -42,7 +42,7 @@ pub(super) enum FromRelay {
         push_key: Vec<u8>,
         push_hosts: Vec<String>,
     },
-    /// The only frame, otherwise.
+    /// The last frame, with why the relay ends the link.
     Refused(String),
     /// The cluster's nodes, at first and after each change.
     Members(Vec<Member>),

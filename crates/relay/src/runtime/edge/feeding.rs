@@ -90,6 +90,15 @@ struct Link {
     heard: Instant,
 }
 
+impl Link {
+    /// Tells the edge why its link ends, if the socket has room.
+    fn refuse(&mut self, why: String) -> io::Error {
+        self.pipe.say(&FromRelay::Refused(why.clone()));
+        drop(self.pipe.flush(|| None));
+        io::Error::other(why)
+    }
+}
+
 impl Thread {
     pub(in crate::runtime) fn new(
         poll: Poll,
@@ -133,7 +142,7 @@ impl Thread {
             while let Some((id, fault)) = self.feeder.poll_cut_off() {
                 self.for_each_link(|_, link| {
                     match link.greeted.as_ref().is_some_and(|it| it.0 == id) {
-                        true => Err(io::Error::other(format!("{fault:?}"))),
+                        true => Err(link.refuse(fault.to_string())),
                         false => Ok(()),
                     }
                 });
@@ -153,10 +162,10 @@ impl Thread {
         let mut links = std::mem::take(&mut self.links);
         links.retain(|_, link| {
             let Err(error) = work(self, link) else { return true };
-            if let Some((id, _)) = link.greeted {
+            if link.report.is_serving {
                 tracing::info!(edge = link.credential.name, %error, "an edge has gone");
-                self.feeder.close(id);
             }
+            link.greeted.iter().for_each(|(id, _)| self.feeder.close(*id));
             false
         });
         self.links = links;
@@ -203,6 +212,9 @@ impl Thread {
             match (frame, &link.greeted) {
                 (Frame::Core(frame), Some((id, _))) => self.feeder.handle_frame(now, *id, &frame),
                 (Frame::Control(FromEdge::Report(report)), Some(_)) => {
+                    if report.is_serving && !link.report.is_serving {
+                        tracing::info!(edge = link.credential.name, "feeding an edge");
+                    }
                     link.report = report;
                     link.pipe.say(&FromRelay::Echo);
                 }
@@ -217,10 +229,8 @@ impl Thread {
         let edge = &link.credential.name;
         if let Err(why) = self.judge(edge, &hello) {
             tracing::debug!(edge, why, "refused an edge");
-            link.pipe.say(&FromRelay::Refused(why.clone()));
-            return link.pipe.flush(|| None).and(Err(io::Error::other(why)));
+            return Err(link.refuse(why));
         }
-        tracing::info!(edge, address = hello.address, "an edge has linked");
         let (push_key, push_hosts) = self.push.clone();
         link.pipe.say(&FromRelay::Welcome { push_key, push_hosts });
         if !self.members.is_empty() {

@@ -7,7 +7,6 @@ use std::sync::{Arc, mpsc};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use hawser_protocol::wire::Relay;
 use mio::{Events, Poll, Token};
 
 use super::control::{FromEdge, FromRelay, Hello, Member, Report, VERSION};
@@ -17,9 +16,8 @@ use crate::config::EdgeConfig;
 use crate::edge::{Action, Identity, Uplink};
 use crate::federation::edge_name;
 use crate::flow::{Controller, Signals};
-use crate::gateway::Resource;
 use crate::link::Update;
-use crate::node::PARTING;
+use crate::node::Load;
 use crate::round::Machine;
 use crate::runtime::devices::Places;
 use crate::runtime::mailbox;
@@ -29,9 +27,6 @@ use crate::runtime::shared::{GatewayMail, NodeMail, Shared};
 
 /// How often the relay is told of the load, and the flow controller of the round trip.
 const REPORT: Duration = Duration::from_millis(100);
-/// An edge that is stopping stays this long, for the relays to hear of it, and at most that long.
-const LEAVING: [Duration; 2] =
-    [Duration::from_millis(200), PARTING.saturating_add(Duration::from_secs(1))];
 
 pub(super) struct Thread {
     state: Arc<State>,
@@ -46,9 +41,6 @@ pub(super) struct Thread {
     controller: Controller,
     host: Host,
     next_report: Instant,
-    /// What the gateways were last told to give devices.
-    relays: Arc<[Relay]>,
-    leaving_since: Option<Instant>,
     batches: Vec<Vec<Update>>,
 }
 
@@ -98,18 +90,16 @@ impl Thread {
             controller: Controller::default(),
             host: Host::default(),
             next_report: now,
-            relays: [].into(),
-            leaving_since: None,
         }
     }
 
-    /// Runs until the edge has left, or stops.
+    /// Runs until the edge has drained, or stops.
     pub(super) fn run(mut self) -> io::Result<()> {
         let (mut events, mut mail, mut began) =
             (Events::with_capacity(4), Vec::new(), Instant::now());
         let longest_rest = Duration::from_micros(self.state.config.file.threads.rest_us.into());
         let mut rests = Rest::new(began, longest_rest);
-        while !self.shared.is_stopped() && !self.has_left() {
+        while !self.shared.is_stopped() && !self.uplink.is_drained() {
             let rest = rests.duration(Duration::ZERO);
             self.shared.set_rest(rest);
             let is_busy = self.link.as_ref().is_some_and(|it| it.pipe.is_readable);
@@ -142,11 +132,14 @@ impl Thread {
         if self.uplink.deadline() <= now {
             self.uplink.handle_timeout(now);
         }
-        self.act()?;
-        self.update_gateways(now);
+        if self.state.is_told_to_stop.swap(false, Relaxed) {
+            self.uplink.drain(now);
+        }
         if self.next_report <= now {
             self.report(now);
         }
+        self.act()?;
+        self.update_gateways(now);
         if let Some(Link { pipe, .. }) = &mut self.link
             && let Err(error) = pipe.flush(|| self.uplink.poll_frame())
         {
@@ -243,41 +236,12 @@ impl Thread {
     }
 
     fn update_gateways(&mut self, now: Instant) {
-        if self.state.is_told_to_stop.load(Relaxed) && self.leaving_since.is_none() {
-            tracing::info!("sending devices elsewhere");
-            (self.leaving_since, self.next_report) = (Some(now), now);
-            sort_update(Update::Parting, &mut self.batches);
-            sort_update(Update::Relays(self.others()), &mut self.batches);
-        }
-        while let Some(mut update) = self.uplink.poll_update() {
-            if let Update::Relays(relays) = &update {
-                self.relays = relays.clone();
-            }
-            let reopens = matches!(update, Update::Serving(true) | Update::Resumed);
-            if self.leaving_since.is_some() && matches!(update, Update::Relays(_)) {
-                update = Update::Relays(self.others());
-            }
+        while let Some(update) = self.uplink.poll_update() {
             sort_update(update, &mut self.batches);
-            if self.leaving_since.is_some() && reopens {
-                sort_update(Update::Parting, &mut self.batches);
-            }
         }
         for (gateway, batch) in self.shared.gateways.iter().zip(&mut self.batches) {
             post_updates(gateway, now, batch);
         }
-    }
-
-    /// Where devices may go, apart from here.
-    fn others(&self) -> Arc<[Relay]> {
-        let own = edge_name(&self.state.config.file.name);
-        self.relays.iter().filter(|it| it.name != own).cloned().collect()
-    }
-
-    fn has_left(&self) -> bool {
-        let has_devices =
-            || self.shared.gateways.iter().any(|it| it.taken(Resource::Connections) > 0);
-        self.leaving_since
-            .is_some_and(|since| since.elapsed() >= LEAVING[usize::from(has_devices())])
     }
 
     /// Sets the gateways' limit on writes, and tells the relay and the monitoring how things stand.
@@ -296,13 +260,16 @@ impl Thread {
         let limit = self.controller.review(now, signals, || self.host.packet_counters());
         self.shared.backpressure.set_write_limit(limit);
 
-        let is_draining = self.leaving_since.is_some();
+        let (devices, lag) = (load.connections, load.worst_lag + delay);
+        let room = if load.is_any_stuck { 0 } else { self.places.room(&self.shared) };
+        self.uplink.handle_load(Load { devices, limit: devices + room, delay: lag });
+        let is_draining = self.uplink.is_draining();
         if let Some(link) = &mut self.link {
             link.unechoed.push_back(now);
             link.pipe.say(&FromEdge::Report(Report {
-                connections: load.connections as u32,
-                room: if load.is_any_stuck { 0 } else { self.places.room(&self.shared) as u32 },
-                delay_ms: (load.worst_lag + delay).as_millis() as u32,
+                connections: devices as u32,
+                room: room as u32,
+                delay_ms: lag.as_millis() as u32,
                 is_serving,
                 is_draining,
             }));
