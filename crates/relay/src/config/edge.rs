@@ -29,7 +29,6 @@ pub struct EdgeFile {
     pub name: String,
     pub region: String,
     pub address: String,
-    pub first_relay: Option<String>,
     pub federation: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,

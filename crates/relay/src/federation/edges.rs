@@ -94,18 +94,11 @@ impl Directory {
     ) -> Result<Vec<PathBuf>, DirectoryError> {
         let _lock = lock(&self.path)?;
         check_plans(&self.federation, self.edges(), edges)?;
-        let (earlier, mut turns) = (self.edges().len(), BTreeMap::new());
         let equip = |edge: &EdgePlan| {
             let config = self.edge_folder(&edge.name).join("edge.toml");
             self.issue_edge(&edge.name, lifetime.unwrap_or(directory::LIFETIME))?;
             write(&config.with_file_name(FILE), &self.text(), PUBLIC)?;
-            let relays =
-                self.federation.nodes.iter().filter(|it| it.listed && it.region == edge.region);
-            let turn =
-                turns.entry(edge.region.clone()).and_modify(|it| *it += 1).or_insert(earlier);
-            let first = relays.cycle().nth(*turn).map(|it| it.name.clone());
             let values = [
-                ("$first", first.unwrap_or_default()),
                 ("$name", edge.name.clone()),
                 ("$region", edge.region.clone()),
                 ("$address", edge.address.clone()),

@@ -22,9 +22,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) fn by_preference(relays: &[Member], edge: &EdgeFile) -> Vec<String> {
     let mut relays = Vec::from_iter(relays);
     relays.sort_by_key(|relay| {
-        let is_first = edge.first_relay.as_ref() == Some(&relay.name);
         let draw = FixedState::default().hash_one((&edge.name, &relay.name));
-        (!is_first, relay.region != edge.region, draw)
+        (relay.region != edge.region, draw)
     });
     relays.into_iter().map(|relay| relay.name.clone()).collect()
 }
