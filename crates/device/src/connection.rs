@@ -8,6 +8,7 @@ mod handover;
 mod idle_interval;
 pub(crate) mod isolation;
 mod keepalive;
+mod referral;
 mod route;
 mod search;
 mod stall;
@@ -19,13 +20,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::limits::RETURN_MS;
 use hawser_protocol::packed::Aliases;
-use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Referral, Relay, Request};
+use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
 
 use crate::base::rng::DeviceRng;
 use handover::Handovers;
 use keepalive::Keepalive;
 pub(crate) use keepalive::Wait;
-use route::Routes;
+use referral::Referrals;
+use route::{Routes, Target};
 use search::{Conditions, Search};
 use stall::Stall;
 use standby::Standby;
@@ -43,10 +45,6 @@ const ABROAD_MS: u64 = 30_000;
 const SENT_ABROAD_MS: u64 = 300_000;
 /// The devices of a relay that is about to go spread their moves over this long.
 const MOVE_MS: u64 = 1000;
-/// No relay can make a device dial on its advice more often than this.
-const REFERRAL_MS: u64 = 10_000;
-/// A move holds up a user who is waiting by about this long.
-const MOVE_COST_MS: u32 = 400;
 /// Requests are packed into a frame until it is this large.
 const FRAME_BYTES: usize = 64 << 10;
 
@@ -61,9 +59,9 @@ pub enum Action {
     Dial {
         /// The new link.
         link: LinkId,
-        /// An index into the federation's relays.
+        /// An index into the federation's relays. For an edge, it is the relay that led there.
         relay: usize,
-        /// That relay, which the device may have learned of only lately.
+        /// That relay, which the device may have learned of only lately, or the edge.
         to: Relay,
     },
     /// Send one binary message.
@@ -80,10 +78,10 @@ pub enum Action {
     },
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 struct Link {
     id: LinkId,
-    relay: usize,
+    to: Target,
     dialled_ms: u64,
     /// When the relay first sent any of its handshake, and a jitter in thousandths.
     answered: Option<(u64, u64)>,
@@ -118,8 +116,7 @@ pub(crate) struct Connection {
     stall: Option<Stall>,
     /// When to try for a better relay: one in the device's own region, or in service.
     homing_ms: Option<u64>,
-    /// No referral is followed before this.
-    staying_until_ms: u64,
+    referrals: Referrals,
     handovers: Handovers,
     links_made: u32,
     actions: VecDeque<Action>,
@@ -140,7 +137,7 @@ impl Connection {
             search: None,
             stall: None,
             homing_ms: None,
-            staying_until_ms: 0,
+            referrals: Referrals::default(),
             handovers: Handovers::default(),
             links_made: 0,
             actions: VecDeque::new(),
@@ -154,12 +151,12 @@ impl Connection {
 
     /// The number of the current link, and how many have been dialled.
     pub(crate) fn link_numbers(&self) -> (Option<u32>, u32) {
-        (self.current.map(|link| link.id.0), self.links_made)
+        (self.current.as_ref().map(|link| link.id.0), self.links_made)
     }
 
-    /// The relay that has accepted the device.
+    /// The relay that has accepted the device, or that led to the edge which has.
     pub(crate) fn relay(&self) -> Option<usize> {
-        self.current.filter(|_| self.ready).map(|link| link.relay)
+        self.current.as_ref().filter(|_| self.ready).map(|link| link.to.via)
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -172,12 +169,12 @@ impl Connection {
     }
 
     pub(crate) fn is_current(&self, link: LinkId) -> bool {
-        self.current.is_some_and(|current| current.id == link)
+        self.current.as_ref().is_some_and(|current| current.id == link)
     }
 
     /// The relay that this link is dialling.
     pub(crate) fn dialling(&self, link: LinkId) -> Option<usize> {
-        self.dials.iter().find(|dial| dial.id == link).map(|dial| dial.relay)
+        self.dials.iter().find(|dial| dial.id == link).map(|dial| dial.to.via)
     }
 
     pub(crate) fn start(&mut self) {
@@ -255,26 +252,29 @@ impl Connection {
     pub(crate) fn challenged(&mut self, link: LinkId, now_ms: u64) {
         let Some(index) = self.dials.iter().position(|dial| dial.id == link) else { return };
         let winner = self.dials.remove(index);
-        let silent = self.current.filter(|_| self.search.is_some());
-        for outrun in self.dials[..index].iter().chain(&silent) {
-            self.routes.shun(outrun.relay, now_ms);
+        let silent = self.current.as_ref().filter(|_| self.search.is_some());
+        for outrun in self.dials[..index].iter().chain(silent) {
+            self.routes.shun(&outrun.to, now_ms);
         }
-        self.routes.note_alive(&self.federation.relays, winner.relay);
+        if let Some(relay) = winner.to.relay() {
+            self.routes.note_alive(&self.federation.relays, relay);
+        }
         self.close_all();
+        self.keepalive.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
         (self.current, self.challenged_ms) = (Some(winner), now_ms);
         self.search.iter_mut().for_each(Search::found_alive);
-        self.keepalive.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
     }
 
     /// The current link has answered the Hello.
     pub(crate) fn accepted(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         self.ready = true;
-        self.current.iter().for_each(|link| self.routes.clear_failure(link.relay));
+        self.own_relay().into_iter().for_each(|relay| self.routes.clear_failure(relay));
         self.heard(now_ms);
         let relays = &self.federation.relays;
-        let abroad = self.current.filter(|link| !self.routes.is_home(&relays[link.relay]));
-        let stay_ms = |link: Link| if link.is_referred { SENT_ABROAD_MS } else { ABROAD_MS };
+        let abroad = self.current.as_ref().filter(|it| !self.routes.is_home(it.to.server(relays)));
+        let stay_ms = |link: &Link| if link.is_referred { SENT_ABROAD_MS } else { ABROAD_MS };
         self.homing_ms = abroad.map(|link| now_ms + rng.around(stay_ms(link)));
+        self.limit_stay_on_edges(rng, now_ms);
     }
 
     /// The current link has shown a sign of life.
@@ -295,26 +295,6 @@ impl Connection {
 
     pub(crate) fn resumed(&mut self) {
         self.stall = None;
-    }
-
-    /// A link's relay names a better one. A device that is looking for a relay dials that one next.
-    /// Any other dials it now, unless its user is waiting and would lose by the move.
-    pub(crate) fn referred(&mut self, link: LinkId, referral: &Referral, now_ms: u64) {
-        let (relays, name) = (&self.federation.relays, referral.relay.as_str());
-        // A relay that has moved is also listed at its old address, as retired.
-        let Some(index) = relays.iter().position(|it| it.name == name && !it.retired) else {
-            return;
-        };
-        if let Some(search) = &mut self.search {
-            return search.suggest(index);
-        }
-        let is_worthwhile = !self.keepalive.is_urgent() || referral.gain_ms >= MOVE_COST_MS;
-        let is_free = self.dials.is_empty() && self.staying_until_ms <= now_ms;
-        let is_elsewhere = self.is_current(link) && self.relay().is_some_and(|own| own != index);
-        if is_worthwhile && is_free && is_elsewhere {
-            self.staying_until_ms = now_ms + REFERRAL_MS;
-            self.dial_referred(index, now_ms);
-        }
     }
 
     /// Gives up a link that has misbehaved, or taken too long.
@@ -349,7 +329,7 @@ impl Connection {
 
     /// Gives up the current link, unless its relay has explained why it does not answer.
     pub(crate) fn move_on(&mut self, rng: &mut DeviceRng, now_ms: u64) {
-        if let Some(link) = self.current.filter(|_| self.stall.is_none()) {
+        if let Some(link) = self.current.as_ref().filter(|_| self.stall.is_none()) {
             self.abandon(link.id, 0, rng, now_ms);
         }
     }
@@ -357,27 +337,27 @@ impl Connection {
     /// Dials another relay for the sake of one group, and keeps this link until that one answers.
     pub(crate) fn try_elsewhere(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         let free = self.stall.is_none() && self.search.is_none() && self.dials.is_empty();
-        if let Some(relay) = self.relay().filter(|_| free && self.handovers.allow(now_ms)) {
-            self.routes.shun(relay, now_ms);
+        let current = self.current.as_ref().filter(|_| self.ready);
+        if let Some(link) = current.filter(|_| free && self.handovers.allow(now_ms)) {
+            self.routes.shun(&link.to, now_ms);
             let relay = self.choose(self.free_relays(), rng, now_ms);
-            self.dial(relay, now_ms);
+            self.dial(relay.map(Target::from), now_ms);
         }
     }
 
     pub(crate) fn closed(&mut self, link: LinkId, rng: &mut DeviceRng, now_ms: u64) {
-        let relay = if let Some(lost) = self.current.take_if(|current| current.id == link) {
+        let lost = if let Some(lost) = self.current.take_if(|current| current.id == link) {
             self.keepalive.note_lost(now_ms);
             (self.ready, self.homing_ms, self.stall) = (false, None, None);
             let scatter = || Search::starting_by(now_ms + rng.below(SCATTER_MS));
             self.search.get_or_insert_with(scatter);
-            lost.relay
-        } else if let Some(relay) = self.dialling(link) {
-            self.dials.retain(|dial| dial.id != link);
-            relay
+            lost
+        } else if let Some(index) = self.dials.iter().position(|dial| dial.id == link) {
+            self.dials.remove(index)
         } else {
             return;
         };
-        self.routes.shun(relay, now_ms);
+        self.routes.shun(&lost.to, now_ms);
         let hopeful = self.free_relays().any(|relay| !self.routes.is_shunned(relay, now_ms));
         if let Some(search) = self.search.as_mut().filter(|_| hopeful) {
             search.skip_head_start();
@@ -426,18 +406,19 @@ impl Connection {
         if due(self.next_dial_ms()) {
             let unanswered = self.dials.iter().filter(|dial| dial.answered.is_none());
             for link in unanswered.chain(self.current.iter().filter(|_| self.stall.is_none())) {
-                self.routes.note_silent(link.relay, now_ms);
+                link.to.relay().into_iter().for_each(|it| self.routes.note_silent(it, now_ms));
             }
             let suggested = self.search.as_mut().and_then(Search::take_suggestion);
-            let suggested = suggested.filter(|relay| self.free_relays().any(|it| it == *relay));
-            let relay = suggested.or_else(|| self.choose(self.free_relays(), rng, now_ms));
+            let suggested = suggested.filter(|to| self.dials.iter().all(|dial| dial.to != *to));
+            let relay = suggested.as_ref().map(|to| to.via);
+            let relay = relay.or_else(|| self.choose(self.free_relays(), rng, now_ms));
             if let Some(search) = &mut self.search {
                 search.dialled(relay, 80 + rng.below(40), now_ms);
             }
             self.stall.iter_mut().for_each(|stall| stall.dialled(rng, now_ms));
             match suggested {
-                Some(relay) => self.dial_referred(relay, now_ms),
-                None => self.dial(relay, now_ms),
+                Some(to) => self.dial_referred(to, now_ms),
+                None => self.dial(relay.map(Target::from), now_ms),
             }
         }
         if due(self.homing_ms) {
@@ -445,10 +426,12 @@ impl Connection {
             self.homing_ms = Some(now_ms + rng.around(if moving { MOVE_MS } else { ABROAD_MS }));
             let better = |relay: &usize| {
                 let relay = &self.federation.relays[*relay];
-                self.routes.is_home(relay) || (moving && !relay.retired)
+                self.routes.is_home(relay)
+                    || (moving && !relay.retired)
+                    || self.has_outstayed(now_ms)
             };
             let relay = self.choose(self.free_relays().filter(better), rng, now_ms);
-            self.dial(relay, now_ms);
+            self.dial(relay.map(Target::from), now_ms);
         }
     }
 
@@ -467,7 +450,7 @@ impl Connection {
     }
 
     fn is_on_retired(&self) -> bool {
-        self.current.is_some_and(|link| self.federation.relays[link.relay].retired)
+        self.own_relay().is_some_and(|relay| self.federation.relays[relay].retired)
     }
 
     fn check_keepalive(&mut self, now_ms: u64) {
@@ -481,9 +464,9 @@ impl Connection {
     }
 
     fn look_beyond_current(&mut self) {
+        let current = self.own_relay();
         let tried = &mut self.search.get_or_insert_default().tried;
-        let current = self.current.map(|link| link.relay).filter(|relay| !tried.contains(relay));
-        tried.extend(current);
+        tried.extend(current.filter(|relay| !tried.contains(relay)));
     }
 
     fn keepalive_ms(&self) -> Option<u64> {
@@ -529,7 +512,7 @@ impl Connection {
     /// as tried: the fault may be only the link's, and every other relay may be gone.
     fn free_relays(&self) -> impl Iterator<Item = usize> {
         let count = self.federation.relays.len();
-        (0..count).filter(|relay| self.dials.iter().all(|dial| dial.relay != *relay))
+        (0..count).filter(|relay| self.dials.iter().all(|dial| dial.to.relay() != Some(*relay)))
     }
 
     fn choose(
@@ -542,34 +525,21 @@ impl Connection {
         self.routes.choose(&self.federation.relays, candidates, tried, rng, now_ms)
     }
 
-    fn dial(&mut self, relay: Option<usize>, now_ms: u64) {
-        let Some(relay) = relay else { return };
+    fn dial(&mut self, to: Option<Target>, now_ms: u64) {
+        let Some(to) = to else { return };
         // The oldest is spared, so that a slow network or a busy relay has time to finish one.
         let most = self.search.as_ref().unwrap_or(&Search::default()).most_dials(self.conditions());
         while self.dials.len() >= most {
             let outrun = self.dials.remove(1);
-            self.routes.shun(outrun.relay, now_ms);
+            self.routes.shun(&outrun.to, now_ms);
             self.actions.push_back(Action::Close { link: outrun.id });
         }
         let link = LinkId(self.links_made);
         self.links_made = self.links_made.wrapping_add(1);
-        self.dials.push(Link {
-            id: link,
-            relay,
-            dialled_ms: now_ms,
-            answered: None,
-            is_referred: false,
-        });
-        self.actions.push_back(Action::Dial {
-            link,
-            relay,
-            to: self.federation.relays[relay].clone(),
-        });
-    }
-
-    fn dial_referred(&mut self, relay: usize, now_ms: u64) {
-        self.dial(Some(relay), now_ms);
-        self.dials.last_mut().into_iter().for_each(|dial| dial.is_referred = true);
+        let (relay, server) = (to.via, to.server(&self.federation.relays).clone());
+        self.actions.push_back(Action::Dial { link, relay, to: server });
+        let (answered, is_referred) = (None, false);
+        self.dials.push(Link { id: link, to, dialled_ms: now_ms, answered, is_referred });
     }
 
     fn close_dials(&mut self) {

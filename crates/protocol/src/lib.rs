@@ -69,7 +69,7 @@ pub use post::{
     PostHeader, Purpose, names_another, sequence_data, sequence_in, tag_in, tagged_data,
 };
 pub use refusal::{About, Denial};
-pub use relays::relays_digest;
+pub use relays::{EDGE_SUFFIX, relays_digest};
 pub use retention::Shortening;
 pub use trust::Trust;
 pub use window::Window;

@@ -12,6 +12,8 @@ use crate::wire::{Federation, Relay};
 const LINKED_RELAYS: usize = 6;
 /// The name of a [fallback](Relay::fallback). A device accepts any certified relay at an address.
 const FALLBACK: &str = "fallback.invalid";
+/// Every edge's name ends so, and no relay's.
+pub const EDGE_SUFFIX: &str = ".edge.invalid";
 
 /// Equal for lists whose relays in service are the same, in any order. Never zero.
 pub fn relays_digest(relays: &[Relay]) -> u64 {
@@ -24,6 +26,11 @@ pub fn relays_digest(relays: &[Relay]) -> u64 {
 }
 
 impl Relay {
+    /// Whether it is in one of so many regions, and of a reasonable size.
+    pub fn is_sound(&self, regions: usize) -> bool {
+        (self.region as usize) < regions && self.name.len().max(self.address.len()) <= 300
+    }
+
     /// An address at which some relay may answer, for a device that knows of none in service.
     pub fn fallback(address: String) -> Self {
         Self { name: FALLBACK.into(), region: 0, address, retired: true }
@@ -58,9 +65,7 @@ impl Federation {
     /// except that a full list gives up the retired relay that it learned of last.
     pub fn learn_relays(&mut self, listed: &[Relay]) {
         let regions = self.regions.len();
-        let sound = |relay: &&Relay| {
-            (relay.region as usize) < regions && relay.name.len().max(relay.address.len()) <= 300
-        };
+        let sound = |it: &&Relay| it.is_sound(regions) && !it.name.ends_with(EDGE_SUFFIX);
         self.relays.iter_mut().for_each(|relay| relay.retired = true);
         for new in listed.iter().filter(sound).take(RELAYS / 2) {
             let same = |old: &Relay| old.name == new.name && old.address == new.address;

@@ -18,6 +18,7 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 pub mod admin;
+pub mod balance;
 mod clock;
 pub mod config;
 pub mod consensus;

@@ -4,13 +4,15 @@
 //! [`Position`] is true at its place among the [`Publication`]s, so every record from its `head`
 //! on is still to come. Only pages and ranges of [history](crate::history) may come late.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
+
+use crate::balance::{EdgeReport, Roster};
 
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
@@ -93,6 +95,8 @@ pub enum Command {
         /// Members that are connected and up to date.
         callers: Vec<Caller>,
     },
+    /// What the edge of this name says of itself.
+    EdgeReport(String, Box<EdgeReport>),
 }
 
 /// From a node to its gateways.
@@ -132,6 +136,10 @@ pub enum Update {
     Retention(Box<Retention>),
     /// Where devices should go, until the next such update.
     Advice(Arc<Advice>),
+    /// For the node's edges: the load of those that they may send devices to.
+    Roster(Arc<Roster>),
+    /// The edges that must be cut off, now that these have changed.
+    RevokedEdges(Arc<BTreeSet<String>>),
     /// The node takes no more devices, but keeps those that it has while they find another.
     Parting,
     /// The node is out of touch. It takes no more devices, and gives those that it has only new
@@ -166,6 +174,8 @@ impl Update {
             | Self::Relays(_)
             | Self::Retention(_)
             | Self::Advice(_)
+            | Self::Roster(_)
+            | Self::RevokedEdges(_)
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed
@@ -189,17 +199,34 @@ pub struct Advice {
     pub has_room_elsewhere: bool,
     /// Whether this one has.
     pub has_room: bool,
-    /// The other relays.
+    /// Whether this is a relay that is giving all its devices to edges.
+    pub unloads: bool,
+    /// The other relays, and the region's edges.
     pub destinations: Vec<Destination>,
 }
 
-/// Another relay, and how many devices each gateway should send it. A fraction is a probability.
+impl Advice {
+    /// The same for each of so many gateways.
+    pub(crate) fn divided(mut self, gateways: usize) -> Self {
+        for to in &mut self.destinations {
+            to.referrals /= gateways as f64;
+            to.returns /= gateways as f64;
+        }
+        self
+    }
+}
+
+/// Another relay or an edge, and how many devices each gateway should send it. A fraction is a probability.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Destination {
     /// Its name.
     pub relay: String,
     /// Its region, as devices number them.
     pub region: u32,
+    /// Its address, if it is an edge.
+    pub edge: Option<String>,
+    /// Whether it has so many more devices than other edges that no group should gather there.
+    pub is_crowded: bool,
     /// How much sooner it would deliver a record.
     pub gain_ms: u32,
     /// Its share of the devices that cannot be served here, in proportion to the others'.

@@ -1,5 +1,7 @@
 //! Statements about the cluster itself. Shard 0 logs them, and the latest of each kind holds.
 
+use std::collections::BTreeSet;
+
 use hawser_protocol::wire::{NodeCount, OperatorRevocation, SignedCount};
 use hawser_protocol::{BadCredential, Trust};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,8 @@ pub enum Decree {
     /// No invitation or link from before this time enrols another device. It grants nothing, so an
     /// operator's word is enough. Every other shard's next leader logs it too.
     VoidInvitations(u64),
+    /// No relay serves the edge of this name again. An operator's word is enough for that too.
+    RevokeEdge(String),
 }
 
 /// What they add up to.
@@ -30,6 +34,8 @@ pub struct Decrees {
     pub operator_generation: u64,
     /// When the operator last voided the open invitations and links, or zero.
     pub invitations_voided_ms: u64,
+    /// The names in revoked edges' certificates.
+    pub revoked_edges: BTreeSet<String>,
 }
 
 impl Decree {
@@ -41,7 +47,7 @@ impl Decree {
                 .then_some(())
                 .ok_or(BadCredential::Forged),
             Self::RevokeOperators(revocation) => trust.verify_operator_revocation(revocation),
-            Self::VoidInvitations(_) => Ok(()),
+            Self::VoidInvitations(_) | Self::RevokeEdge(_) => Ok(()),
         }
     }
 }
@@ -54,6 +60,7 @@ impl Decrees {
             Decree::CountersignCount(count) => self.node_counts.include(count.clone()),
             Decree::RevokeOperators(it) => it.generation <= self.operator_generation,
             Decree::VoidInvitations(time_ms) => *time_ms <= self.invitations_voided_ms,
+            Decree::RevokeEdge(name) => self.revoked_edges.contains(name),
         }
     }
 
@@ -64,6 +71,7 @@ impl Decrees {
             Decree::CountersignCount(count) => self.node_counts.add(count),
             Decree::RevokeOperators(it) => self.operator_generation = it.generation,
             Decree::VoidInvitations(time_ms) => self.invitations_voided_ms = time_ms,
+            Decree::RevokeEdge(name) => _ = self.revoked_edges.insert(name),
         }
     }
 }

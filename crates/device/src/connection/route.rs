@@ -19,19 +19,46 @@ const SILENCE_MS: u64 = 120_000;
 /// An untried retired relay comes first after this many dials in a row to relays in service.
 const IN_SERVICE_RUN: usize = 4;
 
+/// What a link leads to.
+#[derive(Debug, Clone, PartialEq)]
+pub(super) struct Target {
+    /// An index into the federation's relays: the relay itself, or the one that led to the edge.
+    pub(super) via: usize,
+    pub(super) edge: Option<Box<Relay>>,
+}
+
+impl From<usize> for Target {
+    fn from(relay: usize) -> Self {
+        Self { via: relay, edge: None }
+    }
+}
+
+impl Target {
+    /// Its index, unless it is an edge.
+    pub(super) fn relay(&self) -> Option<usize> {
+        self.edge.is_none().then_some(self.via)
+    }
+
+    pub(super) fn server<'a>(&'a self, relays: &'a [Relay]) -> &'a Relay {
+        self.edge.as_deref().unwrap_or(&relays[self.via])
+    }
+}
+
 /// A device's opinion of the relays.
 #[derive(Debug)]
 pub(super) struct Routes {
     home: u32,
     /// Relays that failed, and when.
     failed: Vec<(usize, u64)>,
+    /// The last edge to fail, and when.
+    failed_edge: Option<(String, u64)>,
     /// Relays that had not answered when another was dialled, and when that was.
     silent: Vec<(usize, u64)>,
 }
 
 impl Routes {
     pub(super) fn new(home: u32) -> Self {
-        Self { home, failed: Vec::new(), silent: Vec::new() }
+        Self { home, failed: Vec::new(), failed_edge: None, silent: Vec::new() }
     }
 
     pub(super) fn home(&self) -> u32 {
@@ -42,7 +69,11 @@ impl Routes {
         relay.region == self.home && !relay.retired
     }
 
-    pub(super) fn shun(&mut self, relay: usize, now_ms: u64) {
+    pub(super) fn shun(&mut self, target: &Target, now_ms: u64) {
+        if let Some(edge) = &target.edge {
+            return self.failed_edge = Some((edge.name.clone(), now_ms));
+        }
+        let relay = target.via;
         self.failed.retain(|&(other, at_ms)| other != relay && now_ms < at_ms + SHUN_MS);
         self.failed.push((relay, now_ms));
     }
@@ -69,6 +100,10 @@ impl Routes {
 
     pub(super) fn is_shunned(&self, relay: usize, now_ms: u64) -> bool {
         self.failed.iter().any(|&(other, at_ms)| other == relay && now_ms < at_ms + SHUN_MS)
+    }
+
+    pub(super) fn is_edge_shunned(&self, name: &str, now_ms: u64) -> bool {
+        self.failed_edge.as_ref().is_some_and(|(it, at_ms)| it == name && now_ms < at_ms + SHUN_MS)
     }
 
     /// The best of `candidates`, given the relays that this search has `tried`.

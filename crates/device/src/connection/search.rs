@@ -1,5 +1,7 @@
 //! When to dial next, while looking for a relay.
 
+use super::route::Target;
+
 /// How many dials, at least, follow each other at a steady pace before the search backs off.
 const BRISK_DIALS: usize = 6;
 /// The head start of each dial while the user waits, and while nobody does. An idle device is
@@ -54,7 +56,7 @@ pub(super) struct Conditions {
 /// A run of dials, each racing those before it, that ends when a relay accepts the device.
 #[derive(Debug, Default)]
 pub(super) struct Search {
-    /// The relays dialled, or found silent.
+    /// The relays dialled, or found silent. An edge counts as the relay that led to it.
     pub(super) tried: Vec<usize>,
     /// When the first dial began, and how long after it the last did.
     began_ms: Option<u64>,
@@ -69,8 +71,8 @@ pub(super) struct Search {
     idle_until_ms: u64,
     /// An overloaded cluster has asked for no dial before this time.
     barred_until_ms: u64,
-    /// The relay that another has named for the next dial.
-    suggestion: Option<usize>,
+    /// The relay or edge that another has named for the next dial.
+    suggestion: Option<Target>,
 }
 
 impl Search {
@@ -158,13 +160,14 @@ impl Search {
     }
 
     /// A relay that has been tried may be named again, as it may have room by now.
-    pub(super) fn suggest(&mut self, relay: usize) {
-        if self.tried.len() < SUGGESTED_DIALS && self.tried.last() != Some(&relay) {
-            self.suggestion = Some(relay);
+    pub(super) fn suggest(&mut self, to: Target) {
+        let is_last = to.relay().is_some_and(|relay| self.tried.last() == Some(&relay));
+        if self.tried.len() < SUGGESTED_DIALS && !is_last {
+            self.suggestion = Some(to);
         }
     }
 
-    pub(super) fn take_suggestion(&mut self) -> Option<usize> {
+    pub(super) fn take_suggestion(&mut self) -> Option<Target> {
         self.suggestion.take()
     }
 

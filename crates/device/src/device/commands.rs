@@ -336,17 +336,23 @@ impl Device {
         &self.federation
     }
 
-    /// The relay that it is connected to, as an index into the federation's.
+    /// The relay that it is connected to, as an index into the federation's. On an [edge](Self::edge),
+    /// it is the relay that led there.
     pub fn relay(&self) -> Option<usize> {
         self.connection.relay()
     }
 
-    /// The relay to show the user: the one that it is connected to, unless that is out of touch
+    /// The edge that it is connected to, if it is on one.
+    pub fn edge(&self) -> Option<&Relay> {
+        self.connection.edge()
+    }
+
+    /// The relay or edge to show the user: the one that it is connected to, unless that is out of touch
     /// with the others or has long been silent, and so can save nothing.
     pub fn serving_relay(&self) -> Option<&Relay> {
         let relay =
             self.relay().filter(|_| !self.connection.is_stalled() && !self.cx.link.is_relay_silent);
-        relay.map(|index| &self.federation.relays[index])
+        relay.map(|index| self.edge().unwrap_or(&self.federation.relays[index]))
     }
 
     /// Whether it is connected and up to date, waits for nothing, and has nothing unsaved.

@@ -13,6 +13,8 @@ use super::Device;
 
 /// How many groups begin to follow in each second, beyond the first. A relay allows twice as many.
 const FOLLOWS_PER_S: usize = 500;
+/// A larger group is likely to have members on every edge, and would overload one that had them all.
+const SHARING_SEATS: usize = 256;
 
 /// What a Hello says of the device's groups.
 #[derive(Default)]
@@ -63,6 +65,14 @@ impl Device {
         listed.sort_by_key(|(rank, _)| Reverse(*rank));
         cursors.unfollowed = listed.into_iter().take(room).map(|(_, cursor)| cursor).collect();
         cursors
+    }
+
+    /// A number for the small group with the most records, whose members would do well to share an edge.
+    pub(super) fn affinity(&self, cursors: &[Follow]) -> u32 {
+        let seats = |it: &Follow| self.group(it.group).map_or(0, |group| group.member_count());
+        let small = cursors.iter().filter(|it| (2..=SHARING_SEATS).contains(&seats(it)));
+        let busiest = small.max_by_key(|it| it.next);
+        busiest.map_or(0, |it| u128::from_le_bytes(it.group.to_bytes()) as u32)
     }
 
     /// Asks for the seats that the device has not entered. Unless `id` is 0, an Offered ends them.

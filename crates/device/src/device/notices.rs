@@ -74,7 +74,7 @@ impl Device {
                 self.connection
                     .send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
             }
-            Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
+            Kind::Referral(referral) => self.connection.referred(link, referral, self.cx.now_ms),
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
             kind if current && self.cx.connected => {
                 self.chunks.charge(&kind, self.cx.now_ms);
@@ -223,9 +223,11 @@ impl Device {
     }
 
     pub(super) fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
-        let Some(relay) = self.connection.dialling(link) else { return };
+        if self.connection.dialling(link).is_none() {
+            return;
+        }
         // A proof for another node's name would let this one pose as the device there.
-        if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
+        if !self.connection.may_answer(link, &challenge.node, self.cx.config.any_relay) {
             return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
         }
         if self.connection.stand_by(link, challenge, self.cx.now_ms) {
@@ -250,6 +252,7 @@ impl Device {
         self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
         let hello = Hello {
             slow: self.cx.link.has_slow_link,
+            affinity: self.affinity(&followed),
             cursors: followed,
             accepted,
             unfollowed,

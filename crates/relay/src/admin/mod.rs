@@ -4,6 +4,7 @@
 //! certificates from the federation's root, and the caller's must be the operator's. Every order
 //! can be repeated safely, and none waits for its effect: the caller watches for that.
 
+mod edge_status;
 mod impairment;
 mod operator;
 pub(crate) mod pass;
@@ -18,6 +19,7 @@ pub use hawser_sequencer::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::edge_status::EdgeStatus;
 pub use self::impairment::Impairment;
 pub(crate) use self::impairment::is_indispensable;
 pub use self::operator::{Operator, OrderError};
@@ -107,4 +109,8 @@ pub enum Order {
     RevokeClerk(ClerkRevocation),
     /// Logs a decree, if the node leads shard 0. Answered with whether the node has applied it.
     Decree(Decree),
+    /// Answered with an [`EdgeStatus`] for each edge that the node feeds.
+    Edges,
+    /// Asks the edge with this name in its certificate to drain, if the node feeds it.
+    DrainEdge(String),
 }

@@ -1,10 +1,11 @@
-//! Choosing the devices that follow the node's [`Advice`], and a relay for each.
+//! Choosing the devices that follow the node's [`Advice`], and a relay or an edge for each.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_protocol::wire::Referral;
+use hawser_protocol::wire::{Referral, Relay};
 use rand::rngs::ChaCha12Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -22,19 +23,27 @@ const SWEEP_REVIEWS: f64 = 4.0;
 const OUT_OF_REACH: Duration = Duration::from_secs(15);
 /// A delay below this is within the timeouts that devices have anyway.
 const NEGLIGIBLE_MS: u32 = 250;
+/// A device is referred to the edge of its group so many times, and then to any. That one may be out
+/// of its reach.
+const SHARING_ASKS: u8 = 2;
+/// A device that is catching up is told that an edge gains this much, so that it goes although its user
+/// is waiting. Its backlog would otherwise be the relay's to send.
+const BACKLOG_GAIN_MS: u32 = 1000;
 
 /// What is known of a session's device, for referring it.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Candidate {
     /// The region that it prefers, if it has said.
     pub(super) home: Option<u32>,
+    /// What it has in common with others of its group, or zero.
+    pub(super) affinity: u32,
     askable_at: Instant,
     times_asked: u8,
 }
 
 impl Candidate {
     pub(super) fn new(now: Instant) -> Self {
-        Self { home: None, askable_at: now, times_asked: 0 }
+        Self { home: None, affinity: 0, askable_at: now, times_asked: 0 }
     }
 
     fn note_asked(&mut self, now: Instant) {
@@ -50,6 +59,8 @@ pub(super) struct Referrer {
     advice: Arc<Advice>,
     referrals: Vec<usize>,
     returns: Vec<Returns>,
+    /// The edges at which groups may gather, each with a hash of its name.
+    open_edges: Vec<(usize, u64)>,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
     /// Whether a late relay has let a newcomer in since that advice.
@@ -76,6 +87,7 @@ impl Referrer {
             referrals,
             returns,
             redirects,
+            open_edges: Vec::new(),
             has_admitted: false,
             full_between: None,
         }
@@ -92,6 +104,9 @@ impl Referrer {
             if is_awaited && to.returns > 0.0 { to.referrals } else { 0.0 }
         };
         self.referrals = self.draw(|to| to.referrals - reserved(to));
+        let is_open = |to: &Destination| to.edge.is_some() && to.referrals > 0.0 && !to.is_crowded;
+        let open = self.advice.destinations.iter().enumerate().filter(|(_, to)| is_open(to));
+        self.open_edges = open.map(|(index, to)| (index, hash(0, &to.relay))).collect();
         self.redirects = if self.advice.is_slow { self.referrals.clone() } else { Vec::new() };
         for region in BTreeSet::from_iter(self.advice.destinations.iter().map(|to| to.region)) {
             let each = |to: &Destination| {
@@ -117,24 +132,43 @@ impl Referrer {
     }
 
     /// Where a connected device should move, if anywhere. One that is catching up is left to finish,
-    /// unless this relay is slow.
+    /// unless this relay is slow or has edges.
     pub(super) fn refer(
         &mut self,
         now: Instant,
         device: &mut Candidate,
         is_settled: bool,
     ) -> Option<Referral> {
-        if now < device.askable_at || !(is_settled || self.advice.is_slow) {
+        if now < device.askable_at {
             return None;
+        }
+        if !(is_settled || self.advice.is_slow) {
+            let index = self.advice.unloads.then(|| self.take_quota(device))??;
+            device.note_asked(now);
+            let referral = referral(&self.advice.destinations[index]);
+            return Some(Referral { gain_ms: referral.gain_ms.max(BACKLOG_GAIN_MS), ..referral });
         }
         let home = self.returns.iter_mut().find(|it| Some(it.region) == device.home);
         let homeward = home.and_then(|home| {
             home.has_run_out |= home.quota.is_empty();
             home.quota.pop()
         });
-        let index = homeward.or_else(|| self.referrals.pop())?;
+        let index = homeward.or_else(|| self.take_quota(device))?;
         device.note_asked(now);
         Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// Rendezvous hashing (Thaler and Ravishankar) gives a group the same edge at every gateway. Its
+    /// devices wait for that edge's quota, which others use meanwhile.
+    fn take_quota(&mut self, device: &Candidate) -> Option<usize> {
+        let is_sharing = device.affinity != 0 && device.times_asked < SHARING_ASKS;
+        let edges = self.open_edges.iter().filter(|_| is_sharing && !self.referrals.is_empty());
+        let Some(&(best, _)) = edges.max_by_key(|(_, name)| hash(*name, device.affinity)) else {
+            return self.referrals.pop();
+        };
+        let is_relay = |index: usize| self.advice.destinations[index].edge.is_none();
+        let place = self.referrals.iter().rposition(|it| *it == best || is_relay(*it))?;
+        Some(self.referrals.swap_remove(place))
     }
 
     /// Where a device should move whose history this relay cannot read. Any other is worth a try.
@@ -189,5 +223,17 @@ impl Referrer {
 }
 
 fn referral(to: &Destination) -> Referral {
-    Referral { relay: to.relay.clone(), gain_ms: to.gain_ms }
+    let (name, region, gain_ms) = (to.relay.clone(), to.region, to.gain_ms);
+    match to.edge.clone() {
+        None => Referral { relay: name, gain_ms, edge: None },
+        Some(address) => {
+            let edge = Relay { name, region, address, retired: false };
+            Referral { relay: String::new(), gain_ms, edge: Some(edge) }
+        }
+    }
+}
+
+/// The same on every machine of one release.
+fn hash(seed: u64, value: impl Hash) -> u64 {
+    foldhash::quality::FixedState::with_seed(seed).hash_one(value)
 }

@@ -217,7 +217,7 @@ impl Gateway {
         session.is_slow = hello.slow;
         session.outbox.chunker = Chunker::new(hello.chunk_credit);
         session.device = Some(device);
-        session.candidate.home = hello.home;
+        (session.candidate.home, session.candidate.affinity) = (hello.home, hello.affinity);
         session.seats = SeatLimit::new(certificate.account());
         session.holder = Holder::Claimant(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello.clone()));
@@ -256,7 +256,7 @@ impl Gateway {
             Command::Locate { cursors, .. } | Command::Offers(_, Offers { cursors, .. }) => {
                 size_of_val(&cursors[..])
             }
-            Command::Read { .. } | Command::Present { .. } => 0,
+            _ => 0,
         };
         self.commands.push_back((command, Some(self.queue_quota.charge(payer, bytes))));
     }

@@ -81,6 +81,7 @@ impl Gateway {
                 self.retention = Some(*retention);
             }
             Update::Advice(advice) => self.referrer.follow(advice),
+            Update::Roster(_) | Update::RevokedEdges(_) => {}
             Update::Stuck if self.service == Service::Closed => {}
             Update::Stuck => {
                 // The advice is as old as the hang, and may name relays that have hung too.

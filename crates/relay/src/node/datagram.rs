@@ -9,8 +9,8 @@ use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::wire::{Message, Notice, Request, Retention, SignedCount, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
-use super::balance::Report;
 use crate::admin::Condition;
+use crate::balance::{EdgeReport, Report};
 use crate::link::{Caller, SessionId};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -31,6 +31,8 @@ pub(crate) enum Datagram {
     Archive(Bytes),
     /// To every node: the sender's load.
     Report(Report),
+    /// To the nodes of the sender's region: its edges' names and latest reports.
+    Edges(Vec<(String, EdgeReport)>),
     /// To every node: the sender's disk, and what else is wrong with it.
     Space(DiskSpace, Condition),
     /// To shard 0's leader: the operator's change.
@@ -72,9 +74,13 @@ impl Datagram {
                 out.put_slice(&group.to_bytes());
                 callers.iter().for_each(|caller| put_caller(caller, &mut out));
             }
-            Self::Report(Report { devices, delay_ms, room, intake }) => {
+            Self::Report(Report { devices, delay_ms, room, intake, .. }) => {
                 out.put_u8(7);
                 [devices, delay_ms, room, intake].into_iter().for_each(|it| out.put_u32(*it));
+            }
+            Self::Edges(reports) => {
+                out.put_u8(71);
+                postcard::to_io(reports, &mut out).expect("it is plain data");
             }
             Self::Space(space, condition) => {
                 out.put_u8(8);
@@ -135,7 +141,9 @@ impl Datagram {
                 delay_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 room: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 intake: bytes.try_get_u32().map_err(|_| Unreadable)?,
+                is_edge: false,
             }),
+            71 => Self::Edges(postcard::from_bytes(&bytes).map_err(|_| Unreadable)?),
             8 => Self::Space(
                 DiskSpace {
                     capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
@@ -199,12 +207,15 @@ mod tests {
     fn every_kind_survives_the_trip_and_no_part_of_one_panics() {
         let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
         let caller = Caller { session: SessionId(7 << 56 | 5), device };
+        let load = Report { devices: 9, delay_ms: 4, room: 7, intake: 2, is_edge: false };
+        let edge = EdgeReport { region: 1, address: "pier:7".into(), load, is_draining: true };
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device, ..<_>::default() }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::SeatsDue(group, true),
-            Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
+            Datagram::Report(load),
+            Datagram::Edges(vec![("pier".into(), edge)]),
             Datagram::Space(
                 DiskSpace {
                     capacity_bytes: 9,

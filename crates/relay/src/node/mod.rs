@@ -1,12 +1,12 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
 mod admission;
-mod balance;
 mod batch_timer;
 mod conditions;
 mod counting;
 pub(crate) mod datagram;
 mod deferred;
+mod edges;
 mod error;
 mod files;
 mod job;
@@ -42,8 +42,6 @@ pub use hawser_sequencer::DirectoryKeys;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
-use self::balance::Balance;
-pub use self::balance::Load;
 use self::batch_timer::BatchTimer;
 pub use self::conditions::Faults;
 use self::datagram::Datagram;
@@ -62,6 +60,8 @@ pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
+use crate::balance::Balance;
+pub use crate::balance::Load;
 use crate::clock::LocalClock;
 use crate::consensus::Handle;
 use crate::latency::{RecentWorst, Stage};
@@ -133,6 +133,7 @@ pub struct Node {
     base_delay: BaseDelay,
     gateway_lag: Duration,
     balance: Balance,
+    edges: edges::Edges,
     next_tick: Instant,
     updates: VecDeque<Update>,
     unpacked: UnpackedBatch,
@@ -181,6 +182,7 @@ impl Node {
             base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
+            edges: edges::Edges::default(),
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpacked: <_>::default(),
@@ -269,6 +271,7 @@ impl Node {
             Command::Request(caller, request) => self.submit(caller, request),
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
+            Command::EdgeReport(name, report) => self.hear_edge(self.cluster.id(), name, *report),
             Command::Read { gateway, group, from, bytes, ahead_bytes } => {
                 self.read_page(gateway, group, from, bytes, ahead_bytes);
             }
@@ -334,6 +337,7 @@ impl Node {
         self.cluster.set_logged_ms(self.sequencer.logged_ms());
         self.encode_next_snapshot();
         self.announce_retention();
+        self.announce_revoked_edges();
         self.review_service();
         Ok(())
     }
@@ -494,7 +498,10 @@ impl Node {
                     callers.into_iter().map(|caller| self.origin(from, caller)).collect();
                 self.sequencer.handle_present(self.now, group, &origins);
             }
-            Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
+            Ok(Datagram::Report(report)) => self.hear_relay(from, report),
+            Ok(Datagram::Edges(reports)) => {
+                reports.into_iter().for_each(|(name, report)| self.hear_edge(from, name, report));
+            }
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
             Ok(Datagram::Count(count)) => self.log_peers_count(count),
             Ok(Datagram::ChangeBlocks) => self.abort_change(),

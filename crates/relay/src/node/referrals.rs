@@ -1,11 +1,11 @@
 //! Telling the other nodes how this one is doing, and the gateways where the
-//! [balance](super::balance) says that devices should go.
+//! [balance](crate::balance) says that devices should go.
 
-use hawser_cluster::Stall;
+use hawser_cluster::{NodeId, Stall};
 
 use super::Node;
-use super::balance::{Load, Site};
 use super::datagram::Datagram;
+use crate::balance::{Load, Report, Site};
 use crate::link::{Advice, Update};
 
 impl Node {
@@ -15,14 +15,22 @@ impl Node {
         self.balance.observe(load);
     }
 
+    pub(super) fn hear_relay(&mut self, from: NodeId, report: Report) {
+        if let Some(node) = self.cluster.members().find(|it| it.id == from) {
+            self.balance.hear(self.now.instant, &node.name, report);
+        }
+    }
+
     pub(super) fn review_balance(&mut self) {
         let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
         self.stats.delivery_lag_ms = own.delay_ms.into();
         self.cluster.set_late(self.balance.is_recovering(self.now.instant));
-        let sites = self.sites(true);
-        for site in &sites {
-            _ = self.send(site.node, Datagram::Report(own));
+        for node in Vec::from_iter(self.others(true).map(|it| it.id)) {
+            _ = self.send(node, Datagram::Report(own));
         }
+        let mut sites = self.sites(true);
+        sites.extend(self.edge_sites());
+        self.report_edges(own, &sites);
         if self.service.is_balanced() {
             self.advise(self.balance.advise(self.now.instant, &sites));
         }
@@ -36,26 +44,34 @@ impl Node {
         }
     }
 
-    fn advise(&mut self, mut advice: Advice) {
-        for to in &mut advice.destinations {
-            to.referrals /= self.settings.gateways as f64;
-            to.returns /= self.settings.gateways as f64;
-        }
-        self.updates.push_back(Update::Advice(advice.into()));
+    fn advise(&mut self, advice: Advice) {
+        self.updates.push_back(Update::Advice(advice.divided(self.settings.gateways).into()));
     }
 
     /// The other relays that are live, or those that are not.
+    fn others(&self, are_live: bool) -> impl Iterator<Item = &hawser_cluster::Node> {
+        let cluster = &self.cluster;
+        cluster
+            .members()
+            .filter(move |it| it.id != cluster.id() && cluster.is_live(it.id) == are_live)
+    }
+
     fn sites(&self, are_live: bool) -> Vec<Site> {
+        self.others(are_live).map(|node| self.site(node)).collect()
+    }
+
+    pub(super) fn own_site(&self) -> Option<Site> {
+        self.cluster.members().find(|node| node.id == self.cluster.id()).map(|me| self.site(me))
+    }
+
+    fn site(&self, node: &hawser_cluster::Node) -> Site {
         let (cluster, regions) = (&self.cluster, &self.settings.regions);
-        let home = cluster.members().find(|node| node.id == cluster.id()).map(|me| &me.region);
-        let others = cluster.members().filter(|node| node.id != cluster.id());
-        let site = |node: &hawser_cluster::Node| Site {
-            node: node.id,
+        Site {
             name: node.name.clone(),
             region: regions.iter().position(|it| *it == node.region).unwrap_or(0) as u32,
-            distance_ms: (Some(&node.region) != home)
+            distance_ms: (!self.neighbours.contains(&node.id))
                 .then(|| cluster.distance_to(node.id).unwrap_or_default().as_millis() as u32),
-        };
-        others.filter(|node| cluster.is_live(node.id) == are_live).map(site).collect()
+            address: None,
+        }
     }
 }

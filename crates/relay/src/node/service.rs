@@ -4,7 +4,7 @@
 //!
 //! A node that is out of touch takes no more devices, and tells those that it has to look elsewhere.
 //! If it is cut off, it does so at once. Otherwise it first waits for as long as
-//! [moving them would take](super::balance::Balance::evacuation_time), which is no time unless they
+//! [moving them would take](crate::balance::Balance::evacuation_time), which is no time unless they
 //! are many or links are full. That is the break-even rule of ski rental.
 //! A node that only lags on some shards goes on serving meanwhile, but for the devices whose accounts
 //! are in a [stale](hawser_cluster::Cluster::is_stale) shard, as those may have been revoked.

@@ -412,7 +412,7 @@ fn advise(rig: &mut Rig, is_slow: bool, to: Destination) -> Notice {
     rig.updates
         .push_back(Update::Advice(Advice { is_slow, destinations, ..Advice::default() }.into()));
     rig.settle();
-    Referral { relay: "two".into(), gain_ms: 0 }.into()
+    Referral { relay: "two".into(), gain_ms: 0, edge: None }.into()
 }
 
 /// Which of these sessions are referred in the next second.

@@ -21,6 +21,7 @@ mod retention;
 mod roll_index;
 mod sweep;
 mod v10;
+mod v14;
 mod v9;
 
 use std::sync::Arc;
@@ -87,7 +88,7 @@ impl Snapshot {
         match bytes {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
-
+            [format::V14, ..] => format::decode::<v14::Snapshot>(bytes).map(Self::from),
             _ => format::decode(bytes),
         }
     }

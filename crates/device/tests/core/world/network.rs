@@ -68,7 +68,7 @@ impl World {
     /// Has a phone's relay advise it to move to this node.
     pub(crate) fn refer(&mut self, index: usize, node: usize) {
         let relay = self.federation.relays[node].name.clone();
-        self.tell(index, Referral { relay, gain_ms: 0 });
+        self.tell(index, Referral { relay, gain_ms: 0, edge: None });
     }
 
     /// Has a phone's relay send it a notice.

@@ -106,6 +106,11 @@ pub(super) fn obey(
             Ok(()) => Some(Response::json(&shared.visit(|node| node.decree(decree))?)),
             Err(error) => Some(Response::text(409, error)),
         },
+        Order::Edges => Some(Response::json(&shared.visit(|node| node.edges())?)),
+        Order::DrainEdge(name) => {
+            tracing::info!(name, "an operator asked to drain an edge");
+            Some(Response::json(&shared.visit(|node| node.drain_edge(name))?))
+        }
         Order::Register(grant) => {
             let (account, key, recovery) = (grant.account, hex::encode(&grant.key), grant.recovery);
             tracing::info!(%account, key, recovery, "an operator asked to register an invitation");

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use super::{FEW, NEGLIGIBLE_MS, Report};
+use super::{FEW, NEGLIGIBLE_MS, Report, Usual};
 
 const REVIEWS_A_MINUTE: f64 = 240.0;
 /// The delay is the median of the worst in each of this many reviews, so one pause does not count.
@@ -15,7 +15,9 @@ const NEWS_REVIEWS: usize = 3;
 /// The share of the mean number of devices that a relay takes in the span of its own delay. A full
 /// link writes to each device once in that time, so handshakes then have about 4% of it.
 const INTAKE: f64 = 0.005;
-/// That is multiplied by how many times this many milliseconds a move gains, up to the second figure.
+/// An edge takes devices as if the mean were at least this, which is 100 a second while it is quick.
+const LEAST_EDGE_MEAN: f64 = 600.0;
+/// The intake is multiplied by how many times this many milliseconds a move gains, up to the second figure.
 const URGENCY: (f64, f64) = (300.0, 4.0);
 /// However quick it is, it takes no more a second than this. Its link may be just short of full.
 const MOST_INTAKE: f64 = 1000.0;
@@ -53,7 +55,13 @@ impl Gauge {
     }
 
     /// Takes the relays' mean number of devices, and their usual delay.
-    pub(super) fn review(&mut self, now: Instant, mean: f64, usual_ms: u32) -> Option<Report> {
+    pub(super) fn review(
+        &mut self,
+        now: Instant,
+        is_edge: bool,
+        mean: f64,
+        usual: Usual,
+    ) -> Option<Report> {
         let Load { devices, limit, delay } = self.load.take()?;
         self.delays.truncate(REVIEWS - 1);
         self.delays.push_front(delay);
@@ -63,13 +71,14 @@ impl Gauge {
         let mut delays = Vec::from(self.delays.clone());
         let delay_ms = delays.select_nth_unstable(REVIEWS / 2).1.as_millis() as u32;
         let room = u32::try_from(limit.saturating_sub(devices)).unwrap_or(u32::MAX);
-        let report = Report { devices: devices as u32, delay_ms, room, intake: 0 };
+        let report = Report { devices: devices as u32, delay_ms, room, intake: 0, is_edge };
 
         self.reported_ms.rotate_right(1);
         self.reported_ms[0] = delay_ms;
-        let is_slow = devices > 0 && self.as_judged(report).is_slow(usual_ms);
+        let is_slow = devices > 0 && self.as_judged(report).is_slow(usual);
         let confidence = self.confidence(now, is_slow);
-        let per_s = confidence * INTAKE * mean.max(FEW.into()) * 1000.0 / f64::from(report.delay());
+        let mean = mean.max(if is_edge { LEAST_EDGE_MEAN } else { FEW.into() });
+        let per_s = confidence * INTAKE * mean * 1000.0 / f64::from(report.delay());
         Some(Report { intake: (60.0 * per_s.min(most_per_s(report))) as u32, ..report })
     }
 

@@ -42,10 +42,10 @@ impl Model {
 
     fn sites(&self, of: usize) -> Vec<Site> {
         let site = |(at, &region): (usize, &u32)| Site {
-            node: NodeId(at as u16),
             name: at.to_string(),
             region,
             distance_ms: (region != self.regions[of]).then_some(DISTANCE_MS),
+            address: None,
         };
         self.regions.iter().enumerate().filter(|(at, _)| *at != of).map(site).collect()
     }
@@ -76,7 +76,7 @@ impl Model {
         }
         for (from, report) in reports {
             let others = self.nodes.iter_mut().enumerate().filter(|(at, _)| *at != from);
-            others.for_each(|(_, node)| node.hear(self.now, NodeId(from as u16), report));
+            others.for_each(|(_, node)| node.hear(self.now, &from.to_string(), report));
         }
         self.moving.push(moves);
         for (from, to) in self.moving.remove(0) {
@@ -281,7 +281,7 @@ fn moving_all_of_a_relays_devices_takes_time_if_they_are_many_or_links_are_full(
 fn one_pause_is_not_slowness_and_a_silent_relay_is_sent_nobody() {
     let (now, mut balance) = (Instant::now(), Balance::default());
     let sites = Model::new(&[&[0; 2]], 0).sites(0);
-    balance.hear(now, NodeId(1), Report { devices: 4000, delay_ms: 0, room: 6000, intake: 600 });
+    balance.hear(now, "1", Report { devices: 4000, room: 6000, intake: 600, ..Report::default() });
     let mut refers = |delay_ms, now| {
         let delay = Duration::from_millis(delay_ms);
         balance.observe(Load { devices: 4000, limit: 10_000, delay });
