@@ -9,6 +9,7 @@ mod idle_interval;
 pub(crate) mod isolation;
 mod keepalive;
 mod referral;
+mod restart;
 mod route;
 mod search;
 mod stall;

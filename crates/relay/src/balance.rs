@@ -79,7 +79,7 @@ pub(crate) struct Report {
 
 /// The delays that a third of the relays achieve, and a third of the region's edges.
 #[derive(Debug, Clone, Copy)]
-struct Usual {
+pub(super) struct Usual {
     relays_ms: u32,
     edges_ms: u32,
 }
@@ -112,7 +112,7 @@ impl Report {
         self.delay() > WORSE * usual.ms(self)
     }
 
-    fn is_late(self, usual: Usual) -> bool {
+    pub(super) fn is_late(self, usual: Usual) -> bool {
         self.delay() > (LATE.0 * usual.ms(self)).max(LATE.1)
     }
 
@@ -181,7 +181,7 @@ impl Tier {
 }
 
 /// What one node or edge knows of the others' load.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Balance {
     gauge: Gauge,
     own: Report,
@@ -343,7 +343,7 @@ impl Balance {
         self.others.values().filter(move |(at, _)| now < *at + FRESH[0]).map(|(_, it)| *it)
     }
 
-    fn usual(&self, now: Instant) -> Usual {
+    pub(super) fn usual(&self, now: Instant) -> Usual {
         Usual::among(self.fresh(now).chain([self.own]))
     }
 }

@@ -1,7 +1,7 @@
 //! A certificate from the federation's root, and its key.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +13,18 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::federation::{Federation, OPERATOR, named_generation};
+use crate::config::Web;
+use crate::federation::{Federation, OPERATOR, named_generation, short_edge_name};
 use crate::file::{self, FileError};
+
+/// Who a relay or an edge is, and where its certificates are.
+pub(crate) struct Identity {
+    pub(crate) federation: Federation,
+    pub(crate) name: String,
+    pub(crate) certificate: PathBuf,
+    pub(crate) key: PathBuf,
+    pub(crate) web: Web,
+}
 
 pub(crate) struct Credentials {
     pub(crate) certified: Arc<CertifiedKey>,
@@ -105,6 +115,16 @@ pub(crate) fn operator_generation(
     named_generation(&chain[0])
 }
 
+/// The name that the operator gave a chain's holder, if it is an edge's and is valid now. It may
+/// have been revoked.
+pub(crate) fn certified_edge(federation: &Federation, chain: &[CertificateDer]) -> Option<String> {
+    let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+    // The first name is the holder's own. A node's host comes second.
+    let name = leaf.valid_dns_names().next()?;
+    verify(federation, name, chain, UnixTime::now()).ok()?;
+    short_edge_name(name).map(Into::into)
+}
+
 /// The federation's root, alone.
 pub(crate) fn roots(federation: &Federation) -> Arc<RootCertStore> {
     let mut roots = RootCertStore::empty();
@@ -126,4 +146,34 @@ pub(crate) fn verify(
     let (leaf, rest) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
     let name = ServerName::try_from(name).map_err(|error| general(&error))?;
     verifier.verify_server_cert(leaf, rest, &name, &[], now).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::federation::{NodePlan, Plan, found_with_edges};
+
+    #[test]
+    fn only_this_federations_edge_passes_as_an_edge_and_it_passes_as_nothing_else() {
+        // The node's host, which is the second name in its certificate, looks like an edge's name.
+        let place = |name| NodePlan::new(name, "east", "quay.edge.invalid", [1, 2, 3]);
+        let (name, regions) = ("harbor".into(), vec!["east".into()]);
+        let plan = Plan { name, regions, shards_per_region: None, nodes: vec![place("n0")] };
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ours, _] = dirs.each_ref().map(|dir| {
+            found_with_edges(dir.path(), &plan, &[place("quay").into()]).unwrap().federation
+        });
+        let chain = |dir: usize, path| {
+            [CertificateDer::from_pem_file(dirs[dir].path().join(path)).unwrap()]
+        };
+        let (edge, node) = (chain(0, "edges/quay/edge.crt"), chain(0, "nodes/n0/node.crt"));
+        assert_eq!(certified_edge(&ours, &edge).as_deref(), Some("quay"));
+        for other in [&node, &chain(0, "operator/operator.crt"), &chain(1, "edges/quay/edge.crt")] {
+            assert_eq!(certified_edge(&ours, other), None);
+            assert!(verify(&ours, "quay.edge.invalid", other, UnixTime::now()).is_err());
+        }
+        assert_eq!(operator_generation(&ours, &edge), None);
+        assert!(verify(&ours, "quay", &edge, UnixTime::now()).is_err());
+        assert!(!dirs[0].path().join("edges/quay/directory.key").exists());
+    }
 }

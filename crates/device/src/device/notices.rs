@@ -223,17 +223,21 @@ impl Device {
     }
 
     pub(super) fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
-        if self.connection.dialling(link).is_none() {
+        let again = self.connection.relay_on(link);
+        if again.or(self.connection.dialling(link)).is_none() {
             return;
         }
         // A proof for another node's name would let this one pose as the device there.
         if !self.connection.may_answer(link, &challenge.node, self.cx.config.any_relay) {
             return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
         }
-        if self.connection.stand_by(link, challenge, self.cx.now_ms) {
+        if again.is_some() {
+            self.connection.challenged_again(self.cx.now_ms);
+        } else if self.connection.stand_by(link, challenge, self.cx.now_ms) {
             return;
+        } else {
+            self.connection.challenged(link, self.cx.now_ms);
         }
-        self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
         self.set_busy_ms(0);
         self.cx.link.hello_ms = self.cx.now_ms;

@@ -1,22 +1,32 @@
-//! What a relay knows of an edge that it feeds.
+//! An edge, as the relay that feeds it sees it.
 
 use serde::{Deserialize, Serialize};
 
-/// An edge, by its latest report.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// One of a relay's edges. All but its name, its certificate and the last two are its own word.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct EdgeStatus {
-    /// The name in its certificate.
+    /// The name that it was certified under.
     pub name: String,
-    /// The region whose devices it takes.
+    /// Its region.
     pub region: String,
-    /// Where they reach it.
+    /// Where devices reach it.
     pub address: String,
-    /// How many it has.
-    pub devices: u32,
-    /// How many more it may have. Zero unless it is serving.
-    pub room: u32,
-    /// How long a record takes to leave it.
-    pub delay_ms: u32,
-    /// Whether it is giving up its devices, to stop.
-    pub is_draining: bool,
+    /// The release that it runs.
+    pub version: String,
+    /// When the certificate that it linked with expires, in seconds since 1970.
+    pub certificate_expires_s: u64,
+    /// Whether it passes on what its devices ask.
+    pub serving: bool,
+    /// Whether it is sending its devices elsewhere.
+    pub draining: bool,
+    /// Devices' connections to it.
+    pub connections: u64,
+    /// How many more it could take.
+    pub room: u64,
+    /// How long records have lately waited there.
+    pub delay_ms: u64,
+    /// The groups whose records it is sent.
+    pub groups: u64,
+    /// What waits at the relay to be sent to it.
+    pub unsent_bytes: u64,
 }

@@ -109,8 +109,6 @@ pub enum Order {
     RevokeClerk(ClerkRevocation),
     /// Logs a decree, if the node leads shard 0. Answered with whether the node has applied it.
     Decree(Decree),
-    /// Answered with an [`EdgeStatus`] for each edge that the node feeds.
-    Edges,
     /// Asks the edge with this name in its certificate to drain, if the node feeds it.
     DrainEdge(String),
 }

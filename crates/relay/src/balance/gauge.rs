@@ -38,7 +38,7 @@ pub struct Load {
     pub delay: Duration,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Gauge {
     /// The latest, with the worst delay since the last review.
     load: Option<Load>,

@@ -73,6 +73,10 @@ impl Gateway {
                 }
                 self.enforce_budgets(now, id);
             }
+            // The device will repeat it.
+            _ if session.is_between_greetings() => {
+                session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+            }
             (
                 Some(Kind::Hello(Hello { recovery: Some(signed), .. })),
                 Phase::Greeting(_),

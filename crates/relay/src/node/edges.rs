@@ -13,7 +13,6 @@ use hawser_protocol::wire::Relay;
 
 use super::Node;
 use super::datagram::Datagram;
-use crate::admin::EdgeStatus;
 use crate::balance::{EdgeReport, FRESH, Listing, Report, Roster, Site};
 use crate::link::Update;
 
@@ -36,24 +35,6 @@ struct Heard {
 }
 
 impl Node {
-    /// The edges that this node feeds.
-    pub fn edges(&self) -> Vec<EdgeStatus> {
-        let status = |(name, heard): (&String, &Heard)| {
-            let EdgeReport { region, ref address, load, is_draining } = heard.report;
-            EdgeStatus {
-                name: name.clone(),
-                region: self.settings.regions[region as usize].clone(),
-                address: address.clone(),
-                devices: load.devices,
-                room: load.room,
-                delay_ms: load.delay_ms,
-                is_draining,
-            }
-        };
-        let own = self.edges.heard.iter().filter(|(_, it)| it.feeder == self.cluster.id());
-        own.map(status).collect()
-    }
-
     /// Asks an edge to drain, if this node feeds it. That may be lost, so repeat it until the edge
     /// says that it is draining.
     pub fn drain_edge(&mut self, name: String) {
