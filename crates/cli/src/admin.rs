@@ -7,6 +7,7 @@ mod certificates;
 mod clerks;
 mod console;
 mod disks;
+mod edge_orders;
 mod edge_table;
 mod forecast;
 mod halts;
@@ -142,6 +143,17 @@ enum Command {
         nodes: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
+    },
+    /// Have an edge send its devices elsewhere, and exit
+    DrainEdge {
+        edge: String,
+    },
+    /// Cut an edge off for good, as when its key may have been stolen
+    RevokeEdge {
+        edge: String,
+        /// Take the name although no relay feeds such an edge, and it has no folder here
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Give this directory a new operator's key, and end all earlier ones. It needs the authority's key
     RevokeOperators {
@@ -311,6 +323,10 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
+        Command::DrainEdge { edge } => edge_orders::drain(&reconciled(directory)?, &edge),
+        Command::RevokeEdge { edge, unlisted } => {
+            edge_orders::revoke(&reconciled(directory)?, &edge, unlisted)
+        }
         Command::CallOff => call_off::run(console(directory)?),
         Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {

@@ -1,6 +1,7 @@
 //! A relay's end of its links to edges.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -52,6 +53,7 @@ pub struct Feeder {
     standing: Standing,
     /// The latest list of relays, retention and list of stale shards, for edges that come later.
     latest: [Option<Update>; 3],
+    revoked: Arc<BTreeSet<String>>,
     commands: Commands,
     cut_off: VecDeque<(EdgeId, Fault)>,
     next_tick: Instant,
@@ -67,6 +69,7 @@ impl Feeder {
             last_edge: 0,
             standing: Standing::Closed,
             latest: Default::default(),
+            revoked: Arc::default(),
             commands: Commands::default(),
             cut_off: VecDeque::new(),
             next_tick: now + TICK,
@@ -74,11 +77,15 @@ impl Feeder {
         }
     }
 
-    /// Starts to serve the edge whose certificate has this name.
+    /// Starts to serve the edge whose certificate has this name. One that is revoked is cut off.
     pub fn open(&mut self, now: Instant, name: &str) -> EdgeId {
         let ids = (self.last_edge + 1..).map(|number| EdgeId(number % SessionId::SLOTS));
         let id = { ids }.find(|id| !self.edges.contains_key(id)).expect("the range is endless");
         self.last_edge = id.0;
+        if self.revoked.contains(name) {
+            self.cut_off.push_back((id, Fault::Revoked));
+            return id;
+        }
         let mut edge = Served::new(now, id, name);
         self.latest.iter().flatten().for_each(|it| edge.send(&Down::Update(it.clone())));
         edge.set_standing(self.standing);
@@ -106,6 +113,12 @@ impl Feeder {
             Update::Notify(Caller { session, .. }, _) | Update::Position(session, _) => {
                 let edge = self.edges.get_mut(&EdgeId(session.slot()));
                 edge.into_iter().for_each(|edge| edge.handle_update(update));
+            }
+            Update::RevokedEdges(names) => {
+                self.revoked = names.clone();
+                self.review(
+                    |it, _| if names.contains(&it.name) { Err(Fault::Revoked) } else { Ok(()) },
+                );
             }
             Update::Relays(_) => self.announce(0, update),
             Update::Retention(_) => self.announce(1, update),

@@ -10,6 +10,7 @@
 mod feeder;
 mod grants;
 mod served;
+mod steering;
 mod stream;
 #[cfg(test)]
 mod tests;

@@ -40,6 +40,8 @@ const READS: (usize, Duration) = (4096, Duration::from_secs(8));
 const AHEAD_BYTES: usize = 2 << 20;
 /// An item of messages ends at this size, so that the edge can deliver some before it has all.
 const RUN_BYTES: usize = 32 << 10;
+/// An edge's reports cost the node nothing more often than this.
+const REPORT: Duration = Duration::from_millis(100);
 /// An edge pings many times in this long.
 const SILENCE: Duration = Duration::from_secs(15);
 
@@ -70,6 +72,7 @@ pub(super) struct Served {
     /// Set once the node has stopped serving. It may have left records out since.
     is_over: bool,
     heard: Instant,
+    next_report: Instant,
 }
 
 impl Served {
@@ -86,6 +89,7 @@ impl Served {
             is_paused: false,
             is_over: false,
             heard: now,
+            next_report: now,
         }
     }
 
@@ -153,6 +157,12 @@ impl Served {
             match Up::decode(item)? {
                 Up::Ping(number) => self.send(&Down::Pong(number)),
                 _ if self.is_over => {}
+                Up::Report(_) if now < self.next_report => {}
+                Up::Report(report) => {
+                    self.next_report = now + REPORT;
+                    let command = Command::EdgeReport(self.name.clone(), report.into());
+                    commands.queue.push_back((command, None));
+                }
                 Up::Request(caller, request) => self.take(caller, &request, false, commands),
                 Up::Locate(caller, request) => self.take(caller, &request, true, commands),
                 Up::Command(Command::Closed(session)) => self.grants.close_id(session),
@@ -172,6 +182,7 @@ impl Served {
             Update::Notify(caller, notice) => return self.notify(*caller, notice),
             Update::Position(session, position) => return self.locate(session.serial(), position),
             Update::Page(_, page) => return self.supply(page),
+            Update::Roster(_) => true,
             // A gateway remembers these two for the members that come next.
             Update::SeatsDue(..) | Update::PresenceQuery { is_repeat: true, .. } => true,
             Update::PresenceQuery { group, .. } => self.grants.of_group(*group).is_some(),

@@ -31,6 +31,12 @@ pub enum Fault {
     /// The relay takes no devices, or wants those that it has to leave.
     #[error("the relay is not serving")]
     NotServing,
+    /// The operator has revoked the edge.
+    #[error("the edge has been revoked")]
+    Revoked,
+    /// The edge is evening out the relays' edges.
+    #[error("another relay feeds fewer edges")]
+    Uneven,
     /// The connection has ended, or could not be made.
     #[error("the connection has closed")]
     Closed,

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use hawser_protocol::wire::Stalled;
 use hawser_sequencer::Layout;
 
+use super::steering::Steering;
 use super::stream::{Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, put_command, put_ping};
+use crate::balance::Load;
 use crate::link::{ALL_STALLED, CUT_OFF, Command, Update};
 use crate::queue_quota::Charge;
 
@@ -80,6 +82,8 @@ struct Link {
 /// - **The connection.** After any input, carry out the [actions](Self::poll_action). Pass on only
 ///   the latest connection's frames, and say if it fails or [ends](Self::handle_closed).
 /// - **Writing.** [Take frames](Self::poll_frame) while the socket has little unsent.
+/// - **Load.** Give the gateways' [load](Self::handle_load) at least four times a second, and stop
+///   once the edge [is drained](Self::is_drained).
 /// - **Time.** Call [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline),
 ///   after passing on the frames that have come.
 #[derive(Debug)]
@@ -96,6 +100,7 @@ pub struct Uplink {
     hush_ends: Option<Instant>,
     action: Option<Action>,
     updates: VecDeque<Update>,
+    steering: Steering,
 }
 
 impl Uplink {
@@ -111,6 +116,7 @@ impl Uplink {
             hush_ends: None,
             action: None,
             updates: VecDeque::new(),
+            steering: Steering::new(now),
         }
     }
 
@@ -137,6 +143,26 @@ impl Uplink {
     /// Whether the relay has fallen behind with the commands.
     pub fn is_congested(&self) -> bool {
         matches!(&self.phase, Phase::Linked(link) if link.outbound.bytes() > CONGESTION_BYTES)
+    }
+
+    /// Gives the gateways' load. An edge that is never told of it is sent no devices.
+    pub fn handle_load(&mut self, load: Load) {
+        self.steering.observe(load);
+    }
+
+    /// Begins to send every device elsewhere. An operator can also ask for that, through the relay.
+    pub fn drain(&mut self, now: Instant) {
+        self.steering.drain(now);
+    }
+
+    /// Whether that has begun.
+    pub fn is_draining(&self) -> bool {
+        self.steering.is_draining()
+    }
+
+    /// Whether it is over, so that the edge should stop.
+    pub fn is_drained(&self) -> bool {
+        self.steering.is_drained()
     }
 
     /// Takes a gateway's next command. With no relay it is dropped: devices repeat all for the next.
@@ -184,11 +210,14 @@ impl Uplink {
         let (Phase::Resting(due)
         | Phase::Dialling(due, _)
         | Phase::Linked(Link { next_ping: due, .. })) = &self.phase;
-        self.hush_ends.map_or(*due, |ends| ends.min(*due))
+        self.hush_ends.map_or(*due, |ends| ends.min(*due)).min(self.steering.deadline())
     }
 
     /// Gives the time.
     pub fn handle_timeout(&mut self, now: Instant) {
+        if self.steering.deadline() <= now {
+            self.steer(now);
+        }
         if self.hush_ends.take_if(|ends| *ends <= now).is_some() {
             self.updates.push_back(Update::Stalled(Some(CUT_OFF)));
         }
@@ -199,6 +228,20 @@ impl Uplink {
                 link.ping(now).unwrap_or_else(|fault| self.move_on(now, fault));
             }
             _ => {}
+        }
+    }
+
+    fn steer(&mut self, now: Instant) {
+        let relay = self.relay.as_deref().filter(|_| self.is_serving());
+        let review = self.steering.review(now, &self.identity, relay);
+        self.updates.extend(review.updates);
+        if let Some(report) = review.report {
+            self.handle_command(Command::EdgeReport(String::new(), report.into()), None);
+        }
+        let better = self.relays.iter().position(|it| Some(it) == review.better_relay.as_ref());
+        if let Some(place) = better {
+            self.leave(now, Fault::Uneven);
+            self.dial_at(now, place);
         }
     }
 
@@ -213,6 +256,9 @@ impl Uplink {
                 return Err(Fault::NotServing);
             }
             match (item, &mut self.phase) {
+                (Down::Update(Update::Roster(roster)), Phase::Linked(_)) => {
+                    self.steering.hear(now, &self.identity, roster);
+                }
                 (Down::Update(update), Phase::Linked(_)) => self.updates.push_back(update),
                 (Down::Pong(number), Phase::Linked(link)) => link.answered = number,
                 (Down::Standing(standing), Phase::Linked(link)) => {
@@ -258,9 +304,7 @@ impl Uplink {
 
     fn move_on(&mut self, now: Instant, fault: Fault) {
         if matches!(self.phase, Phase::Linked(_)) {
-            tracing::warn!(relay = self.relay, %fault, "leaving the relay");
-            self.updates.push_back(Update::Stalled(None));
-            self.hush_ends = Some(now + HUSH);
+            self.leave(now, fault);
         } else {
             tracing::debug!(relay = self.relay, %fault, "passing over a relay");
         }
@@ -271,13 +315,23 @@ impl Uplink {
         }
     }
 
+    fn leave(&mut self, now: Instant, fault: Fault) {
+        tracing::warn!(relay = self.relay, %fault, "leaving the relay");
+        self.updates.push_back(Update::Stalled(None));
+        self.hush_ends = Some(now + HUSH);
+    }
+
     fn rest(&mut self, now: Instant) {
         (self.phase, self.action) = (Phase::Resting(now + REST), Some(Action::Close));
     }
 
     fn dial(&mut self, now: Instant) {
         let last = self.relays.iter().position(|it| Some(it) == self.relay.as_ref());
-        let next = self.relays.iter().cycle().nth(last.map_or(0, |last| last + 1));
+        self.dial_at(now, last.map_or(0, |last| last + 1));
+    }
+
+    fn dial_at(&mut self, now: Instant, place: usize) {
+        let next = self.relays.iter().cycle().nth(place);
         let Some(relay) = next.cloned() else { return self.rest(now) };
         let doublings = DIAL.1.min((self.dials / self.relays.len()) as u32);
         self.phase = Phase::Dialling(now + DIAL.0 * (1 << doublings), Vec::new());

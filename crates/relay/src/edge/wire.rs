@@ -11,12 +11,15 @@ use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
 use super::stream::Fault;
+use crate::balance::EdgeReport;
 use crate::link::{
     Access, Caller, Command, Content, Page, Position, Publication, Seating, SessionId, Update,
 };
 
 /// The most members that one answer to a presence query may name.
 const PRESENT: usize = 256;
+/// An edge's report holds little but its address.
+const REPORT_BYTES: usize = 400;
 
 /// From an edge.
 #[derive(Debug, Clone, PartialEq)]
@@ -27,6 +30,7 @@ pub(super) enum Up {
     Locate(Caller, Bytes),
     /// A Read, a Present or a Closed.
     Command(Command),
+    Report(EdgeReport),
     /// Asks for a [`Down::Pong`] with this number.
     Ping(u64),
 }
@@ -56,6 +60,7 @@ mod kind {
     pub(super) const PRESENT: u8 = 4;
     pub(super) const CLOSED: u8 = 5;
     pub(super) const PING: u8 = 6;
+    pub(super) const REPORT: u8 = 16;
 
     pub(super) const STANDING: u8 = 32;
     pub(super) const PONG: u8 = 33;
@@ -72,6 +77,7 @@ mod kind {
     pub(super) const RETENTION: u8 = 44;
     pub(super) const STALE: u8 = 45;
     pub(super) const DISMISS: u8 = 46;
+    pub(super) const ROSTER: u8 = 64;
 }
 
 pub(super) fn put_ping(number: u64, out: &mut Vec<u8>) {
@@ -103,6 +109,10 @@ pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
             out.put_slice(&group.to_bytes());
             callers.into_iter().take(PRESENT).for_each(|caller| put_caller(caller, out));
         }
+        Command::EdgeReport(_, report) => {
+            out.put_u8(kind::REPORT);
+            postcard::to_io(&report, out).expect("it is plain data");
+        }
         Command::Closed(session) => {
             out.put_u8(kind::CLOSED);
             out.put_u64(session.0);
@@ -128,6 +138,7 @@ impl Up {
                 Self::Command(Command::Present { asker, group, callers: it.all(Reader::caller)? })
             }
             kind::CLOSED => Self::Command(Command::Closed(SessionId(it.u64()?))),
+            kind::REPORT if it.0.len() <= REPORT_BYTES => Self::Report(it.plain()?),
             kind::PING => Self::Ping(it.u64()?),
             _ => return Err(Fault::Unreadable),
         })
@@ -207,6 +218,7 @@ impl Down {
             kind::RELAYS => Update::Relays(it.last::<Relays>()?.relays.into()),
             kind::RETENTION => Update::Retention(it.last()?),
             kind::STALE => Update::Stale(it.layout()?, it.all(Reader::u16)?.into()),
+            kind::ROSTER => Update::Roster(Arc::new(it.plain()?)),
             kind::DISMISS => Update::Dismiss(it.caller()?),
             _ => return Err(Fault::Unreadable),
         }))
@@ -295,8 +307,13 @@ fn put_update(update: &Update, out: &mut Vec<u8>) {
             out.put_u8(kind::DISMISS);
             put_caller(*caller, out);
         }
+        Update::Roster(roster) => {
+            out.put_u8(kind::ROSTER);
+            postcard::to_io(&**roster, out).expect("it is plain data");
+        }
         Update::Messages(_)
         | Update::Advice(_)
+        | Update::RevokedEdges(_)
         | Update::Parting
         | Update::Stalled(_)
         | Update::Stuck
@@ -401,6 +418,10 @@ impl Reader {
     /// Copies, so that no small field holds on to what else came with it.
     fn last<M: Message + Default>(&mut self) -> Result<M, Fault> {
         M::decode(&self.rest()[..]).map_err(|_| Fault::Unreadable)
+    }
+
+    fn plain<T: serde::de::DeserializeOwned>(&mut self) -> Result<T, Fault> {
+        postcard::from_bytes(&self.rest()).map_err(|_| Fault::Unreadable)
     }
 
     fn message<M: Message + Default>(&mut self) -> Result<M, Fault> {
