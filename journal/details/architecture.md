@@ -206,7 +206,7 @@ A node keeps its own network link from overflowing ([`flow.rs`](../../crates/rel
 writes, which live records, large frames, history and handshakes share by weight. Records for a device gather while its write is held. A device that
 waits adds almost no load: a connected one is told how long the wait may be, and one that is dialling is sent a byte that shows that the relay is running.
 
-Nodes tell each other the delay that their devices get, and their room. One that is slow or full [refers a paced number of devices](../../crates/relay/src/node/balance.rs) to named nodes that are clearly better,
+Nodes tell each other the delay that their devices get, and their room. One that is slow or full [refers a paced number of devices](../../crates/relay/src/balance.rs) to named nodes that are clearly better,
 in another region if that is better after the distance. A device connects before it leaves, and nobody moves when all nodes are equally late.
 
 ## Full disks

@@ -21,13 +21,18 @@ impl<'a> Edge<'a> {
     /// Certifies it, starts it, and waits until it is ready.
     pub(crate) fn start(fleet: &'a Fleet, name: &str, place: usize) -> Self {
         fleet.admin(&["certify-edge", &format!("{name},r0,{}", fleet.address(place))]);
+        let edge = Self::launch(fleet, name, place);
+        fleet.await_ready(place);
+        edge
+    }
+
+    /// Starts one that has been certified.
+    pub(crate) fn launch(fleet: &'a Fleet, name: &str, place: usize) -> Self {
         let config = fleet.dir.path().join(format!("edges/{name}/edge.toml"));
         let log = config.with_file_name("log.txt");
         let mut command = Command::new(HAWSER);
         command.args(["edge", "--config"]).arg(config).stderr(File::create(&log).unwrap());
-        let edge = Self { fleet, place, process: command.spawn().unwrap(), log };
-        fleet.await_ready(place);
-        edge
+        Self { fleet, place, process: command.spawn().unwrap(), log }
     }
 
     pub(crate) fn metric(&self, name: &str) -> u64 {

@@ -11,6 +11,7 @@ mod crashes;
 mod direct;
 mod display_names;
 mod doubts;
+mod edges;
 mod epoch_recovery;
 mod escrow;
 mod files;

@@ -5,12 +5,17 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
+mod edges;
+
 const REVIEW: Duration = Duration::from_millis(250);
 const DISTANCE_MS: u32 = 80;
 
 struct Model {
     now: Instant,
     regions: Vec<u32>,
+    /// The rest are edges.
+    relays: usize,
+    draining: Option<usize>,
     limit: usize,
     devices: Vec<usize>,
     delays_ms: Vec<f64>,
@@ -29,6 +34,8 @@ impl Model {
         Self {
             now: Instant::now(),
             regions: regions.iter().zip(0..).flat_map(|(it, id)| vec![id; it.len()]).collect(),
+            relays: devices.len(),
+            draining: None,
             limit,
             nodes: devices.iter().map(|_| Balance::default()).collect(),
             delays_ms: vec![0.0; devices.len()],
@@ -40,14 +47,18 @@ impl Model {
         }
     }
 
+    fn hears(&self, listener: usize, from: usize) -> bool {
+        listener != from && (from < self.relays || self.regions[listener] == self.regions[from])
+    }
+
     fn sites(&self, of: usize) -> Vec<Site> {
         let site = |(at, &region): (usize, &u32)| Site {
             name: at.to_string(),
             region,
             distance_ms: (region != self.regions[of]).then_some(DISTANCE_MS),
-            address: None,
+            address: (at >= self.relays).then(String::new),
         };
-        self.regions.iter().enumerate().filter(|(at, _)| *at != of).map(site).collect()
+        self.regions.iter().enumerate().filter(|(at, _)| self.hears(of, *at)).map(site).collect()
     }
 
     /// Takes each relay's delay with so many devices. Returns how many devices moved.
@@ -67,16 +78,19 @@ impl Model {
             self.delays_ms[at] = delay_ms(at, devices as f64);
             let delay = Duration::from_secs_f64(self.delays_ms[at] * noise[at] / 1000.0);
             self.nodes[at].observe(Load { devices, limit: self.limit, delay });
-            let Some(own) = self.nodes[at].review(self.now, true) else { continue };
+            let is_draining = self.draining == Some(at);
+            let Some(own) = self.nodes[at].review(self.now, !is_draining) else { continue };
+            let advise = if is_draining { Balance::advise_draining } else { Balance::advise };
             reports.push((at, own));
-            for to in self.nodes[at].advise(self.now, &self.sites(at)).destinations {
+            for to in advise(&self.nodes[at], self.now, &self.sites(at)).destinations {
                 let count = (to.referrals + self.rng.random::<f64>()) as usize;
                 moves.extend(std::iter::repeat_n((at, to.relay.parse().unwrap()), count));
             }
         }
         for (from, report) in reports {
-            let others = self.nodes.iter_mut().enumerate().filter(|(at, _)| *at != from);
-            others.for_each(|(_, node)| node.hear(self.now, &from.to_string(), report));
+            for at in Vec::from_iter((0..self.nodes.len()).filter(|at| self.hears(*at, from))) {
+                self.nodes[at].hear(self.now, &from.to_string(), report);
+            }
         }
         self.moving.push(moves);
         for (from, to) in self.moving.remove(0) {

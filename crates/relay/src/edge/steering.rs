@@ -186,3 +186,47 @@ fn better_relay(
         fed.get_mut(emptiest)?.push(edge);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each edge's relay once all have followed one roster of 13 relays, of which the last is full.
+    fn follow_plan(feeders: &[String]) -> Vec<String> {
+        let listing = |name: String, room, feeder: Option<&String>| Listing {
+            site: Site { name, region: 0, distance_ms: None, address: None },
+            load: Report { room, is_edge: feeder.is_some(), ..Report::default() },
+            feeder: feeder.cloned(),
+        };
+        let relays = (0..13).map(|it| listing(format!("n{it}"), 12 - it, None));
+        let edges = feeders.iter().zip(0..).map(|(to, it)| listing(format!("e{it}"), 1, Some(to)));
+        let listings = Vec::from_iter(relays.chain(edges));
+        let next = |(number, feeder): (usize, &String)| {
+            let (name, address) = (format!("e{number}"), String::new());
+            let own = Identity { name, region: 0, address, gateways: 1 };
+            better_relay(&listings, &own, |it| it.room > 0).unwrap_or(feeder.clone())
+        };
+        feeders.iter().enumerate().map(next).collect()
+    }
+
+    #[test]
+    fn one_roster_spreads_edges_evenly_over_the_fit_relays_and_the_next_moves_none() {
+        let start = ["n0", "n0", "n3", "n12", "abroad"].into_iter().cycle().take(40);
+        let start = Vec::from_iter(start.map(String::from));
+        let spread = follow_plan(&start);
+        let count = |relay| spread.iter().filter(|it| **it == format!("n{relay}")).count();
+        assert!((0..12).all(|relay| (3..=4).contains(&count(relay))), "{spread:?}");
+        assert_eq!(start.iter().zip(&spread).filter(|(before, after)| before == after).count(), 8);
+        assert_eq!(follow_plan(&spread), spread);
+    }
+
+    #[test]
+    fn an_edge_that_cannot_reach_its_better_relay_tries_it_ever_more_rarely() {
+        let mut steering = Steering::new(Instant::now());
+        let moves = Vec::from_iter((1..200).filter(|_| {
+            steering.better_relay = Some("far".into());
+            steering.due_move(Some("near")).is_some()
+        }));
+        assert_eq!(moves, [8, 24, 56, 120]);
+    }
+}

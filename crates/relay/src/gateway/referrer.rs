@@ -237,3 +237,37 @@ fn referral(to: &Destination) -> Referral {
 fn hash(seed: u64, value: impl Hash) -> u64 {
     foldhash::quality::FixedState::with_seed(seed).hash_one(value)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Where a gateway sends a device of each of 400 groups, among eight edges of which some are crowded.
+    fn choices(seed: u8, crowded: usize, times_asked: u8) -> Vec<String> {
+        let edge = |number| Destination {
+            relay: format!("e{number}"),
+            edge: Some(String::new()),
+            is_crowded: number < crowded,
+            referrals: 400.0,
+            ..Destination::default()
+        };
+        let (mut referrer, now) = (Referrer::new([seed; 32]), Instant::now());
+        let destinations = (0..8).map(edge).collect();
+        referrer.follow(Advice { destinations, unloads: true, ..Advice::default() }.into());
+        let choose = |affinity| {
+            let mut device = Candidate { affinity, times_asked, ..Candidate::new(now) };
+            referrer.refer(now, &mut device, affinity % 2 == 0).unwrap().edge.unwrap().name
+        };
+        (1..=400).map(choose).collect()
+    }
+
+    #[test]
+    fn every_gateway_sends_a_group_to_the_same_edge_unless_that_is_crowded_or_has_been_tried() {
+        let usual = choices(1, 0, 0);
+        assert_eq!((&usual, BTreeSet::from_iter(&usual).len()), (&choices(2, 0, 0), 8));
+        let mut pairs = usual.iter().zip(choices(2, 1, 0));
+        assert!(pairs.all(|(usual, now)| (*usual == now) == (usual != "e0")));
+        let later = choices(1, 0, SHARING_ASKS);
+        assert!(usual.iter().zip(&later).filter(|(usual, later)| usual == later).count() < 100);
+    }
+}

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use hawser_device::{Action, Arrival, Device, Event, FrameQueue, GroupEvent, LinkId, VerifyJob};
-use hawser_protocol::About;
 use hawser_protocol::wire::{
-    DeviceFrame, Message, Notice, Reason, Referral, RelayFrame, Resumed, Stalled, Subject,
+    DeviceFrame, Message, Notice, Reason, Referral, Relay, RelayFrame, Resumed, Stalled, Subject,
     request::Kind,
 };
+use hawser_protocol::{About, EDGE_SUFFIX};
 
 use super::World;
 use super::phone::Crash;
@@ -14,6 +14,8 @@ use super::phone::Crash;
 /// Round trips between regions, and from a phone to its own.
 const REGION_MS: [[u64; 3]; 3] = [[0, 70, 80], [70, 0, 150], [80, 150, 0]];
 const PHONE_MS: u64 = 40;
+/// An edge's address is this and the number of the node whose place and health it shares.
+const EDGE_BESIDE: &str = "beside:";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Health {
@@ -34,6 +36,8 @@ pub(super) struct Link {
     phone: usize,
     id: LinkId,
     node: usize,
+    /// The name that was dialled.
+    name: String,
     /// Frames keep their order.
     last_down_ms: u64,
 }
@@ -69,6 +73,16 @@ impl World {
     pub(crate) fn refer(&mut self, index: usize, node: usize) {
         let relay = self.federation.relays[node].name.clone();
         self.tell(index, Referral { relay, gain_ms: 0, edge: None });
+    }
+
+    /// Has a phone's relay or edge advise it to move to an edge, which lives and dies with this node.
+    pub(crate) fn refer_to_edge(&mut self, index: usize, node: usize) {
+        let edge = Some(Relay {
+            name: format!("e{node}{EDGE_SUFFIX}"),
+            address: format!("{EDGE_BESIDE}{node}"),
+            ..self.federation.relays[node].clone()
+        });
+        self.tell(index, Referral { edge, ..Referral::default() });
     }
 
     /// Has a phone's relay send it a notice.
@@ -185,10 +199,15 @@ impl World {
             found.map(|(session, link)| (*session, self.one_way_ms(index, link.node)))
         };
         match action {
-            Action::Dial { link: id, relay: node, .. } => {
+            Action::Dial { link: id, relay, to } => {
+                let node =
+                    to.address.strip_prefix(EDGE_BESIDE).map_or(relay, |it| it.parse().unwrap());
                 self.phones[index].dials += 1;
                 self.sessions += 1;
-                self.links.insert(self.sessions, Link { phone: index, id, node, last_down_ms: 0 });
+                self.links.insert(
+                    self.sessions,
+                    Link { phone: index, id, node, name: to.name, last_down_ms: 0 },
+                );
                 // TCP, TLS and the upgrade take three round trips, the last of which brings a Challenge.
                 let trips = if self.health[node] == Health::Dead { 1 } else { 5 };
                 self.after(trips * self.one_way_ms(index, node), Step::Open(self.sessions));
@@ -224,7 +243,7 @@ impl World {
                         self.turn_away(session, health)
                     }
                     Some((_, Health::Stalled(_))) => self.turn_away(session, Health::CutOff),
-                    Some((node, _)) => self.relay.open(session, &self.federation.relays[node].name),
+                    Some(_) => self.relay.open(session, &self.links[&session].name),
                     None => {}
                 }
             }

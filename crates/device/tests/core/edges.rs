@@ -1,0 +1,127 @@
+//! A device goes to an edge when it is referred, and never depends on one.
+
+use hawser_protocol::EDGE_SUFFIX;
+use hawser_protocol::wire::{Policy, Relay, Relays, notice, request};
+
+use crate::connection::{pair, wait_ms};
+use crate::world::{Health, World};
+
+const MINUTE_MS: u64 = 60_000;
+
+/// The node beside which the first phone's edge is.
+fn edge(world: &World) -> Option<usize> {
+    world.phones[0].device.edge().map(|edge| edge.name[1..2].parse().unwrap())
+}
+
+fn move_to_edge(world: &mut World, node: usize) {
+    world.refer_to_edge(0, node);
+    world.run(1000);
+}
+
+#[test]
+fn a_device_talks_through_the_edge_that_it_is_referred_to_and_lists_it_nowhere() {
+    let (mut world, group) = pair(1, 0);
+    let before = world.phones[0].device.federation().clone();
+    move_to_edge(&mut world, 2);
+    assert_eq!((edge(&world), world.sockets(0)), (Some(2), 1));
+    assert!(wait_ms(&mut world, group) < 100);
+    world.verify(group);
+    let device = &world.phones[0].device;
+    assert_eq!((device.serving_relay(), device.federation()), (device.edge(), &before));
+
+    let mut relays = before.relays.clone();
+    relays.extend(device.edge().cloned());
+    world.tell(0, Relays { relays });
+    world.run(1000);
+    assert_eq!(world.phones[0].device.federation(), &before);
+}
+
+#[test]
+fn a_dead_edge_costs_one_dial_to_a_relay_however_many_edges_the_device_has_been_on() {
+    for (seed, health) in (0..8).zip([Health::Dead, Health::Silent].into_iter().cycle()) {
+        let (mut world, group) = pair(seed, 0);
+        for node in 3..9 {
+            move_to_edge(&mut world, node);
+            world.run(10_000);
+        }
+        assert_eq!(edge(&world), Some(8));
+        (3..9).for_each(|node| world.set_health(node, health));
+        let dials = world.phones[0].dials;
+        assert!(wait_ms(&mut world, group) < 2000);
+        assert_eq!((edge(&world), world.phones[0].dials - dials), (None, 1));
+    }
+}
+
+#[test]
+fn an_edge_that_does_not_answer_interrupts_nothing_and_is_not_dialled_again_soon() {
+    let (mut world, group) = pair(1, 0);
+    world.set_health(5, Health::Silent);
+    move_to_edge(&mut world, 5);
+    assert!(wait_ms(&mut world, group) < 100);
+    world.run(5000);
+    let dials = world.phones[0].dials;
+    move_to_edge(&mut world, 5);
+    assert_eq!((edge(&world), world.phones[0].dials), (None, dials));
+    move_to_edge(&mut world, 1);
+    assert_eq!(edge(&world), Some(1));
+}
+
+#[test]
+fn edges_cannot_keep_a_device_from_the_relays_for_forty_minutes() {
+    let (mut world, _) = pair(1, 0);
+    move_to_edge(&mut world, 1);
+    let stay_minutes = (1..60).find(|minute| {
+        world.run(MINUTE_MS - 1000);
+        edge(&world).inspect(|_| move_to_edge(&mut world, (minute + 1) % 3)).is_none()
+    });
+    assert!(matches!(stay_minutes, Some(22..40)), "{stay_minutes:?}");
+    assert!(world.phones[0].device.relay().is_some());
+    world.run(10_000);
+    move_to_edge(&mut world, 1);
+    world.run(20 * MINUTE_MS);
+    assert_eq!(edge(&world), Some(1));
+}
+
+#[test]
+fn an_edge_at_a_relays_address_is_sent_no_hello() {
+    let mut world = World::new(1);
+    world.config.any_relay = true;
+    world.form_group(2, Policy::open());
+    world.go_offline(0);
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::Challenge(challenge)) = &mut notice.kind {
+            challenge.node += EDGE_SUFFIX;
+        }
+        vec![notice]
+    });
+    world.requests.clear();
+    world.go_online(0);
+    world.run(5000);
+    assert!(world.requests.iter().all(|(phone, _)| *phone != 0));
+}
+
+#[test]
+fn an_edge_of_no_known_region_is_not_dialled() {
+    let (mut world, _) = pair(1, 0);
+    let edge = Some(Relay { region: 9, ..Relay::default() });
+    let dials = world.phones[0].dials;
+    world.tell(0, hawser_protocol::wire::Referral { edge, ..<_>::default() });
+    world.run(1000);
+    assert_eq!(world.phones[0].dials, dials);
+}
+
+#[test]
+fn the_members_of_a_small_group_ask_for_the_same_edge() {
+    let (mut world, _) = pair(1, 0);
+    world.requests.clear();
+    for phone in 0..2 {
+        world.go_offline(phone);
+        world.go_online(phone);
+    }
+    world.run(2000);
+    let asked = Vec::from_iter(world.requests.iter().filter_map(|(_, it)| match &it.kind {
+        Some(request::Kind::Hello(hello)) => Some(hello.affinity),
+        _ => None,
+    }));
+    assert!(matches!(asked[..], [first, second] if first == second && first != 0), "{asked:?}");
+}

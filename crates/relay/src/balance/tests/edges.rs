@@ -1,0 +1,87 @@
+//! The same model, with edges.
+
+use super::*;
+
+impl Model {
+    fn add_edges(&mut self, region: u32, count: usize) {
+        for _ in 0..count {
+            self.regions.push(region);
+            self.nodes.push(Balance::for_edge());
+            self.devices.push(0);
+            self.delays_ms.push(0.0);
+        }
+    }
+
+    fn on_relays(&self) -> usize {
+        self.devices[..self.relays].iter().sum()
+    }
+
+    fn on_edges(&self) -> &[usize] {
+        &self.devices[self.relays..]
+    }
+}
+
+/// Three relays whose 12,000 devices have gone to these edges.
+fn unloaded(edges: usize, limit: usize) -> Model {
+    let mut model = Model::new(&[&[4000; 3]], limit);
+    model.add_edges(0, edges);
+    model.play(30, |_, _| 5.0);
+    model
+}
+
+#[test]
+fn at_the_peak_edges_take_every_device_within_twenty_seconds_and_without_a_stampede() {
+    let mut model = peak();
+    (0..3).for_each(|region| model.add_edges(region, 40));
+    // Idle relays are quicker than edges with devices, which must not draw those back.
+    let delay_ms = |_, devices: f64| 10.0 + devices / 250.0;
+    let course = Vec::from_iter((0..20).map(|_| (model.play(1, delay_ms), model.on_relays())));
+    println!("{course:?} {:?}", model.on_edges());
+    assert!(course.iter().all(|(moved, _)| moved / 120 < 700), "{course:?}");
+    assert!(model.on_relays() < 6000, "{course:?}");
+    assert!(model.on_edges().iter().all(|it| (3300..7200).contains(it)), "{:?}", model.on_edges());
+}
+
+#[test]
+fn edges_keep_their_devices_though_idle_relays_are_quicker_unless_all_are_very_slow() {
+    let mut model = unloaded(3, 20_000);
+    assert_eq!(model.on_relays(), 0);
+    assert_eq!(model.play(30, |at, _| if at < 3 { 5.0 } else { 400.0 }), 0);
+    model.play(60, |at, devices| if at < 3 { 5.0 } else { devices / 2.0 });
+    assert!(model.on_edges().iter().all(|it| (500..1200).contains(it)), "{:?}", model.devices);
+}
+
+#[test]
+fn a_slow_edge_gives_its_devices_to_other_edges() {
+    let mut model = unloaded(4, 20_000);
+    model.play(10, |at, _| if at == 3 { 300.0 } else { 10.0 });
+    assert!(model.devices[3] < 100 && model.on_relays() == 0, "{:?}", model.devices);
+}
+
+#[test]
+fn a_new_edge_fills_from_the_others_and_then_nothing_moves() {
+    let mut model = unloaded(3, 20_000);
+    model.add_edges(0, 1);
+    model.play(15, |_, _| 5.0);
+    assert!(model.on_edges().iter().all(|it| it.abs_diff(3000) < 600), "{:?}", model.devices);
+    assert_eq!((model.play(60, |_, _| 5.0), model.on_relays()), (0, 0));
+}
+
+#[test]
+fn full_edges_leave_the_rest_on_the_relays_and_other_regions_devices_alone() {
+    let mut model = Model::new(&[&[4000; 3], &[4000]], 5000);
+    model.add_edges(0, 1);
+    model.play(60, |_, _| 5.0);
+    assert!((4500..4900).contains(&model.devices[4]), "{:?}", model.devices);
+    assert_eq!((model.play(60, |_, _| 5.0), model.devices[3]), (0, 4000));
+}
+
+#[test]
+fn a_draining_edge_uses_the_relays_only_if_it_is_the_last() {
+    for (edges, on_relays) in [(3, 0), (1, 12_000)] {
+        let mut model = unloaded(edges, 50_000);
+        model.draining = Some(3);
+        model.play(2, |_, _| 5.0);
+        assert_eq!((model.devices[3], model.on_relays()), (0, on_relays));
+    }
+}
