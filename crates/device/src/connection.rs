@@ -8,6 +8,7 @@ mod handover;
 mod idle_interval;
 pub(crate) mod isolation;
 mod keepalive;
+mod restart;
 mod route;
 mod search;
 mod stall;

@@ -1,4 +1,4 @@
-//! A Hawser relay node, in five parts.
+//! A Hawser relay node, in six parts.
 //!
 //! | Part | What it does | I/O |
 //! |---|---|---|
@@ -6,9 +6,10 @@
 //! | [`node`] | Wires the cluster's logs, the sequencer and the archive together | none |
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
 //! | [`history`] | Reads sealed history for the gateways | none |
+//! | [`edge`] | Links gateways on other machines to a node | none |
 //! | [`Relay`] | Runs them all on threads, sockets and a disk | all |
 //!
-//! A node and its gateways speak only through [`link`]. The first four run unchanged in a simulator,
+//! A node and its gateways speak only through [`link`]. The first five run unchanged in a simulator,
 //! as does the [`round`] in which requests take turns at a node. [`flow`] is the
 //! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
@@ -23,6 +24,7 @@ pub mod config;
 pub mod consensus;
 mod credentials;
 pub mod divergence;
+pub mod edge;
 pub mod federation;
 mod file;
 pub mod flow;

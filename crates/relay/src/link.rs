@@ -17,6 +17,8 @@ pub const PAGE_BYTES: usize = 128 << 10;
 
 /// What devices are told by a relay with a stuck thread. As they leave it may recover, and keep the rest.
 pub(crate) const STUCK: Stalled = Stalled { dial_every_ms: 2000 };
+/// The briskest pace at which devices look elsewhere.
+pub(crate) const CUT_OFF: Stalled = Stalled { dial_every_ms: 250 };
 /// What they are told when no other node seems to be better off. They look in case that is wrong.
 pub(crate) const ALL_STALLED: Stalled = Stalled { dial_every_ms: 60_000 };
 
@@ -93,6 +95,8 @@ pub enum Command {
         /// Members that are connected and up to date.
         callers: Vec<Caller>,
     },
+    /// A session that had sent a Hello has ended. Only an [edge](crate::edge)'s gateway says so.
+    Closed(SessionId),
 }
 
 /// From a node to its gateways.
@@ -147,15 +151,19 @@ pub enum Update {
     Stale(Layout, Arc<[u16]>),
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
+    /// An [edge](crate::edge) has a new relay, which is serving, and knows nothing of its sessions.
+    NewRelay,
+    /// An edge's relay has ended a session.
+    Dismiss(Caller),
 }
 
 impl Update {
     /// The one gateway that this is for, or `None` if it is for all.
     pub fn gateway(&self) -> Option<u8> {
         match self {
-            Self::Notify(Caller { session, .. }, _) | Self::Position(session, _) => {
-                Some(session.gateway())
-            }
+            Self::Notify(Caller { session, .. }, _)
+            | Self::Dismiss(Caller { session, .. })
+            | Self::Position(session, _) => Some(session.gateway()),
             Self::Page(gateway, _) => Some(*gateway),
             Self::Publish(_)
             | Self::Messages(_)
@@ -171,6 +179,7 @@ impl Update {
             | Self::Resumed
             | Self::Stale(..)
             | Self::Stuck
+            | Self::NewRelay
             | Self::Serving(_) => None,
         }
     }

@@ -48,6 +48,8 @@ pub struct Charge {
     pub(crate) payer: Payer,
     weight: usize,
     totals: [Arc<AtomicUsize>; 2],
+    /// That of the edge by which it came.
+    edge_total: Option<Arc<AtomicUsize>>,
 }
 
 impl Charge {
@@ -55,11 +57,19 @@ impl Charge {
     pub fn weight(&self) -> usize {
         self.weight
     }
+
+    /// Has it count against an edge too.
+    pub(crate) fn and_to(mut self, edge_total: &Arc<AtomicUsize>) -> Self {
+        edge_total.fetch_add(self.weight, Relaxed);
+        self.edge_total = Some(edge_total.clone());
+        self
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.totals.iter().for_each(|total| _ = total.fetch_sub(self.weight, Relaxed));
+        let totals = self.totals.iter().chain(&self.edge_total);
+        totals.for_each(|total| _ = total.fetch_sub(self.weight, Relaxed));
     }
 }
 
@@ -91,7 +101,7 @@ impl QueueQuota {
         let totals = [person.clone(), self.devices.entry(payer).or_default().clone()];
         let weight = COMMAND_BYTES + bytes;
         totals.iter().for_each(|total| _ = total.fetch_add(weight, Relaxed));
-        Charge { payer, weight, totals }
+        Charge { payer, weight, totals, edge_total: None }
     }
 
     /// Forgets those who have nothing waiting.

@@ -29,6 +29,11 @@ pub struct LoggedMessage {
 }
 
 impl LoggedMessage {
+    /// One that has been passed on without its time, and whose record is in this range.
+    pub fn undated(group: GroupId, number: u64, range: Range<u32>) -> Self {
+        Self { group, number, time_ms: 0, range }
+    }
+
     /// Where its record is in [`MessageRun::records`].
     #[inline]
     pub fn range(&self) -> Range<usize> {

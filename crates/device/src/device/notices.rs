@@ -223,15 +223,19 @@ impl Device {
     }
 
     pub(super) fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
-        let Some(relay) = self.connection.dialling(link) else { return };
+        let again = self.connection.relay_on(link);
+        let Some(relay) = again.or(self.connection.dialling(link)) else { return };
         // A proof for another node's name would let this one pose as the device there.
         if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
             return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
         }
-        if self.connection.stand_by(link, challenge, self.cx.now_ms) {
+        if again.is_some() {
+            self.connection.challenged_again(self.cx.now_ms);
+        } else if self.connection.stand_by(link, challenge, self.cx.now_ms) {
             return;
+        } else {
+            self.connection.challenged(link, self.cx.now_ms);
         }
-        self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
         self.set_busy_ms(0);
         self.cx.link.hello_ms = self.cx.now_ms;

@@ -71,7 +71,7 @@ impl Lists {
 }
 
 /// Copies, so that no small field that the node keeps can hold on to a large frame.
-pub(super) fn next_request(frame: &mut &[u8]) -> Result<Request, Denial> {
+pub(crate) fn next_request(frame: &mut &[u8]) -> Result<Request, Denial> {
     if frame.get_u8() != REQUEST_KEY {
         return Err(Reason::Malformed.because("this is not a DeviceFrame"));
     }

@@ -14,6 +14,7 @@ mod pages;
 mod pins;
 mod referrer;
 mod requests;
+mod restart;
 mod searches;
 mod seats;
 mod service;
@@ -40,6 +41,7 @@ pub use self::capacity::{Occupancy, Resource};
 use self::eviction::Evictor;
 use self::feed::Feed;
 pub(crate) use self::followed::FollowedGroups;
+pub(crate) use self::frame::next_request;
 use self::gathering::Gatherings;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
@@ -103,6 +105,8 @@ pub struct Gateway {
     service: Service,
     stale: StaleShards,
     congested: bool,
+    /// Whether an edge's uplink stands in for its node.
+    is_on_edge: bool,
     /// How much longer than usual devices should wait for anything.
     busy_ms: u32,
     /// What devices should know of the relays, and its digest.
@@ -152,6 +156,7 @@ impl Gateway {
             service: Service::Closed,
             stale: StaleShards::default(),
             congested: false,
+            is_on_edge: false,
             busy_ms: 0,
             relays: Default::default(),
             retention: None,
@@ -197,7 +202,7 @@ impl Gateway {
 
     /// The same for one that may share a socket.
     pub fn open_with(&mut self, now: Now, has_socket: bool) -> SessionId {
-        let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
+        let nonce = self.nonce();
         let session = self.sessions.insert(self.settings.index, now.instant, nonce.clone());
         session.has_socket = has_socket;
         let id = session.id;
@@ -260,7 +265,9 @@ impl Gateway {
 
     /// The largest frame that a session may send at present.
     pub fn frame_limit(&mut self, id: SessionId) -> usize {
-        if self.is_open(id) { FRAME_BYTES } else { HELLO_BYTES }
+        let is_known =
+            self.sessions.get(id).is_some_and(|it| it.is_open() || it.is_between_greetings());
+        if is_known { FRAME_BYTES } else { HELLO_BYTES }
     }
 
     /// Says whether the node has fallen behind with its commands. If so, few more are sent to it.
@@ -391,6 +398,10 @@ impl Gateway {
         }
     }
 
+    fn nonce(&mut self) -> Bytes {
+        Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>())
+    }
+
     /// Holds a session to its time limits, and returns it if it should be closed.
     fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
         let session = self.sessions.at(slot)?;
@@ -401,7 +412,9 @@ impl Gateway {
         let denial = match session.phase {
             Phase::Closing(linger) => return (waited >= linger).then_some(id),
             // Strangers who say nothing must not keep devices out of a full node.
-            Phase::Challenged(_) if crowded && waited >= LINGER => return Some(id),
+            Phase::Challenged(_) if crowded && !session.is_restarted && waited >= LINGER => {
+                return Some(id);
+            }
             Phase::Challenged(_) if session.is_queued => return None,
             Phase::Challenged(_) | Phase::Greeting(_) if exceeds(handshake_s) => {
                 Reason::Unavailable.because(format!("not greeted within {handshake_s} s"))
@@ -526,6 +539,7 @@ impl Gateway {
             && let Some(sessions) = self.devices.get_mut(&device)
         {
             self.capacity.count(session.has_socket, |it| it.proven -= 1);
+            self.commands.extend(self.is_on_edge.then_some((Command::Closed(id), None)));
             sessions.retain(|other| *other != id);
             if sessions.is_empty() {
                 self.devices.remove(&device);

@@ -73,6 +73,10 @@ impl Gateway {
                 }
                 self.enforce_budgets(now, id);
             }
+            // The device will repeat it.
+            _ if session.is_between_greetings() => {
+                session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+            }
             (
                 Some(Kind::Hello(Hello { recovery: Some(signed), .. })),
                 Phase::Greeting(_),
@@ -256,7 +260,7 @@ impl Gateway {
             Command::Locate { cursors, .. } | Command::Offers(_, Offers { cursors, .. }) => {
                 size_of_val(&cursors[..])
             }
-            Command::Read { .. } | Command::Present { .. } => 0,
+            Command::Read { .. } | Command::Present { .. } | Command::Closed(_) => 0,
         };
         self.commands.push_back((command, Some(self.queue_quota.charge(payer, bytes))));
     }

@@ -102,6 +102,8 @@ pub(super) struct Session {
     pub(super) has_socket: bool,
     /// Its handshake has not been admitted yet.
     pub(super) is_queued: bool,
+    /// It was open, and has been [challenged again](super::restart).
+    pub(super) is_restarted: bool,
     /// The node has answered its Hello with "not now".
     pub(super) is_put_off: bool,
     /// Its device uses push, so the leader must be told when it ends.
@@ -159,6 +161,7 @@ impl Session {
             outbox: Outbox::default(),
             has_socket: true,
             is_queued: false,
+            is_restarted: false,
             is_put_off: false,
             owes_sleep: false,
             is_slow: false,
@@ -219,6 +222,11 @@ impl Session {
 
     pub(super) fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open)
+    }
+
+    /// Whether its device may not have read yet that it must greet again.
+    pub(super) fn is_between_greetings(&self) -> bool {
+        self.is_restarted && matches!(self.phase, Phase::Challenged(_))
     }
 
     pub(super) fn is_settled(&self) -> bool {

@@ -93,6 +93,8 @@ impl Gateway {
             Update::Stale(layout, shards) => self.set_stale(now, layout, shards),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
+            Update::NewRelay => self.restart_sessions(now),
+            Update::Dismiss(caller) => self.dismiss_for_relay(now, caller),
         }
     }
 

@@ -275,6 +275,7 @@ impl Node {
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
+            Command::Closed(_) => {}
         }
     }
 

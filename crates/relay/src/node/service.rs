@@ -19,7 +19,7 @@ use hawser_cluster::{ShardId, Stall};
 use hawser_protocol::wire::Stalled;
 
 use super::Node;
-use crate::link::{ALL_STALLED, STUCK, Update};
+use crate::link::{ALL_STALLED, CUT_OFF, STUCK, Update};
 
 /// How long devices have to move.
 pub const PARTING: Duration = Duration::from_secs(3);
@@ -27,8 +27,6 @@ pub const PARTING: Duration = Duration::from_secs(3);
 const HUSH: Duration = Duration::from_secs(2);
 /// However full the links are, devices are given no longer than this to leave.
 const LONGEST_EVACUATION: Duration = Duration::from_secs(25);
-/// The briskest pace at which devices look elsewhere.
-const CUT_OFF: Stalled = Stalled { dial_every_ms: 250 };
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Service {

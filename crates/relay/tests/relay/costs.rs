@@ -337,7 +337,7 @@ impl Relay {
                         self.update(Update::Notify(caller, Box::new(seat.into())));
                     }
                 }
-                Command::Read { .. } | Command::Present { .. } => {}
+                Command::Read { .. } | Command::Present { .. } | Command::Closed(_) => {}
             }
         }
     }

@@ -1,0 +1,189 @@
+//! A relay's end of its links to edges.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::served::{Commands, Served};
+use super::stream::Fault;
+use super::wire::{Down, Standing};
+use crate::link::{Caller, Command, STUCK, SessionId, Update};
+use crate::queue_quota::Charge;
+use crate::round::Backpressure;
+
+/// How often time limits are checked.
+const TICK: Duration = Duration::from_millis(500);
+/// How soon an edge's input is looked at again, if the node has too much of it already.
+const PAUSE: Duration = Duration::from_millis(2);
+
+/// One connection from an edge.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EdgeId(pub(super) usize);
+
+/// What one edge has at its relay.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Figures {
+    /// Its sessions that have sent a Hello.
+    pub sessions: usize,
+    /// The groups that it is sent.
+    pub groups: usize,
+    /// What waits to be sent to it.
+    pub unsent_bytes: usize,
+}
+
+/// All of a relay's edges, which its node takes for the gateway [`GATEWAY`](super::GATEWAY).
+///
+/// # Calling contract
+///
+/// - **The node.** From its start, pass on each update that is for all gateways or for this one, in
+///   order. Send it whatever [`poll_command`](Self::poll_command) gives, as for any gateway, and
+///   then [pass on](Self::set_pressure) its backpressure.
+/// - **Connections.** [`open`](Self::open) an edge for each that has proved to be one, pass on its
+///   frames, and [`close`](Self::close) it when it ends. End the connections that
+///   [`poll_cut_off`](Self::poll_cut_off) names.
+/// - **Writing.** After any input, [take frames](Self::poll_frame) for each edge while its socket has
+///   little unsent. What waits here can still be overtaken by live records.
+/// - **Time.** Call [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline).
+#[derive(Debug)]
+pub struct Feeder {
+    edges: BTreeMap<EdgeId, Served>,
+    last_edge: usize,
+    standing: Standing,
+    /// The latest list of relays, retention and list of stale shards, for edges that come later.
+    latest: [Option<Update>; 3],
+    commands: Commands,
+    cut_off: VecDeque<(EdgeId, Fault)>,
+    next_tick: Instant,
+    /// When input that waits was last looked at.
+    looked: Instant,
+}
+
+impl Feeder {
+    /// One for a node that has yet to give any update.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            edges: BTreeMap::new(),
+            last_edge: 0,
+            standing: Standing::Closed,
+            latest: Default::default(),
+            commands: Commands::default(),
+            cut_off: VecDeque::new(),
+            next_tick: now + TICK,
+            looked: now,
+        }
+    }
+
+    /// Starts to serve the edge whose certificate has this name.
+    pub fn open(&mut self, now: Instant, name: &str) -> EdgeId {
+        let ids = (self.last_edge + 1..).map(|number| EdgeId(number % SessionId::SLOTS));
+        let id = { ids }.find(|id| !self.edges.contains_key(id)).expect("the range is endless");
+        self.last_edge = id.0;
+        let mut edge = Served::new(now, id, name);
+        self.latest.iter().flatten().for_each(|it| edge.send(&Down::Update(it.clone())));
+        edge.set_standing(self.standing);
+        self.edges.insert(id, edge);
+        id
+    }
+
+    /// Forgets an edge whose connection has ended.
+    pub fn close(&mut self, edge: EdgeId) {
+        self.edges.remove(&edge);
+    }
+
+    /// Takes an edge's next frame, which may hold anything.
+    pub fn handle_frame(&mut self, now: Instant, id: EdgeId, frame: &[u8]) {
+        let Some(edge) = self.edges.get_mut(&id) else { return };
+        if let Err(fault) = edge.handle_frame(now, frame, &mut self.commands) {
+            self.edges.remove(&id);
+            self.cut_off.push_back((id, fault));
+        }
+    }
+
+    /// Takes the node's next update.
+    pub fn handle_update(&mut self, _now: Instant, update: &Update) {
+        match update {
+            Update::Notify(Caller { session, .. }, _) | Update::Position(session, _) => {
+                let edge = self.edges.get_mut(&EdgeId(session.slot()));
+                edge.into_iter().for_each(|edge| edge.handle_update(update));
+            }
+            Update::Relays(_) => self.announce(0, update),
+            Update::Retention(_) => self.announce(1, update),
+            Update::Stale(..) => self.announce(2, update),
+            Update::Serving(true) | Update::Resumed => self.set_standing(Standing::Open),
+            Update::Serving(false) | Update::Parting => self.set_standing(Standing::Closed),
+            Update::Stuck if self.standing == Standing::Closed => {}
+            Update::Stuck => self.set_standing(Standing::Stalled(Some(STUCK))),
+            Update::Stalled(notice) => self.set_standing(Standing::Stalled(*notice)),
+            _ => self.edges.values_mut().for_each(|edge| edge.handle_update(update)),
+        }
+        self.review(|edge, _| edge.check_lag());
+    }
+
+    /// Says how far the node is behind with its commands.
+    pub fn set_pressure(&mut self, backpressure: &Backpressure) {
+        self.commands.is_congested = backpressure.is_congested();
+        self.commands.quota.is_short = backpressure.is_short_of_memory();
+    }
+
+    /// The next thing to send to the node, with a charge to keep until the node has taken it.
+    pub fn poll_command(&mut self) -> Option<(Command, Option<Charge>)> {
+        self.commands.queue.pop_front()
+    }
+
+    /// The next frame for an edge.
+    pub fn poll_frame(&mut self, edge: EdgeId) -> Option<Bytes> {
+        self.edges.get_mut(&edge)?.poll_frame()
+    }
+
+    /// An edge that has been forgotten, whose connection should be ended.
+    pub fn poll_cut_off(&mut self) -> Option<(EdgeId, Fault)> {
+        self.cut_off.pop_front()
+    }
+
+    /// The name with which an edge was opened.
+    pub fn name(&self, edge: EdgeId) -> Option<&str> {
+        self.edges.get(&edge).map(|it| it.name.as_str())
+    }
+
+    /// An edge's figures.
+    pub fn figures(&self, edge: EdgeId) -> Option<Figures> {
+        self.edges.get(&edge).map(Served::figures)
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn deadline(&self) -> Instant {
+        match self.edges.values().any(|it| it.is_paused) {
+            true => self.next_tick.min(self.looked + PAUSE),
+            false => self.next_tick,
+        }
+    }
+
+    /// Gives the time.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.looked = now;
+        self.review(|edge, commands| edge.take_input(now, commands));
+        if self.next_tick <= now {
+            self.next_tick = now + TICK;
+            self.commands.quota.forget_idle();
+            self.review(|edge, _| edge.tick(now));
+        }
+    }
+
+    fn announce(&mut self, place: usize, update: &Update) {
+        self.latest[place] = Some(update.clone());
+        self.edges.values_mut().for_each(|edge| edge.send(&Down::Update(update.clone())));
+    }
+
+    fn set_standing(&mut self, standing: Standing) {
+        self.standing = standing;
+        self.edges.values_mut().for_each(|edge| edge.set_standing(standing));
+    }
+
+    /// Cuts off the edges that fail a check.
+    fn review(&mut self, mut check: impl FnMut(&mut Served, &mut Commands) -> Result<(), Fault>) {
+        self.edges.retain(|id, edge| {
+            check(edge, &mut self.commands).map_err(|it| self.cut_off.push_back((*id, it))).is_ok()
+        });
+    }
+}

@@ -1,0 +1,24 @@
+//! Gateways on machines of their own: the two ends of the link between an edge and a relay.
+//!
+//! An edge runs the same [`Gateway`](crate::gateway::Gateway)s as a relay, with an [`Uplink`] in the
+//! node's place. At the relay, the [`Feeder`] makes all its edges look like one more gateway. Between
+//! them runs one reliable, ordered stream of frames. Neither does any I/O or reads a clock.
+//!
+//! An edge holds nothing that cannot be lost. When it changes relay, it challenges its devices again
+//! on the connections that they have, and they greet the new relay as after any reconnection.
+
+mod feeder;
+mod grants;
+mod served;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod uplink;
+mod wire;
+
+pub use self::feeder::{EdgeId, Feeder, Figures};
+pub use self::stream::{FRAME_BYTES, Fault};
+pub use self::uplink::{Action, Identity, Uplink};
+
+/// The index by which a node knows its [`Feeder`]. No gateway of its own may have it.
+pub const GATEWAY: u8 = 254;

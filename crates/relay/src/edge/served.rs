@@ -1,0 +1,410 @@
+//! One edge, as its relay serves it: what is taken from it, and what it is sent.
+//!
+//! Nothing that an edge sends is trusted, and all of it is bounded. A request that is unsound ends only
+//! its own session, as a device must not be able to have its edge cut off.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_protocol::GroupId;
+use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
+use hawser_protocol::wire::{Certificate, Hello, Message, Notice, Request, notice, request::Kind};
+use hawser_sequencer::MessageRun;
+
+use super::GATEWAY;
+use super::feeder::{EdgeId, Figures};
+use super::grants::{Grant, Grants, Serial};
+use super::stream::{Fault, Inbound, Lane, Outbound};
+use super::wire::{Down, Standing, Up, put_messages};
+use crate::gateway::next_request;
+use crate::link::{
+    Caller, Command, Content, PAGE_BYTES, Page, Position, Publication, Seating, SessionId, Update,
+};
+use crate::overload::{Overload, Refusals, is_removal};
+use crate::queue_quota::{Charge, Payer, Pool, QueueQuota, footprint};
+
+/// While an edge's commands that wait for the node weigh this much, no more of its input is taken.
+const COMMANDED_BYTES: usize = 32 << 20;
+/// An edge with more input than this that has not been taken is cut off.
+const INPUT_BYTES: usize = 64 << 20;
+/// So is one with more than this unsent in the live lane.
+const LIVE_BYTES: usize = 64 << 20;
+/// With this much unsent in another lane, what would be added is dropped. It is asked for again.
+const BULK_BYTES: usize = 128 << 20;
+/// The most reads that an edge may have under way, and how long each is remembered.
+const READS: (usize, Duration) = (4096, Duration::from_secs(8));
+const AHEAD_BYTES: usize = 2 << 20;
+/// An item of messages ends at this size, so that the edge can deliver some before it has all.
+const RUN_BYTES: usize = 32 << 10;
+/// An edge pings many times in this long.
+const SILENCE: Duration = Duration::from_secs(15);
+
+/// What all edges have for the node, and the state of its queue.
+#[derive(Debug, Default)]
+pub(super) struct Commands {
+    pub(super) queue: VecDeque<(Command, Option<Charge>)>,
+    pub(super) quota: QueueQuota,
+    pub(super) is_congested: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Served {
+    id: EdgeId,
+    pub(super) name: String,
+    grants: Grants,
+    inbound: Inbound,
+    /// By [`Lane`].
+    outbound: [Outbound; 3],
+    /// Whether a frame of pages, and not of answers, is next.
+    is_pages_turn: bool,
+    /// When each read under way began, and which of the edge's gateways want it.
+    reads: BTreeMap<(GroupId, u64), (Instant, Vec<u8>)>,
+    /// The weight of its commands that wait for the node.
+    commanded: Arc<AtomicUsize>,
+    /// Whether its input waits for those.
+    pub(super) is_paused: bool,
+    /// Set once the node has stopped serving. It may have left records out since.
+    is_over: bool,
+    heard: Instant,
+}
+
+impl Served {
+    pub(super) fn new(now: Instant, id: EdgeId, name: &str) -> Self {
+        Self {
+            id,
+            name: name.to_owned(),
+            grants: Grants::default(),
+            inbound: Inbound::default(),
+            outbound: [Lane::Live, Lane::Answers, Lane::Pages].map(Outbound::new),
+            is_pages_turn: false,
+            reads: BTreeMap::new(),
+            commanded: Arc::default(),
+            is_paused: false,
+            is_over: false,
+            heard: now,
+        }
+    }
+
+    pub(super) fn figures(&self) -> Figures {
+        let (sessions, groups) = self.grants.counts();
+        Figures { sessions, groups, unsent_bytes: self.outbound.iter().map(Outbound::bytes).sum() }
+    }
+
+    pub(super) fn set_standing(&mut self, standing: Standing) {
+        self.send(&Down::Standing(standing));
+        if standing == Standing::Closed {
+            (self.is_over, self.grants) = (true, Grants::default());
+        }
+    }
+
+    pub(super) fn send(&mut self, item: &Down) {
+        self.send_in(Lane::Live, item);
+    }
+
+    pub(super) fn poll_frame(&mut self) -> Option<Bytes> {
+        let [live, answers, pages] = &mut self.outbound;
+        live.poll_frame().or_else(|| {
+            self.is_pages_turn ^= true;
+            let (first, second) =
+                if self.is_pages_turn { (pages, answers) } else { (answers, pages) };
+            first.poll_frame().or_else(|| second.poll_frame())
+        })
+    }
+
+    pub(super) fn check_lag(&self) -> Result<(), Fault> {
+        match self.outbound[Lane::Live as usize].bytes() > LIVE_BYTES {
+            true => Err(Fault::Lagging),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) -> Result<(), Fault> {
+        self.reads.retain(|_, (began, _)| now < *began + READS.1);
+        if now < self.heard + SILENCE { Ok(()) } else { Err(Fault::Silent) }
+    }
+
+    pub(super) fn handle_frame(
+        &mut self,
+        now: Instant,
+        frame: &[u8],
+        commands: &mut Commands,
+    ) -> Result<(), Fault> {
+        self.heard = now;
+        self.inbound.push(frame)?;
+        self.take_input(now, commands)?;
+        if self.inbound.bytes() > INPUT_BYTES { Err(Fault::Flooding) } else { Ok(()) }
+    }
+
+    pub(super) fn take_input(
+        &mut self,
+        now: Instant,
+        commands: &mut Commands,
+    ) -> Result<(), Fault> {
+        loop {
+            self.is_paused = self.commanded.load(Relaxed) > COMMANDED_BYTES;
+            if self.is_paused {
+                return Ok(());
+            }
+            let Some(item) = self.inbound.pop()? else { return self.check_lag() };
+            match Up::decode(item)? {
+                Up::Ping(number) => self.send(&Down::Pong(number)),
+                _ if self.is_over => {}
+                Up::Request(caller, request) => self.take(caller, &request, false, commands),
+                Up::Locate(caller, request) => self.take(caller, &request, true, commands),
+                Up::Command(Command::Closed(session)) => self.grants.close_id(session),
+                Up::Command(Command::Present { asker, group, callers }) => {
+                    self.present(asker, group, &callers, commands);
+                }
+                Up::Command(read) => self.read(now, read, commands),
+            }
+        }
+    }
+
+    /// Passes on what the edge's sessions are owed of an update.
+    pub(super) fn handle_update(&mut self, update: &Update) {
+        let is_owed = match update {
+            Update::Messages(runs) => return self.publish_messages(runs),
+            Update::Publish(publication) => return self.publish(publication),
+            Update::Notify(caller, notice) => return self.notify(*caller, notice),
+            Update::Position(session, position) => return self.locate(session.serial(), position),
+            Update::Page(_, page) => return self.supply(page),
+            // A gateway remembers these two for the members that come next.
+            Update::SeatsDue(..) | Update::PresenceQuery { is_repeat: true, .. } => true,
+            Update::PresenceQuery { group, .. } => self.grants.of_group(*group).is_some(),
+            Update::Push(device, _) | Update::Revoked(device, _) => self.grants.has_device(device),
+            _ => false,
+        };
+        if is_owed {
+            self.send(&Down::Update(update.clone()));
+        }
+        if let Update::Revoked(device, _) = update {
+            self.grants.close_device(*device);
+        }
+    }
+
+    fn take(&mut self, caller: Caller, mut frame: &[u8], is_locate: bool, commands: &mut Commands) {
+        let request = (!frame.is_empty()).then(|| next_request(&mut frame).ok()).flatten();
+        let is_sound = match request.and_then(|it| it.kind) {
+            Some(Kind::Hello(hello)) => self.greet(caller, hello, commands).is_some(),
+            Some(kind) => self.request(caller, kind, is_locate, commands).is_some(),
+            None => false,
+        };
+        if !is_sound {
+            self.dismiss(caller);
+        }
+    }
+
+    /// `None` ends the session. The node checks the certificate: against its own copy, or else in full.
+    fn greet(&mut self, caller: Caller, hello: Hello, commands: &mut Commands) -> Option<()> {
+        let link_bytes = hello.link.as_ref().map_or(0, Message::encoded_len);
+        (hello.certificate.len() + link_bytes <= LIST_EVENT_BYTES).then_some(())?;
+        let certificate = Certificate::parse(hello.certificate.clone()).ok()?;
+        (certificate.device() == caller.device).then_some(())?;
+        hello.recovery.iter().try_for_each(|it| it.check_form(caller.device)).ok()?;
+        let person = certificate.account();
+        let known = self.grants.find(caller).map(|(serial, _)| serial);
+        let serial = known.or_else(|| self.grants.open(caller, person))?;
+        let payer = Payer { person, device: caller.device, pool: Pool::Hellos };
+        // The gateway repeats a Hello that goes unanswered.
+        if commands.quota.admits(payer, 0) {
+            let request = Request::from(hello);
+            let bytes = footprint(&request);
+            self.command(
+                payer,
+                bytes,
+                Command::Request(self.own(serial, caller), request),
+                commands,
+            );
+        }
+        Some(())
+    }
+
+    /// `None` ends the session.
+    fn request(
+        &mut self,
+        caller: Caller,
+        kind: Kind,
+        is_locate: bool,
+        commands: &mut Commands,
+    ) -> Option<()> {
+        // It was meant for the edge's last relay, or has crossed the end of its session.
+        let Some((serial, session)) = self.grants.find(caller) else { return Some(()) };
+        session.is_accepted.then_some(())?;
+        let (own, person) = (self.own(serial, caller), session.person);
+        let payer = |pool| Payer { person, device: caller.device, pool };
+        match kind {
+            Kind::Offers(asked) => {
+                let (payer, bytes) = (payer(Pool::Cursors), size_of_val(&asked.cursors[..]));
+                commands.quota.admits(payer, 0).then_some(())?;
+                let command = match is_locate {
+                    true if asked.cursors.len() > 2 * HELLO_GROUPS => return None,
+                    true => Command::Locate { caller: own, cursors: asked.cursors },
+                    false => Command::Offers(own, asked),
+                };
+                self.command(payer, bytes, command, commands);
+            }
+            // A gateway keeps these to itself.
+            Kind::Credit(_) | Kind::ChunkCredit(_) | Kind::Resume(_) | Kind::Ping(_) => {
+                return None;
+            }
+            Kind::Follow(_) | Kind::Unfollow(_) => return None,
+            kind => {
+                let is_sleep = matches!(kind, Kind::Sleep(_));
+                let (payer, request) = (payer(Pool::Requests), Request { kind: Some(kind) });
+                let bytes = footprint(&request);
+                let is_deferrable = !is_sleep && !is_removal(&request, caller.device);
+                let why = if commands.is_congested && is_deferrable {
+                    Overload::NodeThread
+                } else if !commands.quota.admits(payer, bytes) {
+                    Overload::Person
+                } else {
+                    self.command(payer, bytes, Command::Request(own, request), commands);
+                    return Some(());
+                };
+                let wait = Duration::from_secs(1);
+                let refusal = Refusals::default().refuse(request.about(), why, wait);
+                self.send(&Down::Update(Update::Notify(caller, Box::new(refusal.into()))));
+            }
+        }
+        Some(())
+    }
+
+    /// The first member that it names pays for it.
+    fn present(&mut self, asker: u32, group: GroupId, named: &[Caller], commands: &mut Commands) {
+        let sessions = named.iter().filter_map(|caller| self.grants.find(*caller));
+        let sessions = Vec::from_iter(sessions.filter(|(_, session)| session.is_accepted));
+        let Some((_, first)) = sessions.first() else { return };
+        let payer =
+            Payer { person: first.person, device: first.caller.device, pool: Pool::Cursors };
+        let callers =
+            Vec::from_iter(sessions.iter().map(|(serial, it)| self.own(*serial, it.caller)));
+        if commands.quota.admits(payer, 0) {
+            let bytes = size_of_val(&callers[..]);
+            self.command(payer, bytes, Command::Present { asker, group, callers }, commands);
+        }
+    }
+
+    fn read(&mut self, now: Instant, read: Command, commands: &mut Commands) {
+        let Command::Read { gateway, group, from, bytes, ahead_bytes } = read else { return };
+        let owed = self.outbound[Lane::Pages as usize].bytes();
+        let has_room = self.reads.len() < READS.0 && owed < BULK_BYTES;
+        if !has_room || self.grants.of_group(group) != Some(Grant::Records) {
+            let page = Page { group, from, content: Content::Unavailable };
+            return self.send(&Down::Update(Update::Page(gateway, page)));
+        }
+        let (_, gateways) = self.reads.entry((group, from)).or_insert((now, Vec::new()));
+        if gateways.is_empty() {
+            let (bytes, ahead_bytes) = (bytes.clamp(1, PAGE_BYTES), ahead_bytes.min(AHEAD_BYTES));
+            let read = Command::Read { gateway: GATEWAY, group, from, bytes, ahead_bytes };
+            commands.queue.push_back((read, None));
+        }
+        if !gateways.contains(&gateway) {
+            gateways.push(gateway);
+        }
+    }
+
+    fn command(&self, payer: Payer, bytes: usize, command: Command, commands: &mut Commands) {
+        let charge = commands.quota.charge(payer, bytes).and_to(&self.commanded);
+        commands.queue.push_back((command, Some(charge)));
+    }
+
+    /// A session as the node knows it. No edge can name one that is not its own.
+    fn own(&self, serial: Serial, caller: Caller) -> Caller {
+        Caller { session: SessionId::new(GATEWAY, self.id.0, serial), ..caller }
+    }
+
+    fn dismiss(&mut self, caller: Caller) {
+        self.grants.close_id(caller.session);
+        self.send(&Down::Update(Update::Dismiss(caller)));
+    }
+
+    fn publish_messages(&mut self, runs: &[MessageRun]) {
+        let (live, mut owed, mut bytes) = (&mut self.outbound[Lane::Live as usize], Vec::new(), 0);
+        for (run, message) in
+            runs.iter().flat_map(|run| run.messages.iter().map(move |it| (run, it)))
+        {
+            let record = match self.grants.of_group(message.group) {
+                Some(Grant::Records) => &run.records[message.range()],
+                Some(Grant::Numbers) => &[],
+                None => continue,
+            };
+            owed.push((message.group, message.number, record));
+            bytes += size_of::<(GroupId, u64)>() + record.len();
+            if bytes >= RUN_BYTES {
+                live.push((), |out| put_messages(&owed, out));
+                owed.clear();
+                bytes = 0;
+            }
+        }
+        if !owed.is_empty() {
+            live.push((), |out| put_messages(&owed, out));
+        }
+    }
+
+    /// A seating is cut down to the edge's devices, who may not follow the group yet.
+    fn publish(&mut self, Publication { group, number, record, seating }: &Publication) {
+        let here =
+            |all: &[_]| Vec::from_iter(all.iter().copied().filter(|it| self.grants.has_device(it)));
+        let seating = seating.as_ref().map(|it| (it, here(&it.added)));
+        let grant = self.grants.of_group(*group);
+        if grant.is_none() && seating.as_ref().is_none_or(|(_, added)| added.is_empty()) {
+            return;
+        }
+        let seating = seating.map(|(whole, added)| {
+            Arc::new(Seating {
+                offer: whole.offer.clone(),
+                returning: added
+                    .iter()
+                    .filter_map(|it| Some((*it, *whole.returning.get(it)?)))
+                    .collect(),
+                placed: added
+                    .iter()
+                    .filter_map(|it| Some((*it, whole.placed.get(it)?.clone())))
+                    .collect(),
+                removed: here(&whole.removed),
+                added,
+            })
+        });
+        let record = if grant == Some(Grant::Records) { record.clone() } else { Bytes::new() };
+        let publication = Publication { group: *group, number: *number, record, seating };
+        self.send(&Down::Update(Update::Publish(publication)));
+    }
+
+    fn notify(&mut self, to: Caller, notice: &Notice) {
+        let session = self.grants.session(to.session.serial());
+        let Some(session) = session.filter(|it| it.caller.device == to.device) else { return };
+        session.is_accepted |= matches!(notice.kind, Some(notice::Kind::Ready(_)));
+        let lane = match notice.kind {
+            Some(notice::Kind::Entry(_) | notice::Kind::Range(_) | notice::Kind::Slice(_)) => {
+                Lane::Answers
+            }
+            _ => Lane::Live,
+        };
+        let update = Update::Notify(session.caller, Box::new(notice.clone()));
+        self.send_in(lane, &Down::Update(update));
+    }
+
+    fn locate(&mut self, serial: Serial, position: &Position) {
+        let Some(id) = self.grants.session(serial).map(|it| it.caller.session) else { return };
+        self.send(&Down::Update(Update::Position(id, *position)));
+        self.grants.grant(serial, position).into_iter().for_each(|excess| self.dismiss(excess));
+    }
+
+    fn supply(&mut self, page: &Page) {
+        let Some((_, gateways)) = self.reads.remove(&(page.group, page.from)) else { return };
+        for gateway in gateways {
+            self.send_in(Lane::Pages, &Down::Update(Update::Page(gateway, page.clone())));
+        }
+    }
+
+    fn send_in(&mut self, lane: Lane, item: &Down) {
+        let outbound = &mut self.outbound[lane as usize];
+        if !self.is_over && (lane == Lane::Live || outbound.bytes() < BULK_BYTES) {
+            outbound.push((), |out| item.encode(out));
+        }
+    }
+}

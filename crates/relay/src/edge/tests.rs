@@ -1,0 +1,1 @@
+//! The two ends together, on a virtual clock.

@@ -1,0 +1,313 @@
+//! An edge's end of its link to a relay, which stands where a relay's gateways have their node.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_protocol::wire::Stalled;
+use hawser_sequencer::Layout;
+
+use super::stream::{Fault, Inbound, Lane, Outbound};
+use super::wire::{Down, Standing, put_command, put_ping};
+use crate::link::{ALL_STALLED, CUT_OFF, Command, Update};
+use crate::queue_quota::Charge;
+
+const PING: Duration = Duration::from_millis(125);
+/// A relay is given up if nothing comes from it while so many pings fall due. They are counted, and
+/// not timed, so that an edge which has itself been held up does not blame its relay.
+const SILENT_PINGS: u32 = 7;
+/// So is one whose answers have fallen so many pings behind.
+const LAGGING_PINGS: u64 = 40;
+/// How long a relay has to say that it is serving. It doubles with each round of the relays, so often.
+const DIAL: (Duration, u32) = (Duration::from_millis(500), 3);
+/// The pause after every relay has been tried.
+const REST: Duration = Duration::from_millis(200);
+/// Devices are told to look elsewhere once the edge has had no relay for this long.
+const HUSH: Duration = Duration::from_millis(1000);
+/// With this much unsent, gateways should refuse all but removals.
+const CONGESTION_BYTES: usize = 64 << 20;
+
+/// What an edge is.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Identity {
+    /// The name in its certificate, which devices sign.
+    pub name: String,
+    /// Its region, as devices number them.
+    pub region: u32,
+    /// Where devices reach it.
+    pub address: String,
+    /// How many gateways it has.
+    pub gateways: usize,
+}
+
+/// Something for an edge's driver to do on the network.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// End any connection, and connect to the relay of this name. Success needs no report.
+    Dial(String),
+    /// End any connection.
+    Close,
+}
+
+#[derive(Debug)]
+enum Phase {
+    /// Until then.
+    Resting(Instant),
+    /// Until then at most. It holds the updates that come before the relay's standing.
+    Dialling(Instant, Vec<Update>),
+    Linked(Link),
+}
+
+#[derive(Debug)]
+struct Link {
+    outbound: Outbound<Option<Charge>>,
+    next_ping: Instant,
+    pings: u64,
+    /// The last of those that was answered.
+    answered: u64,
+    /// How many have been sent since anything came.
+    silent_pings: u32,
+    is_stalled: bool,
+}
+
+/// An edge's way to the cluster: one relay at a time, and the next when that fails.
+///
+/// Without a relay that is serving, the gateways are stalled, as a relay's are when it is out of touch.
+///
+/// # Calling contract
+///
+/// - **Gateways.** Pass on their commands, and give them the updates, both in order.
+/// - **The connection.** After any input, carry out the [actions](Self::poll_action). Pass on only
+///   the latest connection's frames, and say if it fails or [ends](Self::handle_closed).
+/// - **Writing.** [Take frames](Self::poll_frame) while the socket has little unsent.
+/// - **Time.** Call [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline),
+///   after passing on the frames that have come.
+#[derive(Debug)]
+pub struct Uplink {
+    identity: Identity,
+    relays: Vec<String>,
+    /// The relay that was last dialled.
+    relay: Option<String>,
+    /// How many dials there have been since a relay was last taken.
+    dials: usize,
+    phase: Phase,
+    inbound: Inbound,
+    /// When devices should be told that there is no relay.
+    hush_ends: Option<Instant>,
+    action: Option<Action>,
+    updates: VecDeque<Update>,
+}
+
+impl Uplink {
+    /// One that tries the relays of these names in turn, from the first.
+    pub fn new(now: Instant, identity: Identity, relays: Vec<String>) -> Self {
+        Self {
+            identity,
+            relays,
+            relay: None,
+            dials: 0,
+            phase: Phase::Resting(now),
+            inbound: Inbound::default(),
+            hush_ends: None,
+            action: None,
+            updates: VecDeque::new(),
+        }
+    }
+
+    /// What the edge is.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Replaces the relays to try. The present one is kept for as long as it serves.
+    pub fn set_relays(&mut self, relays: Vec<String>) {
+        self.relays = relays;
+    }
+
+    /// The relay that it is linked to.
+    pub fn relay(&self) -> Option<&str> {
+        self.relay.as_deref().filter(|_| matches!(self.phase, Phase::Linked(_)))
+    }
+
+    /// Whether that relay is taking devices.
+    pub fn is_serving(&self) -> bool {
+        matches!(&self.phase, Phase::Linked(link) if !link.is_stalled)
+    }
+
+    /// Whether the relay has fallen behind with the commands.
+    pub fn is_congested(&self) -> bool {
+        matches!(&self.phase, Phase::Linked(link) if link.outbound.bytes() > CONGESTION_BYTES)
+    }
+
+    /// Takes a gateway's next command. With no relay it is dropped: devices repeat all for the next.
+    pub fn handle_command(&mut self, command: Command, charge: Option<Charge>) {
+        if let Phase::Linked(link) = &mut self.phase {
+            link.outbound.push(charge, |out| put_command(command, out));
+        }
+    }
+
+    /// Takes the connection's next frame.
+    pub fn handle_frame(&mut self, now: Instant, frame: &[u8]) {
+        if !matches!(self.phase, Phase::Resting(_))
+            && self.action.is_none()
+            && let Err(fault) = self.read(now, frame)
+        {
+            self.move_on(now, fault);
+        }
+    }
+
+    /// The connection has ended, or could not be made.
+    pub fn handle_closed(&mut self, now: Instant) {
+        if !matches!(self.phase, Phase::Resting(_)) && self.action.is_none() {
+            self.move_on(now, Fault::Closed);
+        }
+    }
+
+    /// What to do with the connection.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.action.take()
+    }
+
+    /// The next frame for the relay. There are none until it has spoken.
+    pub fn poll_frame(&mut self) -> Option<Bytes> {
+        let Phase::Linked(link) = &mut self.phase else { return None };
+        link.outbound.poll_frame()
+    }
+
+    /// The next update for [its gateway](Update::gateway), if there is such a one, or for all of them.
+    pub fn poll_update(&mut self) -> Option<Update> {
+        self.updates.pop_front()
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn deadline(&self) -> Instant {
+        let (Phase::Resting(due)
+        | Phase::Dialling(due, _)
+        | Phase::Linked(Link { next_ping: due, .. })) = &self.phase;
+        self.hush_ends.map_or(*due, |ends| ends.min(*due))
+    }
+
+    /// Gives the time.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.hush_ends.take_if(|ends| *ends <= now).is_some() {
+            self.updates.push_back(Update::Stalled(Some(CUT_OFF)));
+        }
+        match &mut self.phase {
+            Phase::Resting(until) if *until <= now => self.dial(now),
+            Phase::Dialling(until, _) if *until <= now => self.move_on(now, Fault::Silent),
+            Phase::Linked(link) if link.next_ping <= now => {
+                link.ping(now).unwrap_or_else(|fault| self.move_on(now, fault));
+            }
+            _ => {}
+        }
+    }
+
+    fn read(&mut self, now: Instant, frame: &[u8]) -> Result<(), Fault> {
+        self.inbound.push(frame)?;
+        if let Phase::Linked(link) = &mut self.phase {
+            link.silent_pings = 0;
+        }
+        while let Some(item) = self.inbound.pop()? {
+            let item = Down::decode(item)?;
+            if matches!(&item, Down::Update(update) if self.is_unlisted_by(update)) {
+                return Err(Fault::NotServing);
+            }
+            match (item, &mut self.phase) {
+                (Down::Update(update), Phase::Linked(_)) => self.updates.push_back(update),
+                (Down::Pong(number), Phase::Linked(link)) => link.answered = number,
+                (Down::Standing(standing), Phase::Linked(link)) => {
+                    self.updates.extend(link.follow(standing)?);
+                }
+                (Down::Update(update), Phase::Dialling(_, held)) if held.len() < 8 => {
+                    held.push(update)
+                }
+                (Down::Standing(Standing::Open), Phase::Dialling(_, held)) => {
+                    let held = std::mem::take(held);
+                    self.link(now, held);
+                }
+                _ => return Err(Fault::NotServing),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the relay is being drained, while another that the edge could use is not.
+    fn is_unlisted_by(&self, update: &Update) -> bool {
+        let Update::Relays(listed) = update else { return false };
+        let is_listed = |name: &String| listed.iter().any(|it| it.name == *name && !it.retired);
+        // After a whole round, a drained relay is better than none.
+        self.dials <= self.relays.len()
+            && !self.relay.iter().any(is_listed)
+            && self.relays.iter().any(is_listed)
+    }
+
+    fn link(&mut self, now: Instant, held: Vec<Update>) {
+        tracing::info!(relay = self.relay, "linked");
+        (self.dials, self.hush_ends) = (0, None);
+        self.phase = Phase::Linked(Link {
+            outbound: Outbound::new(Lane::Live),
+            next_ping: now + PING,
+            pings: 0,
+            answered: 0,
+            silent_pings: 0,
+            is_stalled: false,
+        });
+        let none_stale = Update::Stale(Layout { regions: 1, shards_per_region: 1 }, [].into());
+        self.updates.extend([Update::NewRelay, none_stale].into_iter().chain(held));
+    }
+
+    fn move_on(&mut self, now: Instant, fault: Fault) {
+        if matches!(self.phase, Phase::Linked(_)) {
+            tracing::warn!(relay = self.relay, %fault, "leaving the relay");
+            self.updates.push_back(Update::Stalled(None));
+            self.hush_ends = Some(now + HUSH);
+        } else {
+            tracing::debug!(relay = self.relay, %fault, "passing over a relay");
+        }
+        if self.dials > 0 && self.dials.is_multiple_of(self.relays.len()) {
+            self.rest(now);
+        } else {
+            self.dial(now);
+        }
+    }
+
+    fn rest(&mut self, now: Instant) {
+        (self.phase, self.action) = (Phase::Resting(now + REST), Some(Action::Close));
+    }
+
+    fn dial(&mut self, now: Instant) {
+        let last = self.relays.iter().position(|it| Some(it) == self.relay.as_ref());
+        let next = self.relays.iter().cycle().nth(last.map_or(0, |last| last + 1));
+        let Some(relay) = next.cloned() else { return self.rest(now) };
+        let doublings = DIAL.1.min((self.dials / self.relays.len()) as u32);
+        self.phase = Phase::Dialling(now + DIAL.0 * (1 << doublings), Vec::new());
+        (self.inbound, self.dials) = (Inbound::default(), self.dials + 1);
+        (self.relay, self.action) = (Some(relay.clone()), Some(Action::Dial(relay)));
+    }
+}
+
+impl Link {
+    fn ping(&mut self, now: Instant) -> Result<(), Fault> {
+        (self.next_ping, self.pings) = (now + PING, self.pings + 1);
+        self.silent_pings += 1;
+        self.outbound.push(None, |out| put_ping(self.pings, out));
+        if self.silent_pings > SILENT_PINGS {
+            Err(Fault::Silent)
+        } else if self.pings.saturating_sub(self.answered) > LAGGING_PINGS {
+            Err(Fault::Lagging)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The edge leaves a relay when that relay's own devices are told to, and stalls with it otherwise.
+    fn follow(&mut self, standing: Standing) -> Result<Option<Update>, Fault> {
+        let may_stay = |notice: Option<Stalled>| notice.is_none_or(|it| it == ALL_STALLED);
+        let was_stalled = std::mem::replace(&mut self.is_stalled, standing != Standing::Open);
+        match standing {
+            Standing::Open => Ok(was_stalled.then_some(Update::Resumed)),
+            Standing::Stalled(notice) if may_stay(notice) => Ok(Some(Update::Stalled(notice))),
+            Standing::Stalled(_) | Standing::Closed => Err(Fault::NotServing),
+        }
+    }
+}
