@@ -25,6 +25,10 @@ pub enum Plant {
     AckBeforeSync,
     /// A restarted node votes and serves as soon as its logs have caught up.
     ReadyBeforeRepair,
+    /// With `--edges`: an edge goes on from a new relay without having its devices greet it.
+    EdgeKeepsSessions,
+    /// With `--edges`: some messages do not reach an edge that follows their group.
+    EdgeMissesMessages,
 }
 
 /// What a run is, besides its seed.
@@ -69,6 +73,11 @@ pub struct Variant {
     // consent, creation or the roll. See journal/decisions/direct-conversations.md.
     #[arg(long, global = true, requires = "people")]
     pub direct: bool,
+    /// Put edges in front of the relays, and kill, pause, slow and cut off those too.
+    // This holds edges to every promise. The gain was not measured. It is off so that other seeds do
+    // what they did. Give it after changing gateways or edges. See journal/decisions/edges.md.
+    #[arg(long, global = true)]
+    pub edges: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -87,6 +96,8 @@ pub(crate) struct Shape {
     pub(crate) layout: Layout,
     pub(crate) geography: Geography,
     pub(crate) gateways: usize,
+    /// They take the regions in turn.
+    pub(crate) edges: usize,
     /// The most devices that a relay takes.
     pub(crate) connections: usize,
     pub(crate) phones: usize,
@@ -132,6 +143,9 @@ impl Shape {
         }
         if crate::harsh::on("members") || crate::harsh::on("replace") {
             shape.spares = 4;
+        }
+        if variant.edges {
+            shape.edges = usize::from(shape.layout.regions) * dice.between(1, 2);
         }
         if variant.people {
             (shape.nodes, shape.phones) = (shape.nodes.min(5), 7);
@@ -210,7 +224,7 @@ impl Shape {
 
     fn draw_honest(
         dice: &mut Dice,
-        Variant { plant, crowd, hostile, small_disks, people, direct }: Variant,
+        Variant { plant, crowd, hostile, small_disks, people, direct, .. }: Variant,
     ) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
@@ -247,6 +261,7 @@ impl Shape {
             layout: Layout { regions, shards_per_region: dice.of([1, 1, 1, 2]) },
             geography: Geography::default(),
             gateways: dice.of([1, 1, 2]),
+            edges: 0,
             connections: 50_000,
             phones: match dice.one_in(25) {
                 _ if crowd => dice.between(20, 40),

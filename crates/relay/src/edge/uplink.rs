@@ -15,7 +15,12 @@ use crate::queue_quota::Charge;
 const PING: Duration = Duration::from_millis(125);
 /// A relay is given up if nothing comes from it while so many pings fall due. They are counted, and
 /// not timed, so that an edge which has itself been held up does not blame its relay.
-const SILENT_PINGS: u32 = 7;
+const SILENT_PINGS: u32 = 8;
+/// So is one that has wanted its devices to leave for so many. A move has every device greet again,
+/// which costs more than sitting out a brief stall.
+const STALLED_PINGS: u32 = 6;
+/// For so many pings after a move, those two limits are doubled, so that its load sets off no other.
+const SETTLING_PINGS: u64 = 80;
 /// So is one whose answers have fallen so many pings behind.
 const LAGGING_PINGS: u64 = 40;
 /// How long a relay has to say that it is serving. It doubles with each round of the relays, so often.
@@ -68,6 +73,10 @@ struct Link {
     /// How many have been sent since anything came.
     silent_pings: u32,
     is_stalled: bool,
+    /// How many have been sent since the relay told devices to leave.
+    stalled_pings: Option<u32>,
+    /// Whether the edge came from another relay, or from an earlier link to this one.
+    is_after_move: bool,
 }
 
 /// An edge's way to the cluster: one relay at a time, and the next when that fails.
@@ -90,6 +99,7 @@ pub struct Uplink {
     relay: Option<String>,
     /// How many dials there have been since a relay was last taken.
     dials: usize,
+    has_linked: bool,
     phase: Phase,
     inbound: Inbound,
     /// When devices should be told that there is no relay.
@@ -106,6 +116,7 @@ impl Uplink {
             relays,
             relay: None,
             dials: 0,
+            has_linked: false,
             phase: Phase::Resting(now),
             inbound: Inbound::default(),
             hush_ends: None,
@@ -243,6 +254,7 @@ impl Uplink {
 
     fn link(&mut self, now: Instant, held: Vec<Update>) {
         tracing::info!(relay = self.relay, "linked");
+        let is_after_move = std::mem::replace(&mut self.has_linked, true);
         (self.dials, self.hush_ends) = (0, None);
         self.phase = Phase::Linked(Link {
             outbound: Outbound::new(Lane::Live),
@@ -251,6 +263,8 @@ impl Uplink {
             answered: 0,
             silent_pings: 0,
             is_stalled: false,
+            stalled_pings: None,
+            is_after_move,
         });
         let none_stale = Update::Stale(Layout { regions: 1, shards_per_region: 1 }, [].into());
         self.updates.extend([Update::NewRelay, none_stale].into_iter().chain(held));
@@ -291,8 +305,12 @@ impl Link {
         (self.next_ping, self.pings) = (now + PING, self.pings + 1);
         self.silent_pings += 1;
         self.outbound.push(None, |out| put_ping(self.pings, out));
-        if self.silent_pings > SILENT_PINGS {
+        self.stalled_pings = self.stalled_pings.map(|pings| pings + 1);
+        let patience = 1 + u32::from(self.is_after_move && self.pings < SETTLING_PINGS);
+        if self.silent_pings > patience * SILENT_PINGS {
             Err(Fault::Silent)
+        } else if self.stalled_pings > Some(patience * STALLED_PINGS) {
+            Err(Fault::NotServing)
         } else if self.pings.saturating_sub(self.answered) > LAGGING_PINGS {
             Err(Fault::Lagging)
         } else {
@@ -300,14 +318,19 @@ impl Link {
         }
     }
 
-    /// The edge leaves a relay when that relay's own devices are told to, and stalls with it otherwise.
+    /// The edge stalls with its relay, and leaves it if the relay's own devices would be told to.
     fn follow(&mut self, standing: Standing) -> Result<Option<Update>, Fault> {
         let may_stay = |notice: Option<Stalled>| notice.is_none_or(|it| it == ALL_STALLED);
         let was_stalled = std::mem::replace(&mut self.is_stalled, standing != Standing::Open);
+        let should_leave = matches!(standing, Standing::Stalled(notice) if !may_stay(notice));
+        self.stalled_pings = should_leave.then(|| self.stalled_pings.unwrap_or(0));
         match standing {
             Standing::Open => Ok(was_stalled.then_some(Update::Resumed)),
-            Standing::Stalled(notice) if may_stay(notice) => Ok(Some(Update::Stalled(notice))),
-            Standing::Stalled(_) | Standing::Closed => Err(Fault::NotServing),
+            Standing::Stalled(_) if should_leave => {
+                Ok((!was_stalled).then_some(Update::Stalled(None)))
+            }
+            Standing::Stalled(notice) => Ok(Some(Update::Stalled(notice))),
+            Standing::Closed => Err(Fault::NotServing),
         }
     }
 }

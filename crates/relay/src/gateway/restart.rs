@@ -3,6 +3,8 @@
 //! The new relay may be ahead of the last or behind it, and may have seen revocations, seats and lists
 //! that never came. A device's Hello settles all that, so each open session is challenged again.
 
+use std::cmp::Reverse;
+
 use hawser_protocol::wire::Reason;
 use hawser_sequencer::Now;
 
@@ -16,7 +18,10 @@ use crate::link::Caller;
 impl Gateway {
     pub(super) fn restart_sessions(&mut self, now: Now) {
         (self.service, self.is_on_edge) = (Service::Open, true);
-        for (id, is_open) in self.everyone() {
+        // Those that were last in use are challenged first.
+        let mut everyone = self.everyone();
+        everyone.sort_by_cached_key(|(id, _)| Reverse(self.sessions.get(*id).map(|it| it.since)));
+        for (id, is_open) in everyone {
             if is_open {
                 self.detach(id);
                 let nonce = self.nonce();

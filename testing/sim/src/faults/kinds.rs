@@ -44,6 +44,12 @@ pub(super) enum Fault {
     PhoneLinkReset,
     PhoneLinkSilent,
     PhoneLinkSlow,
+    /// One edge or all are killed, or lose power. Only runs with edges have this and the next three.
+    EdgeKill,
+    EdgePause,
+    /// An edge hears no relay, but its devices hear it.
+    EdgeCut,
+    EdgeLinkSlow,
 }
 
 #[rustfmt::skip]

@@ -41,6 +41,7 @@ enum Sequel {
     PassClock(usize, usize),
     MendClock(usize),
     MendPhoneLink(usize),
+    MendEdge(usize),
 }
 
 pub(crate) struct Faults {
@@ -66,6 +67,12 @@ impl Faults {
         let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| dice.one_in(odds)).collect();
         if world.shape.volume_bytes.is_some() && !on("nosqueeze") {
             kinds.extend(vec![Fault::Squeeze; 1 + kinds.len() / 2]);
+        }
+        if world.shape.edges > 0 {
+            use Fault::*;
+            kinds.extend(
+                [EdgeKill, EdgePause, EdgeCut, EdgeLinkSlow, Kill].repeat(1 + kinds.len() / 10),
+            );
         }
         let share = 1 + kinds.len() / 4;
         let mut more = |name, faults: &[Fault]| {
@@ -408,6 +415,21 @@ impl Faults {
                     world.dice.up_to(ms(if on("phones") { 4000 } else { 1500 }));
                 self.agenda.add(end, Sequel::MendPhoneLink(phone));
             }
+            Fault::EdgeKill | Fault::EdgePause | Fault::EdgeCut | Fault::EdgeLinkSlow => {
+                let edge = world.dice.between(0, world.edges.len() - 1);
+                let edges =
+                    if world.dice.one_in(4) { 0..world.edges.len() } else { edge..edge + 1 };
+                for edge in edges {
+                    let ending = world.dice.of([End::Killed, End::PowerCut]);
+                    match fault {
+                        Fault::EdgeKill => world.stop_edge(edge, ending),
+                        Fault::EdgePause => world.freeze_edge(edge, spell),
+                        Fault::EdgeCut => world.cut_off_edge(edge, spell),
+                        _ => world.edges[edge].byte_time = world.dice.up_to(ms(1) / 5),
+                    }
+                    self.agenda.add(end, Sequel::MendEdge(edge));
+                }
+            }
         }
         world.narrate(format_args!(
             "FAULT {fault:?} for {spell:.3?}: node {server}, {crowd:?} or phone {phone}"
@@ -481,6 +503,10 @@ impl Faults {
             }
             Sequel::MendClock(server) => _ = self.mend_clock(world, server),
             Sequel::MendPhoneLink(phone) => world.phones[phone].jitter = Duration::ZERO,
+            Sequel::MendEdge(edge) => {
+                world.edges[edge].byte_time = Duration::ZERO;
+                world.start_edge(edge);
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod balance;
 mod brief_connections;
+mod edges;
 mod hung_threads;
 mod roll;
 mod slow_disks;

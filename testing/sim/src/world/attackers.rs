@@ -88,6 +88,7 @@ impl World {
                     let old = self.attackers[attacker].links[device].take();
                     old.into_iter().for_each(|link| self.hang_up(link));
                     let server = self.configured[self.dice.between(1, self.configured.len()) - 1];
+                    let server = self.front(server);
                     let link = self.dial(Client::Hostile(attacker, device), LinkId(0), server);
                     self.attackers[attacker].links[device] = Some(link);
                 }

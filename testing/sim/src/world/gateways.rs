@@ -1,12 +1,12 @@
-//! The threads that run a server's gateways, and their ends of the phones' links.
+//! The threads that run a server's or an edge's gateways, and their ends of the phones' links.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
 use hawser_relay::link::{SessionId, Update};
 
-use super::servers::{Porter, Socket, peer};
+use super::servers::{Porter, Socket};
 use super::{ServerStep, World};
 
 impl World {
@@ -18,7 +18,7 @@ impl World {
         limits.requests_per_s *= self.shape.rate_multiple;
         let settings = Settings {
             index: index as u8,
-            node: peer(&self.shape, server).name,
+            node: self.host_name(server),
             trust: self.authority.trust(),
             connections: self.shape.connections / self.shape.gateways,
             limits,
@@ -58,14 +58,32 @@ impl World {
 
     #[cfg(test)]
     pub(crate) fn connections(&mut self, server: usize) -> usize {
-        self.process(server).porters.iter().map(|porter| porter.sockets.len()).sum()
+        self.porters(server).iter().map(|porter| porter.sockets.len()).sum()
+    }
+
+    pub(super) fn porters(&mut self, host: usize) -> &mut Vec<Porter> {
+        match self.edge_at(host) {
+            Some(edge) => &mut self.edge_process(edge).porters,
+            None => &mut self.process(host).porters,
+        }
+    }
+
+    pub(super) fn step_gateways(&mut self, host: usize, step: ServerStep) {
+        match step {
+            ServerStep::GatewayWakes(index) => self.wake_porter(host, index),
+            ServerStep::Connects(link) => self.accept(host, link),
+            ServerStep::Frame(link, frame) => self.receive(host, link, &frame),
+            ServerStep::Writable(link) => self.release(host, link),
+            ServerStep::HangsUp(link) => self.drop_session(host, link),
+            _ => unreachable!("it is for another thread"),
+        }
     }
 
     pub(super) fn mail_porters(&mut self, server: usize, update: Update) {
         for index in 0..self.shape.gateways {
             if update.gateway().is_none_or(|gateway| usize::from(gateway) == index) {
                 let now = self.now();
-                let porter = &mut self.process(server).porters[index];
+                let porter = &mut self.porters(server)[index];
                 porter.mail.push(update.clone());
                 porter.mailed_at.get_or_insert(now);
                 let at = self.soon(self.shape.lag);
@@ -74,9 +92,9 @@ impl World {
         }
     }
 
-    pub(super) fn wake_porter(&mut self, server: usize, index: usize) {
+    fn wake_porter(&mut self, server: usize, index: usize) {
         let (now, true_now) = (self.clock(server), self.now());
-        let porter = &mut self.process(server).porters[index];
+        let porter = &mut self.porters(server)[index];
         if porter.alarm.rings(true_now) {
             let lag = true_now - porter.mailed_at.take().unwrap_or(true_now);
             porter.worst_lag = porter.worst_lag.max(lag);
@@ -87,19 +105,19 @@ impl World {
         }
     }
 
-    pub(super) fn accept(&mut self, server: usize, link: u64) {
+    fn accept(&mut self, server: usize, link: u64) {
         let (now, index) = (self.clock(server), self.dice.between(0, self.shape.gateways - 1));
-        let porter = &mut self.process(server).porters[index];
+        let porter = &mut self.porters(server)[index];
         let session = porter.gateway.open(now);
         porter.sockets.insert(session, Socket { link, partial: Vec::new() });
         self.serve(server, index);
     }
 
-    pub(super) fn receive(&mut self, server: usize, link: u64, frame: &[u8]) {
+    fn receive(&mut self, server: usize, link: u64, frame: &[u8]) {
         let now = self.clock(server);
         let Some(session) = self.session(server, link) else { return self.reset(link) };
         let index = usize::from(session.gateway());
-        let gateway = &mut self.process(server).porters[index].gateway;
+        let gateway = &mut self.porters(server)[index].gateway;
         if frame.len() > gateway.frame_limit(session) {
             return self.close_session(server, session);
         }
@@ -107,35 +125,32 @@ impl World {
         self.serve(server, index);
     }
 
-    pub(super) fn release(&mut self, server: usize, link: u64) {
+    fn release(&mut self, server: usize, link: u64) {
         let Some(session) = self.session(server, link) else { return };
         self.give_back(server, session);
         self.serve(server, session.gateway().into());
     }
 
-    pub(super) fn drop_session(&mut self, server: usize, link: u64) {
+    fn drop_session(&mut self, server: usize, link: u64) {
         if let Some(session) = self.session(server, link) {
             self.close_session(server, session);
         }
     }
 
     fn session(&mut self, server: usize, link: u64) -> Option<SessionId> {
-        let mut sockets = self.process(server).porters.iter().flat_map(|porter| &porter.sockets);
+        let mut sockets = self.porters(server).iter().flat_map(|porter| &porter.sockets);
         sockets.find(|(_, socket)| socket.link == link).map(|(session, _)| *session)
     }
 
     fn give_back(&mut self, server: usize, session: SessionId) {
         let now = self.clock(server);
-        if !self.process(server).porters[usize::from(session.gateway())]
-            .gateway
-            .release(now, session)
-        {
+        if !self.porters(server)[usize::from(session.gateway())].gateway.release(now, session) {
             self.close_session(server, session);
         }
     }
 
     fn close_session(&mut self, server: usize, session: SessionId) {
-        let porter = &mut self.process(server).porters[usize::from(session.gateway())];
+        let porter = &mut self.porters(server)[usize::from(session.gateway())];
         porter.gateway.close(session);
         if let Some(socket) = porter.sockets.remove(&session) {
             self.reset(socket.link);
@@ -144,10 +159,11 @@ impl World {
 
     /// Writes all that the sockets will take, and passes on all that is for the node.
     fn serve(&mut self, server: usize, index: usize) {
-        let (true_now, write_time) = (self.now(), self.servers[server].write_time);
+        let write_time = self.servers.get(server).map_or(Duration::ZERO, |it| it.write_time);
+        let true_now = self.now();
         loop {
             let Porter { gateway, sockets, writes, busy_until, lag, worst_lag, .. } =
-                &mut self.process(server).porters[index];
+                &mut self.porters(server)[index];
             let waiting = gateway.waiting(Lane::Live);
             if waiting > 0 {
                 lag.queued(true_now, waiting);
@@ -178,19 +194,28 @@ impl World {
             }
         }
         let now = self.clock(server);
-        while let Some(command) = self.process(server).porters[index].gateway.poll_charged(now) {
-            self.command(server, command);
+        while let Some(command) = self.porters(server)[index].gateway.poll_charged(now) {
+            match self.edge_at(server) {
+                Some(edge) => self.edge_process(edge).uplink.handle_command(command.0, command.1),
+                None => self.command(server, command),
+            }
         }
-        let process = self.process(server);
-        let gateway = &mut process.porters[index].gateway;
-        gateway.set_congested(process.backpressure.is_congested());
-        gateway.set_short_of_memory(process.backpressure.is_short_of_memory());
+        let (is_congested, is_short) = match self.edge_at(server) {
+            Some(edge) => (self.edge_process(edge).uplink.is_congested(), false),
+            None => {
+                let backpressure = &self.process(server).backpressure;
+                (backpressure.is_congested(), backpressure.is_short_of_memory())
+            }
+        };
+        let gateway = &mut self.porters(server)[index].gateway;
+        gateway.set_congested(is_congested);
+        gateway.set_short_of_memory(is_short);
         let deadline = gateway.deadline();
         self.wake_porter_at(server, index, self.time_of(server, deadline));
     }
 
     fn wake_porter_at(&mut self, server: usize, index: usize, at: Instant) {
-        if self.process(server).porters[index].alarm.set(at) {
+        if self.porters(server)[index].alarm.set(at) {
             self.on_server(at, server, ServerStep::GatewayWakes(index));
         }
     }

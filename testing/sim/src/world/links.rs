@@ -7,6 +7,7 @@ use bytes::Bytes;
 use hawser_client::{Action, LinkId};
 use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 
+use super::edges::EdgeStep;
 use super::servers::End;
 use super::{PhoneStep, ServerStep, Step, World};
 use crate::dice::ms;
@@ -72,7 +73,8 @@ impl World {
             Action::Dial { link: id, to, .. } => {
                 let server = self.federation.relays.iter().position(|it| it.name == to.name);
                 let server = server.expect("a device dials only relays that exist");
-                self.dial(client, id, server);
+                let host = self.front(server);
+                self.dial(client, id, host);
             }
             Action::Send { link, frame } => {
                 find(link).into_iter().for_each(|link| self.send_frame(link, frame.clone()));
@@ -117,11 +119,12 @@ impl World {
     }
 
     /// What a machine with no process does with a step.
-    pub(super) fn refuse_dial(&mut self, server: usize, step: &ServerStep) {
-        if let ServerStep::Connects(link) | ServerStep::Frame(link, _) = step
-            && self.servers[server].powered
-        {
-            self.reset(*link);
+    pub(super) fn refuse_dial(&mut self, is_powered: bool, step: &ServerStep) {
+        match *step {
+            _ if !is_powered => {}
+            ServerStep::Connects(link) | ServerStep::Frame(link, _) => self.reset(link),
+            ServerStep::Edge(EdgeStep::Connects(wire)) => self.send_to_edge(wire, None),
+            _ => {}
         }
     }
 
@@ -182,7 +185,7 @@ impl World {
         let Client::Phone(phone) = client else { return ms(1) };
         let (shape, geography) = (&self.shape, self.shape.geography);
         ms(geography.client_rtt_ms.into()) / 2
-            + geography.distance(shape.phone_region(phone), shape.region(server))
+            + geography.distance(shape.phone_region(phone), self.host_region(server))
     }
 
     fn links_where(&self, test: impl Fn(&Link) -> bool) -> Vec<u64> {

@@ -4,6 +4,7 @@
 //! This adds what `hawser_relay::Relay` and a phone's driver would: threads, sockets and stores.
 
 mod attackers;
+mod edges;
 mod gateways;
 mod history;
 mod links;
@@ -23,11 +24,13 @@ use hawser_cluster::sim::Hardware;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Federation, NodeCount, Relay};
 use hawser_protocol::{Authority, DeviceId, GroupId};
+use hawser_relay::Now;
 use hawser_relay::link::Page;
 use hawser_relay::node::{DirectoryKeys, Done, Job, Push};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::attackers::Hostile;
+use self::edges::{Edge, EdgeStep, Wire};
 use self::links::Link;
 pub(crate) use self::phones::Phone;
 pub(crate) use self::servers::{End, Image, Server, Thread, peer};
@@ -43,7 +46,7 @@ use crate::violation::{Verdict, ensure};
 /// More steps than this at one instant mean that some core is spinning.
 const SPIN: u32 = 1_000_000;
 
-/// Something due on one run of a server's process, or of a phone's.
+/// Something due on one run of a server's or an edge's process, or of a phone's.
 enum Step {
     Server(usize, u64, ServerStep),
     Phone(usize, u64, PhoneStep),
@@ -59,6 +62,7 @@ enum ServerStep {
     JobReturns(Box<Done>),
     PushReturns(Box<Push>),
     History(history::HistoryStep),
+    Edge(EdgeStep),
     Connects(u64),
     Frame(u64, Bytes),
     /// The link's socket can take more.
@@ -80,6 +84,7 @@ pub(crate) struct World {
     pub(crate) dice: Dice,
     pub(crate) hardware: Hardware,
     pub(crate) servers: Vec<Server>,
+    pub(crate) edges: Vec<Edge>,
     pub(crate) phones: Vec<Phone>,
     pub(crate) attackers: Vec<Hostile>,
     /// The nodes in every server's config file.
@@ -97,6 +102,7 @@ pub(crate) struct World {
     federation: Federation,
     links: BTreeMap<u64, Link>,
     links_made: u64,
+    wires: Vec<Wire>,
     agenda: Agenda<Step>,
     began: Instant,
     trace: Xxh3,
@@ -121,6 +127,7 @@ impl World {
         let node_count = Some(NodeCount { nodes: shape.nodes as u32, ..NodeCount::default() });
         let mut world = Self {
             servers: machines.map(|_| Server::new(&shape, &mut dice)).collect(),
+            edges: (0..shape.edges).map(|_| Edge::new(hardware.now())).collect(),
             phones: Vec::new(),
             attackers: Vec::new(),
             configured: (0..shape.nodes).collect(),
@@ -140,6 +147,7 @@ impl World {
             },
             links: BTreeMap::new(),
             links_made: 0,
+            wires: Vec::new(),
             agenda: Agenda::default(),
             began: hardware.now(),
             trace: Xxh3::new(),
@@ -148,6 +156,7 @@ impl World {
             dice,
         };
         (0..world.shape.nodes).for_each(|server| world.start(server));
+        (0..world.shape.edges).for_each(|edge| world.start_edge(edge));
         (0..world.shape.phones).for_each(|_| world.unbox());
         world
     }
@@ -185,13 +194,16 @@ impl World {
                 Some(node.into())
             } else if let Some((place, step)) = self.agenda.pop_due(self.now()) {
                 match step {
-                    Step::Server(server, ..) if self.servers[server].thaws > self.now() => {
-                        self.agenda.postpone(self.servers[server].thaws, place, step);
+                    Step::Server(host, ..) if self.thaws(host) > self.now() => {
+                        self.agenda.postpone(self.thaws(host), place, step);
                         None
                     }
-                    Step::Server(server, run, step) if self.servers[server].run == run => {
-                        self.step_server(server, step)?;
-                        Some(server)
+                    Step::Server(host, run, step) if self.run_of(host) == run => {
+                        match self.edge_at(host) {
+                            Some(edge) => self.step_edge(edge, step),
+                            None => self.step_server(host, step)?,
+                        }
+                        (host < self.servers.len()).then_some(host)
                     }
                     Step::Phone(phone, run, step) if self.phones[phone].run == run => {
                         self.step_phone(phone, step)?;
@@ -224,8 +236,33 @@ impl World {
         DirectoryKeys { trust: self.authority.trust(), key }
     }
 
-    fn on_server(&mut self, at: Instant, server: usize, step: ServerStep) {
-        self.agenda.add(at, Step::Server(server, self.servers[server].run, step));
+    /// An edge's clocks are true.
+    fn clock(&self, host: usize) -> Now {
+        let Some(server) = self.servers.get(host) else {
+            return Now { instant: self.now(), wall_ms: self.true_ms() };
+        };
+        let wall_ms = self.true_ms().saturating_add_signed(server.clock_ms);
+        Now { instant: self.hardware.clock(NodeId(host as u16)), wall_ms }
+    }
+
+    /// When a host's monotonic clock will show `deadline`.
+    fn time_of(&self, host: usize, deadline: Instant) -> Instant {
+        match self.edge_at(host) {
+            Some(_) => deadline.max(self.now()),
+            None => self.hardware.time_of(NodeId(host as u16), deadline),
+        }
+    }
+
+    fn thaws(&self, host: usize) -> Instant {
+        self.edge_at(host).map_or_else(|| self.servers[host].thaws, |edge| self.edges[edge].thaws)
+    }
+
+    fn run_of(&self, host: usize) -> u64 {
+        self.edge_at(host).map_or_else(|| self.servers[host].run, |edge| self.edges[edge].run)
+    }
+
+    fn on_server(&mut self, at: Instant, host: usize, step: ServerStep) {
+        self.agenda.add(at, Step::Server(host, self.run_of(host), step));
     }
 
     fn on_phone(&mut self, at: Instant, phone: usize, step: PhoneStep) {

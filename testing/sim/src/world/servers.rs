@@ -7,6 +7,7 @@ use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Cluster, Config, NodeId};
 use hawser_protocol::GroupId;
+use hawser_relay::Charge;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
 use hawser_relay::flow::Lag;
 use hawser_relay::gateway::{Gateway, Limits};
@@ -14,8 +15,8 @@ use hawser_relay::history;
 use hawser_relay::link::{Command, Publication, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
-use hawser_relay::{Charge, Now};
 
+use super::edges::FeederThread;
 use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
@@ -65,6 +66,7 @@ pub(super) struct Process {
     pub(super) node: Node,
     pub(super) history: HistoryThread,
     pub(super) porters: Vec<Porter>,
+    pub(super) feeder: Option<FeederThread>,
     pub(super) backpressure: Backpressure,
     round: Round,
     mail: Vec<NodeMail>,
@@ -255,7 +257,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::default();
+        let feeder = (self.shape.edges > 0).then(|| FeederThread::new(self.clock(server)));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
@@ -267,8 +269,9 @@ impl World {
             node,
             history,
             porters,
+            feeder,
             backpressure,
-            round,
+            round: Round::default(),
             mail,
             busy_until,
             hung_until: [busy_until; 2],
@@ -298,6 +301,11 @@ impl World {
         }
         self.count(&process);
         self.orphan_links(server, end);
+        process
+            .feeder
+            .into_iter()
+            .filter(|_| end == End::Killed)
+            .for_each(|it| self.close_wires(it));
         if self.shape.plant == Some(Plant::VoteUnderOldId) {
             self.servers[server].former = Some(process.consensus);
         }
@@ -373,16 +381,6 @@ impl World {
         );
     }
 
-    pub(super) fn clock(&self, server: usize) -> Now {
-        let wall_ms = self.true_ms().saturating_add_signed(self.servers[server].clock_ms);
-        Now { instant: self.hardware.clock(NodeId(server as u16)), wall_ms }
-    }
-
-    /// When a server's monotonic clock will show `deadline`.
-    pub(super) fn time_of(&self, server: usize, deadline: Instant) -> Instant {
-        self.hardware.time_of(NodeId(server as u16), deadline)
-    }
-
     pub(super) fn give(&mut self, server: usize, input: Input) {
         if let Some((from, bytes)) = input.direct() {
             return self.mail_history(server, history::Input::Datagram(from, bytes));
@@ -394,7 +392,7 @@ impl World {
 
     pub(super) fn step_server(&mut self, server: usize, step: ServerStep) -> Verdict {
         if self.servers[server].process.is_none() {
-            self.refuse_dial(server, &step);
+            self.refuse_dial(self.servers[server].powered, &step);
             return Ok(());
         }
         let (_span, now) = (self.span(server), self.now());
@@ -413,13 +411,10 @@ impl World {
             }
             ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
             ServerStep::PushReturns(push) => self.answer_push(server, *push),
-            ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
             ServerStep::Preempted(starvation) => self.preempt(server, starvation),
             ServerStep::History(step) => self.step_history(server, step),
-            ServerStep::Connects(link) => self.accept(server, link),
-            ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
-            ServerStep::Writable(link) => self.release(server, link),
-            ServerStep::HangsUp(link) => self.drop_session(server, link),
+            ServerStep::Edge(step) => self.step_feeder(server, step),
+            step => self.step_gateways(server, step),
         }
         Ok(())
     }
@@ -485,7 +480,7 @@ impl World {
         self.wake_consensus_at(server, self.time_of(server, deadline));
         if is_stuck {
             self.coverage.hit("recovery: a node whose thread is stuck gives up its devices");
-            self.mail_porters(server, Update::Stuck);
+            self.pass_update(server, Update::Stuck);
         }
         if is_urgent {
             self.wake_node(server);
@@ -580,7 +575,10 @@ impl World {
     pub(super) fn pass_update(&mut self, server: usize, update: Update) {
         match update {
             Update::Page(AUDITOR, page) => self.pages.push(page),
-            update => self.mail_porters(server, update),
+            update => {
+                self.mail_feeder(server, &update);
+                self.mail_porters(server, update);
+            }
         }
     }
 

@@ -68,6 +68,7 @@ impl World {
 
     /// Ends every process, and adds all that the servers did to the coverage.
     pub(crate) fn shut_down(&mut self) {
+        (0..self.edges.len()).for_each(|edge| self.stop_edge(edge, End::Killed));
         for server in 0..self.servers.len() {
             self.stop(server, End::Killed);
             let log = self.log_disk(server).tally;
