@@ -78,6 +78,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [All damage to a log is found when the node starts, and costs it only that log](decisions/damage-is-found-at-the-start.md)
 - [Replicas compare logs before anyone stands](decisions/candidates-stand-in-turn.md)
 - [Where a stall's time goes, and an oracle for it](decisions/where-a-stalls-time-goes.md)
+- [An edge holds nothing, and a new relay means a new greeting](decisions/edges.md)
 - [Devices move sooner, on the same timers](decisions/devices-move-sooner.md)
 - [Election timers stand still while votes wait for a disk](decisions/elections-wait-for-disks.md)
 - [`raft` is pinned at 0.7.0, and three of its later fixes are made outside it](decisions/raft-is-pinned.md)

@@ -11,8 +11,6 @@ mod feeder;
 mod grants;
 mod served;
 mod stream;
-#[cfg(test)]
-mod tests;
 mod uplink;
 mod wire;
 

@@ -4,6 +4,7 @@
 mod chunks;
 mod costs;
 mod delivery;
+mod edges;
 mod evictions;
 mod files;
 mod gathering;

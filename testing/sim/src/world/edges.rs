@@ -74,11 +74,6 @@ impl Edge {
     pub(crate) fn relay(&self) -> Option<usize> {
         self.process.as_ref()?.uplink.relay()?.strip_prefix("node")?.parse().ok()
     }
-
-    #[cfg(test)]
-    pub(crate) fn connections(&self) -> usize {
-        self.process.iter().flat_map(|it| &it.porters).map(|it| it.sockets.len()).sum()
-    }
 }
 
 impl FeederThread {

@@ -52,6 +52,17 @@ impl World {
         self.links_made
     }
 
+    /// The phones that have a link to an edge.
+    #[cfg(test)]
+    pub(crate) fn edge_phones(&self, edge: usize) -> Vec<usize> {
+        let hosted = self.links.values().filter(|it| self.edge_at(it.server) == Some(edge));
+        let phone = |link: &Link| match link.client {
+            Client::Phone(phone) => Some(phone),
+            Client::Hostile(..) => None,
+        };
+        hosted.filter_map(phone).collect()
+    }
+
     /// Whether a phone has yet to give up a link that a fault has broken without its knowing.
     pub(crate) fn has_dead_link(&self, phone: usize) -> bool {
         let is_dead = |it: &Link| it.client == Client::Phone(phone) && (it.silent || it.orphaned);

@@ -1,1 +1,0 @@
-//! The two ends together, on a virtual clock.

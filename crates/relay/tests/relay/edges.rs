@@ -1,0 +1,298 @@
+//! The two ends of an edge's link, between pretend gateways and a pretend node.
+
+use std::iter::from_fn;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_protocol::wire::{
+    Follow, Hello, Post, Ready, Reason, Request, Seat, Stalled, notice::Kind,
+};
+use hawser_protocol::{DeviceId, Ending, GroupId};
+use hawser_relay::Charge;
+use hawser_relay::edge::{Action, EdgeId, Fault, Feeder, GATEWAY, Identity, Uplink};
+use hawser_relay::gateway::Limits;
+use hawser_relay::link::{
+    Access, Caller, Command, Content, Page, Position, Publication, Seating, SessionId, Update,
+};
+
+use crate::rig::{GROUP, Rig};
+
+struct Pair {
+    now: Instant,
+    uplink: Uplink,
+    feeder: Feeder,
+    edge: EdgeId,
+    /// It certifies the devices.
+    rig: Rig,
+    /// What has reached the node and is not yet taken, and the same for the gateways.
+    commands: Vec<(Command, Option<Charge>)>,
+    updates: Vec<Update>,
+}
+
+/// A session as its gateway knows it, and as the node does.
+#[derive(Clone, Copy)]
+struct Session {
+    near: Caller,
+    far: Caller,
+}
+
+impl Pair {
+    fn new() -> Self {
+        let (now, name) = (Instant::now(), String::from("quay.edge.invalid"));
+        let mut feeder = Feeder::new(now);
+        feeder.handle_update(now, &Update::Serving(true));
+        let edge = feeder.open(now, &name);
+        let identity = Identity { name, region: 0, address: "quay:443".into(), gateways: 1 };
+        let mut uplink = Uplink::new(now, identity, vec!["one".into(), "two".into()]);
+        uplink.handle_timeout(now);
+        assert_eq!(uplink.poll_action(), Some(Action::Dial("one".into())));
+        let (rig, commands, updates) = (Rig::new(Limits::default(), 0), Vec::new(), Vec::new());
+        let mut pair = Self { now, uplink, feeder, edge, rig, commands, updates };
+        assert!(pair.exchange().contains(&Update::NewRelay));
+        pair
+    }
+
+    /// Carries all frames, and returns what the gateways are given.
+    fn exchange(&mut self) -> Vec<Update> {
+        for frame in from_fn(|| self.uplink.poll_frame()) {
+            self.feeder.handle_frame(self.now, self.edge, &frame);
+        }
+        self.commands.extend(from_fn(|| self.feeder.poll_command()));
+        for frame in from_fn(|| self.feeder.poll_frame(self.edge)) {
+            self.uplink.handle_frame(self.now, &frame);
+        }
+        self.updates.drain(..).chain(from_fn(|| self.uplink.poll_update())).collect()
+    }
+
+    /// Returns what the node is given.
+    fn command(&mut self, command: Command) -> Vec<Command> {
+        self.uplink.handle_command(command, None);
+        self.updates = self.exchange();
+        self.commands.drain(..).map(|(command, _)| command).collect()
+    }
+
+    fn update(&mut self, update: Update) -> Vec<Update> {
+        self.feeder.handle_update(self.now, &update);
+        self.exchange()
+    }
+
+    fn hello(&mut self, person: &str, id: u64) -> Session {
+        let who = self.rig.device_of(person);
+        let near = Caller { session: SessionId(id), device: who.certificate().device() };
+        let hello = Hello { certificate: who.encoded().clone(), ..Hello::default() };
+        match self.command(Command::Request(near, hello.into()))[..] {
+            [Command::Request(far, _)] => Session { near, far },
+            ref other => panic!("{other:?} is not a Hello"),
+        }
+    }
+
+    fn greet(&mut self, person: &str, id: u64) -> Session {
+        let (session, ready) = (self.hello(person, id), || Box::new(Ready::default().into()));
+        let told = self.update(Update::Notify(session.far, ready()));
+        assert_eq!(told, [Update::Notify(session.near, ready())]);
+        session
+    }
+
+    fn locate(&mut self, session: Session, next: u64, access: Access) {
+        let cursor = Follow { group: GROUP, next, ..Follow::default() };
+        let position = Position { cursor, head: 5, epoch: 2, sequence: Some(3), access };
+        let told = self.update(Update::Position(session.far.session, position));
+        assert_eq!(told, [Update::Position(session.near.session, position)]);
+    }
+
+    /// Lets time pass, and returns how long it was until the edge dialled, if it did.
+    fn wait(&mut self, most_ms: u64, is_connected: bool) -> Option<u64> {
+        (1..=most_ms).find(|_| {
+            self.now += Duration::from_millis(1);
+            self.uplink.handle_timeout(self.now);
+            if is_connected {
+                self.updates = self.exchange();
+            }
+            self.uplink.poll_action().is_some()
+        })
+    }
+}
+
+fn record(bytes: impl Into<Bytes>) -> Update {
+    Update::Publish(Publication { group: GROUP, number: 5, record: bytes.into(), seating: None })
+}
+
+fn read(gateway: u8) -> Command {
+    Command::Read { gateway, group: GROUP, from: 1, bytes: 1000, ahead_bytes: 0 }
+}
+
+fn page(gateway: u8, content: Content) -> Update {
+    Update::Page(gateway, Page { group: GROUP, from: 1, content })
+}
+
+fn post(bytes: usize) -> Request {
+    Post { group: GROUP, ciphertext: vec![0; bytes].into(), ..Post::default() }.into()
+}
+
+#[test]
+fn an_edge_is_sent_a_group_only_while_a_session_that_was_granted_it_is_open() {
+    let mut pair = Pair::new();
+    let [ana, bo, cy] = [("ana", 1), ("bo", 2), ("cy", 3)].map(|(who, id)| pair.greet(who, id));
+    pair.locate(ana, 2, Access::None);
+    assert_eq!(pair.update(record("secret")), []);
+
+    // Anyone can make up a cursor that is ahead.
+    pair.locate(ana, 9, Access::None);
+    assert_eq!(pair.update(record("secret")), [record("")]);
+    assert_eq!(
+        (pair.command(read(0)), pair.exchange()),
+        (vec![], vec![page(0, Content::Unavailable)])
+    );
+
+    [bo, cy].into_iter().for_each(|member| pair.locate(member, 2, Access::Open));
+    assert_eq!((pair.command(read(0)), pair.command(read(1))), (vec![read(GATEWAY)], vec![]));
+    let records = || Content::Records(vec!["one".into(), "two".into()]);
+    assert_eq!(pair.update(page(GATEWAY, records())), [page(0, records()), page(1, records())]);
+
+    pair.command(Command::Closed(bo.near.session));
+    assert_eq!(pair.update(record("secret")), [record("secret")]);
+    let revoked = Update::Revoked(cy.far.device, Ending::Revoked);
+    assert_eq!(pair.update(revoked.clone()), [revoked]);
+    assert_eq!(pair.update(record("secret")), [record("")]);
+    pair.command(Command::Closed(ana.near.session));
+    assert_eq!(pair.update(record("secret")), []);
+}
+
+#[test]
+fn a_seat_reaches_a_device_that_follows_nothing_and_names_no_other_edges_devices() {
+    let mut pair = Pair::new();
+    let (ana, other) = (pair.greet("ana", 1).near.device, DeviceId::from_bytes([9; 16]));
+    let commit = |record: &'static str, added: &[DeviceId]| {
+        let offer = Seat { group: GROUP, record: 5, ..Seat::default() };
+        let seating = Seating {
+            returning: added.iter().map(|it| (*it, 2)).collect(),
+            placed: added.iter().map(|it| (*it, offer.clone())).collect(),
+            added: added.to_vec(),
+            removed: Vec::new(),
+            offer,
+        };
+        let (record, seating) = (record.into(), Some(Arc::new(seating)));
+        Update::Publish(Publication { group: GROUP, number: 5, record, seating })
+    };
+    assert_eq!(pair.update(commit("commit", &[other])), []);
+    assert_eq!(pair.update(commit("commit", &[other, ana])), [commit("", &[ana])]);
+}
+
+#[test]
+fn an_edge_speaks_only_for_sessions_of_its_own_that_the_node_has_accepted() {
+    let mut pair = Pair::new();
+    let (ana, bo) = (pair.greet("ana", 1), pair.hello("bo", 2));
+    assert_eq!(ana.far.session.gateway(), GATEWAY);
+    let as_bo = Caller { device: bo.near.device, ..ana.near };
+    for caller in [as_bo, ana.far, bo.near] {
+        assert_eq!(pair.command(Command::Request(caller, post(9))), []);
+    }
+    assert_eq!(pair.exchange(), [Update::Dismiss(bo.near)]);
+
+    let certificate = pair.rig.device_of("cy").encoded().clone();
+    let borrowed = Hello { certificate, ..Hello::default() };
+    assert_eq!(pair.command(Command::Request(bo.near, borrowed.into())), []);
+    let passed = pair.command(Command::Request(ana.near, post(9)));
+    assert_eq!(passed, [Command::Request(ana.far, post(9))]);
+    assert_eq!(pair.feeder.poll_cut_off(), None);
+
+    pair.feeder.handle_frame(pair.now, pair.edge, &[0, 255, 255, 255, 255]);
+    assert_eq!(pair.feeder.poll_cut_off(), Some((pair.edge, Fault::Unreadable)));
+}
+
+#[test]
+fn one_person_gets_only_a_share_of_the_nodes_queue_and_one_edge_only_so_much() {
+    let mut pair = Pair::new();
+    let people = Vec::from_iter((0..8).map(|id| pair.greet(&format!("person{id}"), id)));
+    let flood = |pair: &mut Pair, session: &Session| {
+        for _ in 0..100 {
+            pair.uplink.handle_command(Command::Request(session.near, post(100 << 10)), None);
+        }
+        pair.exchange()
+    };
+    let refusals = flood(&mut pair, &people[0]);
+    let is_refusal = |it: &Update| {
+        matches!(it, Update::Notify(_, notice)
+            if matches!(&notice.kind, Some(Kind::Refusal(it)) if it.reason() == Reason::Overloaded))
+    };
+    assert!(refusals.len() > 10 && refusals.iter().all(is_refusal));
+
+    people[1..].iter().for_each(|session| drop(flood(&mut pair, session)));
+    let waiting: usize = pair.commands.iter().flat_map(|(_, it)| it).map(Charge::weight).sum();
+    assert!((30 << 20..33 << 20).contains(&waiting), "{waiting}");
+    pair.commands.clear();
+    pair.feeder.handle_timeout(pair.feeder.deadline());
+    assert!(pair.feeder.poll_command().is_some(), "the rest was only waiting");
+
+    (0..20).for_each(|round| drop(flood(&mut pair, &people[round % 8])));
+    assert_eq!(pair.feeder.poll_cut_off(), Some((pair.edge, Fault::Flooding)));
+}
+
+#[test]
+fn a_live_record_passes_history_and_an_edge_that_reads_nothing_is_cut_off() {
+    let mut pair = Pair::new();
+    let ana = pair.greet("ana", 1);
+    pair.locate(ana, 1, Access::Open);
+    pair.command(read(0));
+    let large = || Content::Records(vec![vec![7; 4 << 20].into()]);
+    pair.feeder.handle_update(pair.now, &page(GATEWAY, large()));
+    let begun = pair.feeder.poll_frame(pair.edge).unwrap();
+    pair.uplink.handle_frame(pair.now, &begun);
+    assert!(pair.update(record("live")) == [record("live"), page(0, large())]);
+
+    (0..70).for_each(|_| pair.feeder.handle_update(pair.now, &record(vec![0; 1 << 20])));
+    assert_eq!(pair.feeder.poll_cut_off(), Some((pair.edge, Fault::Lagging)));
+}
+
+#[test]
+fn an_edge_sits_out_a_pause_of_its_relays_or_its_own_and_leaves_a_silent_relay() {
+    let mut pair = Pair::new();
+    assert_eq!((pair.wait(800, false), pair.wait(5000, true)), (None, None));
+    pair.now += Duration::from_secs(10);
+    assert_eq!(pair.wait(1000, true), None);
+
+    assert!((1000..1300).contains(&pair.wait(5000, false).unwrap()));
+    assert_eq!(pair.uplink.poll_update(), Some(Update::Stalled(None)));
+    (0..4).for_each(|_| _ = pair.wait(500, false));
+    assert!(matches!(pair.uplink.poll_update(), Some(Update::Stalled(Some(_)))));
+}
+
+#[test]
+fn an_edge_stalls_with_its_relay_and_leaves_if_devices_are_kept_being_told_to() {
+    let mut pair = Pair::new();
+    let stalled = |dial_every_ms| Update::Stalled(Some(Stalled { dial_every_ms }));
+    assert_eq!(pair.update(stalled(60_000)), [stalled(60_000)]);
+    assert_eq!(
+        (pair.wait(9000, true), pair.update(Update::Resumed)),
+        (None, vec![Update::Resumed])
+    );
+
+    assert_eq!(pair.update(stalled(250)), [Update::Stalled(None)]);
+    assert_eq!((pair.wait(600, true), pair.update(Update::Resumed)), (None, vec![Update::Resumed]));
+    pair.update(stalled(250));
+    assert!(pair.wait(1000, true).is_some());
+
+    let mut pair = Pair::new();
+    assert_eq!(pair.update(Update::Parting), [Update::Stalled(None)]);
+    assert_eq!(pair.uplink.poll_action(), Some(Action::Dial("two".into())));
+}
+
+#[test]
+fn for_a_new_relay_a_gateway_challenges_its_devices_again_and_ignores_what_they_had_sent() {
+    let mut rig = Rig::new(Limits::default(), 0);
+    let ana = rig.identity();
+    let id = rig.follow(&ana, 0, 1 << 20);
+    rig.take(id);
+    rig.updates.push_back(Update::NewRelay);
+    rig.settle();
+    rig.send(id, Post { group: GroupId::default(), ..Post::default() });
+    rig.settle();
+    let Some(Kind::Challenge(challenge)) = rig.take(id).remove(0).kind else { panic!() };
+    assert_eq!(rig.passed_on.last(), Some(&Command::Closed(id)));
+    assert!(!rig.gateway.is_open(id) && !rig.gateway.is_refused(id));
+
+    rig.send(id, crate::rig::hello(&ana, &challenge));
+    rig.settle();
+    assert!(rig.gateway.is_open(id));
+}
