@@ -139,6 +139,9 @@ pub(crate) enum Request {
         group: String,
         people: Vec<String>,
     },
+    PrepareToSend {
+        group: String,
+    },
     DismissFailure {
         group: String,
     },
@@ -374,6 +377,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Add { group, people } => request_change(phone, &group, Intent::AddPeople(people))?,
         Request::Remove { group, people } => {
             request_change(phone, &group, Intent::RemovePeople(people))?
+        }
+        Request::PrepareToSend { group } => {
+            phone.device.prepare_to_send(group.parse()?, now_ms)?;
+            Value::Null
         }
         Request::DismissFailure { group } => {
             phone.device.dismiss_failed_removal(group.parse()?);
