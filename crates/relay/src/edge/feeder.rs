@@ -88,14 +88,14 @@ impl Feeder {
 
     /// Forgets an edge whose connection has ended.
     pub fn close(&mut self, edge: EdgeId) {
-        self.edges.remove(&edge);
+        self.edges.remove(&edge).iter_mut().for_each(|it| it.end(&mut self.commands));
     }
 
     /// Takes an edge's next frame, which may hold anything.
     pub fn handle_frame(&mut self, now: Instant, id: EdgeId, frame: &[u8]) {
         let Some(edge) = self.edges.get_mut(&id) else { return };
         if let Err(fault) = edge.handle_frame(now, frame, &mut self.commands) {
-            self.edges.remove(&id);
+            self.close(id);
             self.cut_off.push_back((id, fault));
         }
     }
@@ -183,7 +183,10 @@ impl Feeder {
     /// Cuts off the edges that fail a check.
     fn review(&mut self, mut check: impl FnMut(&mut Served, &mut Commands) -> Result<(), Fault>) {
         self.edges.retain(|id, edge| {
-            check(edge, &mut self.commands).map_err(|it| self.cut_off.push_back((*id, it))).is_ok()
+            let Err(fault) = check(edge, &mut self.commands) else { return true };
+            edge.end(&mut self.commands);
+            self.cut_off.push_back((*id, fault));
+            false
         });
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Session {
     pub(super) person: AccountId,
     /// Whether the node has answered its Hello with a Ready.
     pub(super) is_accepted: bool,
+    /// Its device uses push, so the leader must be told when it ends, and has not been.
+    pub(super) owes_sleep: bool,
     grants: HashMap<GroupId, Grant>,
 }
 
@@ -61,6 +63,8 @@ pub(super) struct Grants {
     groups: HashMap<GroupId, [u32; 2]>,
     grants: usize,
     last_serial: Serial,
+    /// The sessions that have ended owing a Sleep.
+    pub(super) owing: Vec<(Serial, Caller, AccountId)>,
 }
 
 impl Grants {
@@ -95,7 +99,13 @@ impl Grants {
         let has_room = self.sessions.len() < SESSIONS && others < usize::from(u8::MAX);
         let serial = self.last_serial.checked_add(1).filter(|_| has_room)?;
         self.last_serial = serial;
-        let session = Session { caller, person, is_accepted: false, grants: HashMap::default() };
+        let session = Session {
+            caller,
+            person,
+            is_accepted: false,
+            owes_sleep: false,
+            grants: HashMap::default(),
+        };
         self.sessions.insert(serial, session);
         self.serials.insert(caller.session, serial);
         self.devices.entry(caller.device).or_default().push(serial);
@@ -133,6 +143,7 @@ impl Grants {
                 self.devices.remove(&session.caller.device);
             }
         }
+        self.owing.extend(session.owes_sleep.then_some((serial, session.caller, session.person)));
         self.grants -= session.grants.len();
         for (group, grant) in session.grants {
             let holders = self.groups.get_mut(&group).expect("each grant is counted");
@@ -141,6 +152,12 @@ impl Grants {
                 self.groups.remove(&group);
             }
         }
+    }
+
+    pub(super) fn close_all(&mut self) {
+        let mut ids = Vec::from_iter(self.serials.keys().copied());
+        ids.sort_unstable();
+        ids.into_iter().for_each(|id| self.close_id(id));
     }
 
     pub(super) fn close_device(&mut self, device: DeviceId) {

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
-use hawser_protocol::wire::{Certificate, Hello, Message, Notice, Request, notice, request::Kind};
+use hawser_protocol::wire::{
+    Certificate, Hello, Message, Notice, Request, Sleep, notice, request::Kind,
+};
 use hawser_sequencer::MessageRun;
 
 use super::GATEWAY;
@@ -97,8 +99,27 @@ impl Served {
     pub(super) fn set_standing(&mut self, standing: Standing) {
         self.send(&Down::Standing(standing));
         if standing == Standing::Closed {
-            (self.is_over, self.grants) = (true, Grants::default());
+            self.is_over = true;
+            self.grants.close_all();
         }
+    }
+
+    /// Says that devices are asleep whose sessions have ended without their gateway's saying so.
+    pub(super) fn report_sleeps(&mut self, commands: &mut Commands) {
+        for (serial, caller, person) in std::mem::take(&mut self.grants.owing) {
+            let payer = Payer { person, device: caller.device, pool: Pool::Requests };
+            self.command(
+                payer,
+                0,
+                Command::Request(self.own(serial, caller), Sleep {}.into()),
+                commands,
+            );
+        }
+    }
+
+    pub(super) fn end(&mut self, commands: &mut Commands) {
+        self.grants.close_all();
+        self.report_sleeps(commands);
     }
 
     pub(super) fn send(&mut self, item: &Down) {
@@ -145,6 +166,7 @@ impl Served {
         commands: &mut Commands,
     ) -> Result<(), Fault> {
         loop {
+            self.report_sleeps(commands);
             self.is_paused = self.commanded.load(Relaxed) > COMMANDED_BYTES;
             if self.is_paused {
                 return Ok(());
@@ -262,6 +284,9 @@ impl Served {
                 } else if !commands.quota.admits(payer, bytes) {
                     Overload::Person
                 } else {
+                    let session = self.grants.session(serial)?;
+                    session.owes_sleep = !is_sleep && session.owes_sleep
+                        || matches!(&request.kind, Some(Kind::PushReport(it)) if it.awake);
                     self.command(payer, bytes, Command::Request(own, request), commands);
                     return Some(());
                 };
@@ -377,7 +402,10 @@ impl Served {
     fn notify(&mut self, to: Caller, notice: &Notice) {
         let session = self.grants.session(to.session.serial());
         let Some(session) = session.filter(|it| it.caller.device == to.device) else { return };
-        session.is_accepted |= matches!(notice.kind, Some(notice::Kind::Ready(_)));
+        if let Some(notice::Kind::Ready(ready)) = &notice.kind {
+            session.is_accepted = true;
+            session.owes_sleep |= ready.push_subscribed;
+        }
         let lane = match notice.kind {
             Some(notice::Kind::Entry(_) | notice::Kind::Range(_) | notice::Kind::Slice(_)) => {
                 Lane::Answers

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::wire::{
-    Follow, Hello, Post, Ready, Reason, Request, Seat, Stalled, notice::Kind,
+    Follow, Hello, Post, Ready, Reason, Request, Seat, Sleep, Stalled, notice::Kind,
 };
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_relay::Charge;
@@ -199,6 +199,21 @@ fn an_edge_speaks_only_for_sessions_of_its_own_that_the_node_has_accepted() {
 
     pair.feeder.handle_frame(pair.now, pair.edge, &[0, 255, 255, 255, 255]);
     assert_eq!(pair.feeder.poll_cut_off(), Some((pair.edge, Fault::Unreadable)));
+}
+
+#[test]
+fn the_node_is_told_once_that_a_device_with_push_has_gone_even_if_its_edge_dies() {
+    let mut pair = Pair::new();
+    let [ana, bo] = [("ana", 1), ("bo", 2)].map(|(who, id)| pair.hello(who, id));
+    pair.greet("cy", 3);
+    for session in [ana, bo] {
+        let ready = Ready { push_subscribed: true, ..Ready::default() };
+        pair.update(Update::Notify(session.far, Box::new(ready.into())));
+    }
+    let sleep = |caller| Command::Request(caller, Sleep {}.into());
+    assert_eq!(pair.command(sleep(ana.near)), [sleep(ana.far)]);
+    pair.feeder.close(pair.edge);
+    assert!(from_fn(|| pair.feeder.poll_command()).map(|it| it.0).eq([sleep(bo.far)]));
 }
 
 #[test]
