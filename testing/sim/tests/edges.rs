@@ -17,6 +17,7 @@ fn every_promise_holds_while_edges_and_their_relays_fail() {
         "edge: live deliveries",
         "edge: deliveries from history",
         "edge: takes its devices to a new relay",
+        "edge: is drained, and starts again",
         "fault: EdgeCut",
         "fault: EdgeKill",
         "fault: EdgeLinkSlow",

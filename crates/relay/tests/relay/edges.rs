@@ -62,7 +62,12 @@ impl Pair {
         for frame in from_fn(|| self.feeder.poll_frame(self.edge)) {
             self.uplink.handle_frame(self.now, &frame);
         }
-        self.updates.drain(..).chain(from_fn(|| self.uplink.poll_update())).collect()
+        let news = self.take_updates();
+        self.updates.drain(..).chain(news).collect()
+    }
+
+    fn take_updates(&mut self) -> Vec<Update> {
+        from_fn(|| self.uplink.poll_update()).filter(|it| !matches!(it, Update::Advice(_))).collect()
     }
 
     /// Returns what the node is given.
@@ -268,9 +273,9 @@ fn an_edge_sits_out_a_pause_of_its_relays_or_its_own_and_leaves_a_silent_relay()
     assert_eq!(pair.wait(1000, true), None);
 
     assert!((1000..1300).contains(&pair.wait(5000, false).unwrap()));
-    assert_eq!(pair.uplink.poll_update(), Some(Update::Stalled(None)));
+    assert_eq!(pair.take_updates(), [Update::Stalled(None)]);
     (0..4).for_each(|_| _ = pair.wait(500, false));
-    assert!(matches!(pair.uplink.poll_update(), Some(Update::Stalled(Some(_)))));
+    assert!(matches!(pair.take_updates()[..], [Update::Stalled(Some(_))]));
 }
 
 #[test]

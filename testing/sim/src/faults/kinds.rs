@@ -44,12 +44,13 @@ pub(super) enum Fault {
     PhoneLinkReset,
     PhoneLinkSilent,
     PhoneLinkSlow,
-    /// One edge or all are killed, or lose power. Only runs with edges have this and the next three.
+    /// One edge or all are killed, or lose power. Only runs with edges have this and the next four.
     EdgeKill,
     EdgePause,
     /// An edge hears no relay, but its devices hear it.
     EdgeCut,
     EdgeLinkSlow,
+    EdgeDrain,
 }
 
 #[rustfmt::skip]

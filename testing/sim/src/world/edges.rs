@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_protocol::EDGE_SUFFIX;
 use hawser_relay::Now;
 use hawser_relay::edge::{Action, EdgeId, Feeder, GATEWAY, Identity, Uplink};
 use hawser_relay::link::Update;
+use hawser_relay::node::Load;
 
 use super::servers::{End, Porter, peer};
 use super::{Alarm, ServerStep, World};
@@ -91,9 +93,14 @@ impl World {
 
     pub(super) fn host_name(&self, host: usize) -> String {
         match self.edge_at(host) {
-            Some(edge) => format!("edge{edge}.edge.invalid"),
+            Some(edge) => format!("edge{edge}{EDGE_SUFFIX}"),
             None => peer(&self.shape, host).name,
         }
+    }
+
+    pub(super) fn host_named(&self, name: &str) -> usize {
+        let host = (0..self.servers.len() + self.edges.len()).find(|it| self.host_name(*it) == name);
+        host.expect("only hosts that exist are dialled")
     }
 
     pub(super) fn host_region(&self, host: usize) -> usize {
@@ -101,7 +108,7 @@ impl World {
         self.edge_at(host).map_or_else(|| self.shape.region(host), |edge| edge % regions)
     }
 
-    /// Who answers a dial to a server: mostly an edge of its region, if there are any.
+    /// What an attacker dials in place of a server: mostly an edge of its region, if there are any.
     pub(super) fn front(&mut self, server: usize) -> usize {
         let hosts = (0..self.edges.len()).map(|edge| self.servers.len() + edge);
         let near =
@@ -147,6 +154,12 @@ impl World {
         }
     }
 
+    /// Has an edge send its devices away and exit, whereupon it is started again.
+    pub(crate) fn drain_edge(&mut self, edge: usize) {
+        let now = self.now();
+        self.edges[edge].process.iter_mut().for_each(|it| it.uplink.drain(now));
+    }
+
     /// Stops all of an edge's threads for a while.
     pub(crate) fn freeze_edge(&mut self, edge: usize, time: Duration) {
         self.edges[edge].thaws = self.edges[edge].thaws.max(self.now() + time);
@@ -165,7 +178,16 @@ impl World {
         let _span = tracing::info_span!("edge", id = edge, at = ?(now - self.began)).entered();
         match step {
             ServerStep::Edge(EdgeStep::Wakes) if process.alarm.rings(now) => {
+                let devices = process.porters.iter().map(|it| it.sockets.len()).sum();
+                let lags = process.porters.iter_mut().map(|it| std::mem::take(&mut it.worst_lag));
+                let (delay, limit) = (lags.max().unwrap_or_default(), self.shape.connections);
+                process.uplink.handle_load(Load { devices, limit, delay });
                 process.uplink.handle_timeout(now);
+                if process.uplink.is_drained() {
+                    self.coverage.hit("edge: is drained, and starts again");
+                    self.stop_edge(edge, End::Killed);
+                    return self.start_edge(edge);
+                }
             }
             ServerStep::Edge(EdgeStep::Frame(wire, frame)) if process.wire == Some(wire) => {
                 match frame {
@@ -186,9 +208,8 @@ impl World {
                 self.send_to_relay(wire, EdgeStep::Frame(wire, None));
             }
             if let Action::Dial(name) = action {
-                let server = (0..self.servers.len()).find(|it| self.host_name(*it) == name);
                 let (server, wire) =
-                    (server.expect("it was given that name"), self.wires.len() as u64);
+                    (self.host_named(&name), self.wires.len() as u64);
                 self.wires.push(Wire {
                     edge,
                     server,

@@ -82,10 +82,7 @@ impl World {
         let find = |id| self.links_where(|link| (link.client, link.id) == (client, id)).pop();
         match action {
             Action::Dial { link: id, to, .. } => {
-                let server = self.federation.relays.iter().position(|it| it.name == to.name);
-                let server = server.expect("a device dials only relays that exist");
-                let host = self.front(server);
-                self.dial(client, id, host);
+                self.dial(client, id, self.host_named(&to.name));
             }
             Action::Send { link, frame } => {
                 find(link).into_iter().for_each(|link| self.send_frame(link, frame.clone()));

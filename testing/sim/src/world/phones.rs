@@ -109,7 +109,6 @@ impl World {
             },
             key_packages: Some(self.shape.key_packages),
             unaccepted: Some(self.shape.quota(index)),
-            any_relay: self.shape.edges > 0,
             ..Config::default()
         };
         let device = Device::enrol(&invitation, config.clone(), self.dice.seed());
