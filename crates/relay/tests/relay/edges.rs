@@ -67,7 +67,9 @@ impl Pair {
     }
 
     fn take_updates(&mut self) -> Vec<Update> {
-        from_fn(|| self.uplink.poll_update()).filter(|it| !matches!(it, Update::Advice(_))).collect()
+        from_fn(|| self.uplink.poll_update())
+            .filter(|it| !matches!(it, Update::Advice(_)))
+            .collect()
     }
 
     /// Returns what the node is given.

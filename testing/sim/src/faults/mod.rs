@@ -71,7 +71,8 @@ impl Faults {
         if world.shape.edges > 0 {
             use Fault::*;
             kinds.extend(
-                [EdgeKill, EdgePause, EdgeCut, EdgeLinkSlow, EdgeDrain, Kill].repeat(1 + kinds.len() / 10),
+                [EdgeKill, EdgePause, EdgeCut, EdgeLinkSlow, EdgeDrain, Kill]
+                    .repeat(1 + kinds.len() / 10),
             );
         }
         let share = 1 + kinds.len() / 4;
@@ -415,7 +416,11 @@ impl Faults {
                     world.dice.up_to(ms(if on("phones") { 4000 } else { 1500 }));
                 self.agenda.add(end, Sequel::MendPhoneLink(phone));
             }
-            Fault::EdgeKill | Fault::EdgePause | Fault::EdgeCut | Fault::EdgeLinkSlow | Fault::EdgeDrain => {
+            Fault::EdgeKill
+            | Fault::EdgePause
+            | Fault::EdgeCut
+            | Fault::EdgeLinkSlow
+            | Fault::EdgeDrain => {
                 let edge = world.dice.between(0, world.edges.len() - 1);
                 let edges =
                     if world.dice.one_in(4) { 0..world.edges.len() } else { edge..edge + 1 };

@@ -99,7 +99,8 @@ impl World {
     }
 
     pub(super) fn host_named(&self, name: &str) -> usize {
-        let host = (0..self.servers.len() + self.edges.len()).find(|it| self.host_name(*it) == name);
+        let host =
+            (0..self.servers.len() + self.edges.len()).find(|it| self.host_name(*it) == name);
         host.expect("only hosts that exist are dialled")
     }
 
@@ -208,8 +209,7 @@ impl World {
                 self.send_to_relay(wire, EdgeStep::Frame(wire, None));
             }
             if let Action::Dial(name) = action {
-                let (server, wire) =
-                    (self.host_named(&name), self.wires.len() as u64);
+                let (server, wire) = (self.host_named(&name), self.wires.len() as u64);
                 self.wires.push(Wire {
                     edge,
                     server,
