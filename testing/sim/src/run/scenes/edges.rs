@@ -72,7 +72,8 @@ fn a_revocation_that_an_edge_missed_holds_when_it_is_back() {
     let stolen = world.phones[1].device.id();
     world.with_device(0, |it, now_ms| it.device.revoke(stolen, now_ms));
     run_for(world, 15_000);
-    assert!(world.ledger.revoked.contains(&stolen));
+    let is_done = |(_, event): &(_, Event)| matches!(event, Event::Revoked { result: Ok(()), .. });
+    assert!(world.phones[0].diary.events.iter().any(is_done));
 
     assert!(say(world, 0, *group, "private", 30_000));
     let is_rejection = |(_, event): &(_, Event)| matches!(event, Event::Rejected(_));
