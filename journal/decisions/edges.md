@@ -59,7 +59,7 @@ is cut off or paused is only late, like a slow link.
 It can pose as any device whose certificate it has, and so read ciphertext, as a captured relay can. It holds
 no directory key and no vote. The feeder gives sessions ids of its own, decodes requests with the gateway's
 bounded decoder, and charges each to its person. With 32 MiB of one edge's commands waiting, its input waits too,
-and at 64 MiB of that it is cut off. An unsound request ends only its session, or one device could have an
+and at 64 MiB of that it is cut off. It gets 10,000 Hellos a second, as the feeder does not check their signatures. An unsound request ends only its session, or one device could have an
 edge cut off.
 
 ## Large things
@@ -69,3 +69,11 @@ trees, ranges and files. An edge with 64 MiB unsent in the live lane, or five se
 Towards the relay there is one lane, so a large commit delays its edge's other requests by its own length.
 
 Live records are not added to the page cache. A reader that falls behind asks the relay, which has them in memory.
+
+## How it is checked
+
+`hawser-sim soak --edges` kills, pauses, slows, drains and cuts off edges among the usual faults. Of 20 seeds, 6 caught
+an edge that misses some messages, and 1 an edge that takes a new relay without a new greeting.
+
+The first feeder forgot that a gateway tells the leader when a device that uses push has gone. A dead edge cannot,
+so the feeder now does it for each session that ends without having said so.

@@ -39,6 +39,9 @@ const LIVE_BYTES: usize = 64 << 20;
 const BULK_BYTES: usize = 128 << 20;
 /// The most reads that an edge may have under way, and how long each is remembered.
 const READS: (usize, Duration) = (4096, Duration::from_secs(8));
+/// The most Hellos of an edge's that are passed on between two ticks. An invented one costs a leader a
+/// signature check, and belongs to no person who could be charged for it.
+const HELLOS: u32 = 5000;
 const AHEAD_BYTES: usize = 2 << 20;
 /// An item of messages ends at this size, so that the edge can deliver some before it has all.
 const RUN_BYTES: usize = 32 << 10;
@@ -74,6 +77,8 @@ pub(super) struct Served {
     /// Set once the node has stopped serving. It may have left records out since.
     is_over: bool,
     heard: Instant,
+    /// How many Hellos have been passed on since the last tick.
+    hellos: u32,
     next_report: Instant,
 }
 
@@ -91,6 +96,7 @@ impl Served {
             is_paused: false,
             is_over: false,
             heard: now,
+            hellos: 0,
             next_report: now,
         }
     }
@@ -141,13 +147,14 @@ impl Served {
     }
 
     pub(super) fn check_lag(&self) -> Result<(), Fault> {
-        match self.outbound[Lane::Live as usize].bytes() > LIVE_BYTES {
+        match self.outbound[Lane::Live as usize].weight() > LIVE_BYTES {
             true => Err(Fault::Lagging),
             false => Ok(()),
         }
     }
 
     pub(super) fn tick(&mut self, now: Instant) -> Result<(), Fault> {
+        self.hellos = 0;
         self.reads.retain(|_, (began, _)| now < *began + READS.1);
         if now < self.heard + SILENCE { Ok(()) } else { Err(Fault::Silent) }
     }
@@ -243,7 +250,8 @@ impl Served {
         let serial = known.or_else(|| self.grants.open(caller, person))?;
         let payer = Payer { person, device: caller.device, pool: Pool::Hellos };
         // The gateway repeats a Hello that goes unanswered.
-        if commands.quota.admits(payer, 0) {
+        if self.hellos < HELLOS && commands.quota.admits(payer, 0) {
+            self.hellos += 1;
             let request = Request::from(hello);
             let bytes = footprint(&request);
             self.command(
@@ -326,7 +334,7 @@ impl Served {
 
     fn read(&mut self, now: Instant, read: Command, commands: &mut Commands) {
         let Command::Read { gateway, group, from, bytes, ahead_bytes } = read else { return };
-        let owed = self.outbound[Lane::Pages as usize].bytes();
+        let owed = self.outbound[Lane::Pages as usize].weight();
         let has_room = self.reads.len() < READS.0 && owed < BULK_BYTES;
         if !has_room || self.grants.of_group(group) != Some(Grant::Records) {
             let page = Page { group, from, content: Content::Unavailable };
@@ -442,7 +450,7 @@ impl Served {
 
     fn send_in(&mut self, lane: Lane, item: &Down) {
         let outbound = &mut self.outbound[lane as usize];
-        if !self.is_over && (lane == Lane::Live || outbound.bytes() < BULK_BYTES) {
+        if !self.is_over && (lane == Lane::Live || outbound.weight() < BULK_BYTES) {
             outbound.push((), |out| item.encode(out));
         }
     }

@@ -12,6 +12,8 @@ pub const FRAME_BYTES: usize = 1 + (64 << 10);
 /// The largest item: a request, a notice or a record, and what addresses it.
 pub(super) const ITEM_BYTES: usize = hawser_protocol::limits::FRAME_BYTES + (9 << 20);
 const LENGTH_BYTES: usize = 4;
+/// The room with which an item begins, which suits most.
+const SMALL_BYTES: usize = 128;
 
 /// Why a link between an edge and a relay is given up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -69,9 +71,14 @@ impl<Held> Outbound<Held> {
         self.bytes
     }
 
+    /// About the memory that they take, which for small items is far more.
+    pub(super) fn weight(&self) -> usize {
+        self.bytes + self.items.len() * 2 * SMALL_BYTES
+    }
+
     /// Queues the item that `write` makes.
     pub(super) fn push(&mut self, held: Held, write: impl FnOnce(&mut Vec<u8>)) {
-        let mut item = Vec::with_capacity(128);
+        let mut item = Vec::with_capacity(SMALL_BYTES);
         item.put_u32(0);
         write(&mut item);
         let length = (item.len() - LENGTH_BYTES) as u32;

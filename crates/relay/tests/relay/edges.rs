@@ -252,6 +252,25 @@ fn one_person_gets_only_a_share_of_the_nodes_queue_and_one_edge_only_so_much() {
 }
 
 #[test]
+fn an_edge_gets_only_so_many_hellos_a_second_and_so_many_small_answers_unread() {
+    let mut pair = Pair::new();
+    let who = pair.rig.identity();
+    let caller = Caller { session: SessionId(1), device: who.certificate().device() };
+    let hello = Hello { certificate: who.encoded().clone(), ..Hello::default() };
+    let greet =
+        |pair: &mut Pair| pair.command(Command::Request(caller, hello.clone().into())).len();
+    assert_eq!((0..6000).map(|_| greet(&mut pair)).sum::<usize>(), 5000);
+    pair.feeder.handle_timeout(pair.feeder.deadline());
+    assert_eq!(greet(&mut pair), 1);
+
+    (0..300_000).for_each(|_| pair.uplink.handle_command(read(0), None));
+    for frame in from_fn(|| pair.uplink.poll_frame()) {
+        pair.feeder.handle_frame(pair.now, pair.edge, &frame);
+    }
+    assert_eq!(pair.feeder.poll_cut_off(), Some((pair.edge, Fault::Lagging)));
+}
+
+#[test]
 fn a_live_record_passes_history_and_an_edge_that_reads_nothing_is_cut_off() {
     let mut pair = Pair::new();
     let ana = pair.greet("ana", 1);
