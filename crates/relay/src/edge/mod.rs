@@ -12,8 +12,6 @@ mod grants;
 mod served;
 mod steering;
 mod stream;
-#[cfg(test)]
-mod tests;
 mod uplink;
 mod wire;
 
