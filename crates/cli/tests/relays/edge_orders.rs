@@ -47,7 +47,7 @@ fn a_revocation_outlasts_a_restart_of_the_relay_and_of_the_edge() {
     fleet.launch(0);
     fleet.await_ready(0);
     let pier = Edge::launch(&fleet, "pier", 9);
-    eventually("three refusals", || (fleet.log(0).matches("Revoked").count() >= 3).then_some(()));
+    eventually("a refusal", || pier.log().contains("has been revoked").then_some(()));
     assert_eq!(pier.metric("uplinks_total"), 0);
 }
 

@@ -35,6 +35,10 @@ impl<'a> Edge<'a> {
         Self { fleet, place, process: command.spawn().unwrap(), log }
     }
 
+    pub(crate) fn log(&self) -> String {
+        fs::read_to_string(&self.log).unwrap_or_default()
+    }
+
     pub(crate) fn metric(&self, name: &str) -> u64 {
         self.fleet.metric(self.place, name)
     }
@@ -59,7 +63,7 @@ impl Drop for Edge<'_> {
     fn drop(&mut self) {
         drop((self.process.kill(), self.process.wait()));
         if std::thread::panicking() {
-            eprintln!("--- edge\n{}", fs::read_to_string(&self.log).unwrap_or_default());
+            eprintln!("--- edge\n{}", self.log());
         }
     }
 }

@@ -1,12 +1,19 @@
 //! A device goes to an edge when it is referred, and never depends on one.
 
-use hawser_protocol::EDGE_SUFFIX;
-use hawser_protocol::wire::{Policy, Relay, Relays, notice, request};
+use hawser_protocol::wire::{Policy, Referral, Relay, Relays, notice, request};
+use hawser_protocol::{EDGE_SUFFIX, GroupId};
 
-use crate::connection::{pair, wait_ms};
+use crate::connection::wait_ms;
 use crate::world::{Health, World};
 
 const MINUTE_MS: u64 = 60_000;
+
+fn pair(seed: u64) -> (World, GroupId) {
+    let mut world = World::new(seed);
+    world.federation.regions = ["east", "west", "south"].map(String::from).into();
+    let group = world.form_group(2, Policy::open());
+    (world, group)
+}
 
 /// The node beside which the first phone's edge is.
 fn edge(world: &World) -> Option<usize> {
@@ -20,7 +27,7 @@ fn move_to_edge(world: &mut World, node: usize) {
 
 #[test]
 fn a_device_talks_through_the_edge_that_it_is_referred_to_and_lists_it_nowhere() {
-    let (mut world, group) = pair(1, 0);
+    let (mut world, group) = pair(1);
     let before = world.phones[0].device.federation().clone();
     move_to_edge(&mut world, 2);
     assert_eq!((edge(&world), world.sockets(0)), (Some(2), 1));
@@ -39,7 +46,7 @@ fn a_device_talks_through_the_edge_that_it_is_referred_to_and_lists_it_nowhere()
 #[test]
 fn a_dead_edge_costs_one_dial_to_a_relay_however_many_edges_the_device_has_been_on() {
     for (seed, health) in (0..8).zip([Health::Dead, Health::Silent].into_iter().cycle()) {
-        let (mut world, group) = pair(seed, 0);
+        let (mut world, group) = pair(seed);
         for node in 3..9 {
             move_to_edge(&mut world, node);
             world.run(10_000);
@@ -54,7 +61,7 @@ fn a_dead_edge_costs_one_dial_to_a_relay_however_many_edges_the_device_has_been_
 
 #[test]
 fn an_edge_that_does_not_answer_interrupts_nothing_and_is_not_dialled_again_soon() {
-    let (mut world, group) = pair(1, 0);
+    let (mut world, group) = pair(1);
     world.set_health(5, Health::Silent);
     move_to_edge(&mut world, 5);
     assert!(wait_ms(&mut world, group) < 100);
@@ -68,7 +75,7 @@ fn an_edge_that_does_not_answer_interrupts_nothing_and_is_not_dialled_again_soon
 
 #[test]
 fn edges_cannot_keep_a_device_from_the_relays_for_forty_minutes() {
-    let (mut world, _) = pair(1, 0);
+    let (mut world, _) = pair(1);
     move_to_edge(&mut world, 1);
     let stay_minutes = (1..60).find(|minute| {
         world.run(MINUTE_MS - 1000);
@@ -102,17 +109,17 @@ fn an_edge_at_a_relays_address_is_sent_no_hello() {
 
 #[test]
 fn an_edge_of_no_known_region_is_not_dialled() {
-    let (mut world, _) = pair(1, 0);
+    let (mut world, _) = pair(1);
     let edge = Some(Relay { region: 9, ..Relay::default() });
     let dials = world.phones[0].dials;
-    world.tell(0, hawser_protocol::wire::Referral { edge, ..<_>::default() });
+    world.tell(0, Referral { edge, ..<_>::default() });
     world.run(1000);
     assert_eq!(world.phones[0].dials, dials);
 }
 
 #[test]
 fn the_members_of_a_small_group_ask_for_the_same_edge() {
-    let (mut world, _) = pair(1, 0);
+    let (mut world, _) = pair(1);
     world.requests.clear();
     for phone in 0..2 {
         world.go_offline(phone);

@@ -21,6 +21,8 @@ const LEAST_EDGE_MEAN: f64 = 600.0;
 const URGENCY: (f64, f64) = (300.0, 4.0);
 /// However quick it is, it takes no more a second than this. Its link may be just short of full.
 const MOST_INTAKE: f64 = 1000.0;
+/// The same for an edge, which may have one core for its handshakes and all else.
+const MOST_EDGE_INTAKE: f64 = 400.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
 /// recovered, so each relapse doubles this and halves the pace at which it then begins.
 const BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(32);
@@ -123,5 +125,6 @@ pub(super) fn hurried(taker: Report, gain_ms: u32) -> f64 {
 
 /// A relay stops well short of being nearly full, and devices take a while to show in its count.
 fn most_per_s(report: Report) -> f64 {
-    MOST_INTAKE.min(f64::from(report.room.saturating_sub(2 * report.reserve())) / 3.0)
+    let most = if report.is_edge { MOST_EDGE_INTAKE } else { MOST_INTAKE };
+    most.min(f64::from(report.room.saturating_sub(2 * report.reserve())) / 3.0)
 }
