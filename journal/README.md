@@ -338,8 +338,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (tried)
-- [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
 - [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
@@ -432,6 +430,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CO1: A follower that heard only its collector was elected by former voters](bugs/co1-a-follower-was-elected-by-former-voters.md)
 - [CS1: `hawser start` lagged after a night](bugs/cs1-hawser-start-lagged-after-a-night.md)
 - [CS2: Nobody could be revoked while only a rebuilding node served](bugs/cs2-no-revocation-while-a-rebuilding-node-served.md)
+- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md)
+- [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)
 - [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)

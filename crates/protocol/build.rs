@@ -85,5 +85,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let derive = "#[derive(serde::Serialize, serde::Deserialize)]";
         config.type_attribute(format!(".hawser.v1.{name}"), derive);
     }
+    config.field_attribute(".hawser.v1.Grant.restart_nonce", "#[serde(default)]");
     Ok(config.compile_fds(schema)?)
 }

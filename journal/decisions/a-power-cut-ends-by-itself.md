@@ -24,20 +24,21 @@ On loopback lists never expire, so that a laptop starts after a holiday. No wait
 
 ## Invitations
 
-Each cold start logs a *hold* in its membership, which is its first entry. Earlier invitations are refused as `HELD`, which erases nothing. At first that was Unavailable, so that devices kept trying, but no app then told its user why. `resume` cancels them first, if asked to, and ends the hold last.
+Each cold start logs a *hold* in its membership, which is its first entry. Invitations that lack its nonce are refused as `HELD`, which erases nothing. At first that was Unavailable, so that devices kept trying, but no app then told its user why. `resume` cancels them first, if asked to, and ends the hold last.
 That replaced a voiding in each node's memory, and with it [EE3](../bugs/ee3-a-voiding-dated-ahead-refuses-invitations.md).
 
 ## Wrong guesses
 
-- **The cold start's own date would do for the hold.** It is limited to the time that the node trusts, which after an outage of over two hours is the backup's. The operator used to confirm the time first. So the hold goes by the clocks, and ending it dates the cold start.
+- **The cold start's own date would do for the hold.** It is limited to the time that the node trusts, which after an outage of over two hours is the backup's. The operator used to confirm the time first. So ending the hold dates the cold start.
+- **The clocks would do instead.** They can go back with the disks, which was [CS3](../bugs/cs3-images-whose-clocks-went-back.md).
 - **Gossip would bring an old disk up to date.** A renewal makes no version, so one old disk kept its expired date, and asked for the operator. A node now sends its list to any whose report says so.
 - **A node's time shows whether its clock is behind.** A relay whose clock is behind its logs goes by an estimate from those, which is always fresh. It now says so.
 
 ## Cost and limits
 
 Growing past the cap takes the promise, as from 3 nodes to 5, or from 9 to 11. So does adding back more than a node or two after `declare-dead`, unless `planned_nodes` kept the room.
-An outage of over a day still needs the operator, as K4's images are exactly that. After one of over two hours the cluster's time lags until she confirms it, and new links wait too.
-Images whose clocks have all been put back to the day of the image pass for new, which is [CS3](../bugs/cs3-images-whose-clocks-went-back.md). A retired machine that is started within that day counts among the minority.
+An outage of over a day still needs the operator, as K4's images are exactly that. After a shorter one the time [catches up](../bugs/cs4-the-time-lags-after-a-long-power-cut.md) when a device connects.
+Images whose clocks have all been put back to the day of the image start, but [take nothing from devices that know the date](../bugs/cs3-images-whose-clocks-went-back.md). A retired machine that is started within that day counts among the minority.
 
-**Tests.** [A model](../../crates/cluster/tests/cluster/list_model.rs) tries every short history of up to seven nodes and three days, and fails without any one of five rules.
+**Tests.** [A model](../../crates/cluster/tests/cluster/list_model.rs) tries every short history of up to seven nodes and three days, and fails without any one of six rules.
 The scenarios are in `power_cuts.rs`, for the cluster and for real relays. The harness, the simulator and the audit run with the rule on.

@@ -1,6 +1,44 @@
-"""CS3: N161 is back if the restored relays' clocks go back with their images."""
+"""CS3: R3, K4 and N161 are back if the restored relays' clocks go back with their images."""
 
 from common import *
+from shared.partitions import only, reboot_one, wired
+
+
+def founders(make, are_replaced):
+    """Three founders are imaged. The cluster then replaces them, or outgrows them on a promise that is broken."""
+    world, net = wired(make, 3, 3 if are_replaced else 4)
+    old = world.nodes[:3]
+    ada, bob = world.enrol("ada", "bob")
+    group = group_of(ada, "quay", bob)
+    ada.say(group, "before"), bob.texts(group)
+    snapshot(old, "backup")
+    lists = {node: (node.folder / "federation.toml").read_text() for node in old}
+    new = world.grow()
+    names = [it.name for it in new]
+    change = ["replace", *(it for pair in zip(old, names) for it in (pair[0].name, pair[1]))] if are_replaced else ["add", *names]
+    expect("P3", "the change waits", world.admin("--timeout=8s", *change).code != 0)
+    world.skip_to(1.05)
+    if not are_replaced:
+        expect("D125", "growth waits for a promise", world.admin("--timeout=8s", *change).code != 0)
+        change.append("--skip-wait")
+    world.order(*change)
+    ada.must("rotate", group)
+
+    for node in old:
+        if node.process.poll() is None:
+            reboot = reboot_one(node)
+            node.kill(), reboot()
+        shutil.rmtree(node.folder / "learned", ignore_errors=True)
+        (node.folder / "federation.toml").unlink()
+        (node.folder / "federation.toml").write_text(lists[node])
+        node.clock.set(0)
+    put_back(old, "backup")
+    net.split(old, new), only(*old)
+    start(*old)
+    again = bob.run("rotate", group, timeout=25)
+    expect("P3", "the epoch gets no second commit", again.code != 0, again)
+    expect("P3", "the device says why", "old copies" in again.err, again)
+    net.split(), only()
 
 
 def codes(make, do_clocks_go_back):
@@ -21,6 +59,8 @@ def codes(make, do_clocks_go_back):
 
 
 main(
+    case("outgrown", founders, False),
+    case("replaced", founders, True),
     case("control_codes", codes, False),
     case("codes", codes, True),
 )

@@ -81,10 +81,13 @@ pub(crate) fn if_unsaved(error: anyhow::Error, stop: fn(Error) -> Stop) -> anyho
     }
 }
 
-/// For a failure that met queued work. A relay of another version only delays that work.
+/// For a failure that met queued work. Relays of another version, or that wait for their operator,
+/// only delay that work.
 pub(crate) fn after_queuing(error: Error) -> anyhow::Error {
     match &error {
-        Error::Rejected(denial) if denial.reason == Reason::UnsupportedVersion => {
+        Error::Rejected(denial)
+            if matches!(denial.reason, Reason::UnsupportedVersion | Reason::Held) =>
+        {
             Stop::Stranded(error).into()
         }
         Error::Rejected(_) => Stop::Unheard(error).into(),
@@ -168,6 +171,9 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         (Some(Stop::Unsure(Error::Busy)), _) => {
             (8, "Resume or end the other `hawser`, and see `hawser read` before repeating it.")
         }
+        (Some(Stop::Stranded(Error::Rejected(denial))), _) if denial.reason == Reason::Held => {
+            (4, "It goes out with the first command that connects after that. Do not repeat it.")
+        }
         (Some(Stop::Stranded(Error::Rejected(_))), _) => {
             (4, "It goes out once hawser and the relays have the same version. Do not repeat it.")
         }
@@ -220,7 +226,7 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
              federation for a new invitation.",
         ),
         Error::Rejected(denial) if denial.reason == Reason::Held => {
-            (3, "Ask them to, and then repeat this command.")
+            (3, "Ask their operator to, and then repeat this command.")
         }
         Error::BadInvitation(_) | Error::Rejected(_) => {
             (3, "Ask whoever runs the federation for a new invitation.")

@@ -35,6 +35,11 @@ impl Branch {
         self.0.push(mark);
     }
 
+    /// What the latest cold start drew, or zero.
+    pub(crate) fn nonce(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.id)
+    }
+
     /// The first mark of `other` that this has never had.
     pub(crate) fn first_lacked(&self, other: &Self) -> Option<Mark> {
         let oldest = self.0.first().filter(|_| self.0.len() >= MARKS).map(|it| it.term);

@@ -27,6 +27,8 @@ pub struct Status {
     pub spare_nodes: i32,
     /// Whether any shard has a [hold](crate::Cluster::cold_start_hold).
     pub has_hold: bool,
+    /// See [`Cluster::restart_nonce`](crate::Cluster::restart_nonce).
+    pub restart_nonce: u64,
     /// Why a shard that no election can revive is still waiting.
     pub cold_start: Option<ColdStart>,
 }

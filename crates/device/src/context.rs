@@ -75,6 +75,10 @@ pub(crate) struct LinkFacts {
     pub(crate) has_old_backlog: bool,
     /// The time in the last Ready, from which packed messages are dated.
     pub(crate) ready_ms: u64,
+    /// The nonce in the last Ready, which new codes must bear.
+    pub(crate) restart_nonce: u64,
+    /// How far the relays' clock was ahead at the last Ready without one, as others may be old images'.
+    pub(crate) vouched_skew_ms: i64,
     /// What the last [`Event::RelaysFull`] said.
     pub(crate) relays_full: bool,
 }

@@ -36,6 +36,9 @@ pub struct Terms {
     pub serial: u64,
     /// Whether it is a recovery code, whose device replaces all of the account's others.
     pub is_recovery: bool,
+    /// The relays' [present one](crate::wire::Ready::restart_nonce). With any other, the invitation
+    /// waits until their operator has answered for their last cold start.
+    pub restart_nonce: u64,
 }
 
 impl Terms {
@@ -50,6 +53,7 @@ impl Terms {
             term_ms,
             serial: 0,
             is_recovery: false,
+            restart_nonce: 0,
         }
     }
 
@@ -62,8 +66,7 @@ impl Terms {
         federation: Federation,
         rng: &mut impl CryptoRng,
     ) -> Result<Invitation, BadCredential> {
-        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms, serial, is_recovery } =
-            self;
+        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms, serial, .. } = self;
         handle::check(&handle)?;
         let mut seed = [0; 32];
         rng.fill_bytes(&mut seed);
@@ -75,7 +78,8 @@ impl Terms {
             valid_until_ms: issued_ms.saturating_add(term_ms),
             term_ms,
             serial,
-            recovery: is_recovery,
+            recovery: self.is_recovery,
+            restart_nonce: self.restart_nonce,
             clerk: clerk.map(Box::new),
             inviter,
             signature: Bytes::new(),

@@ -219,16 +219,20 @@ impl Identity {
         seen: ListHead,
         rng: &mut impl CryptoRng,
     ) -> Invitation {
+        self.sign_link(Link { issued_ms, enrol_by_ms, seen, ..Link::default() }, federation, rng)
+    }
+
+    /// The same from a link that lacks only its keys and signature.
+    pub fn sign_link(
+        &self,
+        mut link: Link,
+        federation: Federation,
+        rng: &mut impl CryptoRng,
+    ) -> Invitation {
         let mut seed = [0; 32];
         rng.fill_bytes(&mut seed);
-        let mut link = Link {
-            sponsor_key: public_key(&self.key),
-            invitation_key: public_key(&SigningKey::from_seed(&seed)),
-            issued_ms,
-            enrol_by_ms,
-            seen,
-            ..Link::default()
-        };
+        link.sponsor_key = public_key(&self.key);
+        link.invitation_key = public_key(&SigningKey::from_seed(&seed));
         link.signature = Statement::link(self.account(), &link).sign(&self.key);
         Invitation {
             federation,

@@ -41,6 +41,7 @@ impl Statement {
             .number(grant.enrol_by_ms)
             .number(grant.valid_until_ms)
             .number(grant.term_ms)
+            .since_restart("hawser fresh grant", grant.restart_nonce)
     }
 
     pub(crate) fn delegation(delegation: &Delegation) -> Self {
@@ -156,7 +157,8 @@ impl Statement {
             0 => head("hawser link"),
             issued_ms => head("hawser dated link").number(issued_ms),
         };
-        head.number(link.enrol_by_ms).head(&link.seen)
+        let statement = head.number(link.enrol_by_ms).head(&link.seen);
+        statement.since_restart("hawser fresh link", link.restart_nonce)
     }
 
     pub(crate) fn link_proof(device: DeviceId) -> Self {
@@ -215,6 +217,14 @@ impl Statement {
 
     fn new(label: &'static str) -> Self {
         Self { label, content: Vec::with_capacity(128) }
+    }
+
+    /// Binds a code to the cold start that drew this nonce, if there is one.
+    fn since_restart(self, label: &'static str, nonce: u64) -> Self {
+        match nonce {
+            0 => self,
+            _ => Self::new(label).number(nonce).sized(self.label.as_bytes()).fixed(&self.content),
+        }
     }
 
     fn fixed(mut self, bytes: &[u8]) -> Self {

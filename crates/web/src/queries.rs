@@ -74,9 +74,11 @@ pub(crate) fn overview(phone: &Phone) -> Result<Value, Missing> {
     }))
 }
 
-/// Why the relays will not have the device until it or they are updated.
+/// Why the relays will not have the device until it or they are updated, or their operator has answered.
 fn version_mismatch(device: &Device) -> Option<&str> {
-    device.rejection().filter(|it| it.reason == Reason::UnsupportedVersion).map(|it| &*it.detail)
+    let is_enrolled = device.device_list().device(device.id()).is_some();
+    let passes = |it| it == Reason::UnsupportedVersion || (it == Reason::Held && is_enrolled);
+    device.rejection().filter(|it| passes(it.reason)).map(|it| &*it.detail)
 }
 
 /// Any other reason.

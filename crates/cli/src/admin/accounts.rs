@@ -15,7 +15,9 @@ use hawser_protocol::wire::{Grant, Invitation};
 use hawser_protocol::{
     AccountId, Authority, DeviceId, Ending, InvitationState, Terms, Trust, handle,
 };
-use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
+use hawser_relay::admin::{
+    AccountQuery, AccountReport, DeviceReport, InvitationReport, Order, Status,
+};
 use hawser_relay::federation::{Member, load_authority};
 use serde_json::{Value, json};
 
@@ -94,12 +96,13 @@ impl Accounts {
             }
         };
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
-        let view = self.console.order(&self.node, &Order::Status)?;
+        let view: Status = self.console.order(&self.node, &Order::Status)?;
         let terms = Terms {
             enrol_within_ms: millis(invitee.expires_in),
             term_ms: millis(invitee.valid_for),
             serial,
             is_recovery,
+            restart_nonce: view.restart_nonce,
             ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
         };
         super::node_count::check_folder(&self.console.directory.federation, &view)?;

@@ -1,5 +1,7 @@
 //! `hawser admin resume`.
 
+use std::ops::Range;
+
 use anyhow::{Result, bail, ensure};
 use hawser_relay::admin::{Decree, NodeState, Order, Status};
 use hawser_relay::federation::{Federation, Member, load_authority};
@@ -53,7 +55,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     let uid = |name: &String| Ok(member(&console.directory.federation, name)?.uid);
     let not_members = Order::NotMembers(args.not_members.iter().map(uid).collect::<Result<_>>()?);
     let has_chosen = args.cancel_invitations || args.keep_invitations;
-    let mut was_held = false;
+    let (began_ms, mut was_held) = (time::own_ms(), false);
     let (mut has_ordered, mut has_told_time, mut said) = (false, false, None);
     let time_ms = loop {
         let survey = survey_all(&mut console)?;
@@ -70,12 +72,26 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         }
         // A node that has run throughout stays ready for a moment after the others have restarted.
         if view.ready && view.spare_nodes >= 0 {
+            // Images whose clocks went back with them start unaided, and devices then wait for this word.
+            let has_expired = |it: &Range<u64>| it.end <= time::own_ms();
+            if view.invitations_held && view.list_term_ms.as_ref().is_some_and(has_expired) {
+                check_is_latest(view, &survey, &console.directory.federation, &args.not_members)?;
+                check_is_recent(view, args.last_ran)?;
+            }
             was_held |= survey.statuses().any(|it| it.ready && it.invitations_held);
             ensure!(!was_held || has_chosen, crate::exit::usage(WERE_THEY_RESTORED));
             // Invitations are voided by their dates, which may be later than a restored cluster's time.
             if (args.cancel_invitations || was_held) && !std::mem::replace(&mut has_told_time, true)
             {
                 time::tell_nodes(&console, &survey);
+                continue;
+            }
+            // They would otherwise spare what was issued between their time and the true one.
+            if args.cancel_invitations && view.counted_nodes > 0 && view.time_ms < began_ms {
+                let why = time::lag(view);
+                why.iter().filter(|_| said != why).for_each(|why| eprintln!("Waiting: {why}."));
+                (said, has_told_time) = (why, false);
+                console.pause()?;
                 continue;
             }
             time::warning(view).inspect(|warning| eprintln!("Warning: {warning}"));

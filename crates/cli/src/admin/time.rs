@@ -64,6 +64,15 @@ pub(super) fn warning(view: &Status) -> Option<String> {
     })
 }
 
+/// Says why invitations cannot be cancelled yet, if the cluster's time will not soon reach this machine's.
+pub(super) fn lag(view: &Status) -> Option<String> {
+    (view.time_ms + 10_000 < own_ms()).then(|| {
+        "the relays' clocks are behind this machine's, so the latest invitations would escape. Put \
+         right those that are wrong"
+            .into()
+    })
+}
+
 /// This machine's time.
 pub(super) fn own_ms() -> u64 {
     Timestamp::now().as_millisecond() as u64

@@ -248,6 +248,7 @@ async fn invite(
         // An interrupted run's invitation may yet reach the relays, so it is used again. If they
         // refuse it, as they do after a cold start, the next round makes another.
         let (mut jobs, mut reused) = (Vec::new(), Vec::new());
+        let restart_nonce = clerk.restart_nonce().await?;
         for person in &people {
             let saved = file.get(&person.handle).map(|it| it.grant.clone());
             reused.push(saved.is_some());
@@ -255,7 +256,10 @@ async fn invite(
                 _ if !person.is_invited => None,
                 Some(grant) => Some(grant),
                 None => {
-                    let invitation = sign(person, args, clerk, now_ms(session))?;
+                    let invitation = clerk.sign(
+                        Terms { restart_nonce, ..terms(person, args, now_ms(session)) },
+                        &mut rand::rng(),
+                    )?;
                     file.insert(invitation.clone());
                     Some(invitation.grant)
                 }
@@ -285,14 +289,14 @@ async fn invite(
     Ok(plan.people.iter().any(|it| it.is_invited).then_some(file.path))
 }
 
-fn sign(person: &PersonPlan, args: &Args, clerk: &ClerkSession, now_ms: u64) -> Result<Invitation> {
+fn terms(person: &PersonPlan, args: &Args, now_ms: u64) -> Terms {
     let rng = &mut rand::rng();
     let (id, serial) = match &person.account {
         Some(account) => (account.id(), account.next_serial(now_ms)),
         None => (AccountId::random(&person.handle, rng), 1),
     };
     let terms = Terms::new(id, &person.handle, now_ms);
-    Ok(clerk.sign(Terms { serial, enrol_within_ms: millis(args.expires_in), ..terms }, rng)?)
+    Terms { serial, enrol_within_ms: millis(args.expires_in), ..terms }
 }
 
 /// Ends with why she was not invited, or else why she was not named.

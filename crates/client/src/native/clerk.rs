@@ -49,6 +49,11 @@ impl ClerkSession {
         self.clerk.invite(self.federation.clone(), terms, Some(self.inviter), rng).map_err(refused)
     }
 
+    /// What the [`Terms`] of a new invitation must bear, as of the device's last connection.
+    pub async fn restart_nonce(&self) -> Result<u64, Error> {
+        self.client.inspect(|it| it.restart_nonce()).await
+    }
+
     /// Signs and registers an invitation. If another for that person is registered first, it takes
     /// the next serial.
     pub async fn invite(
@@ -57,9 +62,13 @@ impl ClerkSession {
         rng: &mut impl CryptoRng,
     ) -> Result<Invitation, Error> {
         loop {
+            terms.restart_nonce = self.restart_nonce().await?;
             let invitation = self.sign(terms.clone(), rng)?;
             let grant = &invitation.grant;
             let Err(error) = self.register(grant).await else { return Ok(invitation) };
+            if self.restart_nonce().await? != grant.restart_nonce {
+                continue;
+            }
             let account = self.client.account(&grant.handle).await?;
             let is_ahead = |it: &Account| it.id() == grant.account && it.is_outdated(grant);
             terms.serial = match account.filter(is_ahead) {

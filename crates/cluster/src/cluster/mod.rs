@@ -511,12 +511,13 @@ impl Cluster {
         Status {
             serving: context.serving,
             list_version: context.node_list.version,
-            list_term: context.expiry.term(&context.node_list),
+            list_term: self.list_term(),
             called_off_in: context.node_list.called_off_in,
             completion_delay: context.expiry.completion_delay(&context.node_list),
             nodes: nodes.collect(),
             shards: self.shards.iter().map(Replica::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
+            restart_nonce: self.restart_nonce(),
             has_hold: self.shards.iter().any(|shard| !shard.hold().is_zero()),
             cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
         }

@@ -1,5 +1,6 @@
 //! An operator's part in a cold start, before it and after.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Cluster;
@@ -40,6 +41,19 @@ impl Cluster {
     /// backups, and then zero. Meanwhile the application puts off what a restore would make unsafe.
     pub fn cold_start_hold(&self, shard: ShardId) -> Duration {
         self.shards[usize::from(shard.0)].hold()
+    }
+
+    /// A number that changes at random with each cold start of any shard, so whatever bears it was made
+    /// since. No date can show that, as clocks may go back with disks. It is zero just if no shard has a hold.
+    pub fn restart_nonce(&self) -> u64 {
+        let mix = |all: u64, it: &Replica| all.rotate_left(7) ^ it.cold_start_nonce();
+        let has_hold = self.shards.iter().any(|it| !it.hold().is_zero());
+        if has_hold { self.shards.iter().fold(0, mix).max(1) } else { 0 }
+    }
+
+    /// From when the list of nodes was last known to be in force until it expires, if it does.
+    pub fn list_term(&self) -> Option<Range<Duration>> {
+        self.context.expiry.term(&self.context.node_list)
     }
 
     /// Ends that hold in the shards that this node leads. Repeat it on every node until none shows

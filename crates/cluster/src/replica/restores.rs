@@ -53,6 +53,10 @@ impl Replica {
         self.membership.last_cold_start.unwrap_or_default()
     }
 
+    pub(crate) fn cold_start_nonce(&self) -> u64 {
+        self.membership.branch.nonce()
+    }
+
     pub(crate) fn hold(&self) -> Duration {
         self.membership.hold
     }

@@ -75,6 +75,8 @@ pub struct Tally {
     pub writes: u64,
     /// Memberships written that a cold start or a founding made.
     pub cold_starts: u64,
+    /// Those of them that were a cold start's, and had a hold.
+    pub holds: u64,
     /// Joint memberships written.
     pub swaps: u64,
     /// Times that entries were replaced by another leader's.
@@ -273,6 +275,7 @@ impl ShardImage {
             assert_eq!(entry.index, last + 1, "the log would have a gap");
             if let Ok(Some(membership)) = Membership::from_entry(&entry) {
                 tally.cold_starts += u64::from(membership.cold);
+                tally.holds += u64::from(membership.cold && !membership.hold.is_zero());
                 tally.swaps += u64::from(membership.is_joint());
             }
             self.entries.insert(entry.index, entry);
@@ -325,6 +328,7 @@ impl AddAssign for Tally {
     fn add_assign(&mut self, other: Self) {
         self.writes += other.writes;
         self.cold_starts += other.cold_starts;
+        self.holds += other.holds;
         self.swaps += other.swaps;
         self.truncations += other.truncations;
         self.installs += other.installs;

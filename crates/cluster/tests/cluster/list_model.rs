@@ -4,6 +4,9 @@
 //! asks whether an earlier list could start beside it. A day passes in one step, and an entry
 //! reaches only a bare majority, so that as few disks as possible must be put back to forget it.
 //!
+//! A minority of old disks must start nothing whatever their clocks show. Relays that have been
+//! replaced are stopped by their list's expiry, which devices' clocks show if their own do not.
+//!
 //! The model is written apart from the code. Each of its rules is also taken away in turn.
 
 use std::ops::Range;
@@ -23,7 +26,7 @@ struct List {
     date: u8,
     /// Which of those have been listed only today.
     is_new: [bool; NODES],
-    /// The lowest cap that was given up today.
+    /// The lowest cap that has been given up since the last promise.
     earlier_cap: Option<usize>,
 }
 
@@ -33,6 +36,8 @@ struct State {
     log: Vec<List>,
     /// How much of the log each disk has.
     known: [usize; NODES],
+    /// The operator has promised to start no list before this place in the log.
+    promised: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -41,13 +46,15 @@ enum Action {
     /// Each entry goes to the majority with the lowest ids, or to that with the highest.
     Renew(bool),
     Order(Range<usize>, bool),
+    Promise(bool),
     Complete(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     ListsExpire,
-    WaitForTheCap,
+    WaitForAPromise,
+    CapsNeverExpire,
     KeepTheLowestCap,
     NoCapWhileOutgrowingIt,
     WaitForNewNodes,
@@ -78,14 +85,13 @@ impl Lists {
         (list.next.len() <= most || !self.keeps(Rule::NoCapWhileOutgrowingIt)).then_some(most)
     }
 
-    /// The earlier lists that would start unaided, each with how many disks must go back for that.
+    /// The earlier lists that would start unaided if their clocks went back, each with how many disks
+    /// must go back for that.
     fn images<'a>(&self, state: &'a State) -> impl Iterator<Item = (&'a List, usize)> {
         let earlier = state.log[..state.log.len() - 1].iter().enumerate();
-        let starts = |list: &List| {
-            self.cap(list).is_some() && (list.date == state.today || !self.keeps(Rule::ListsExpire))
-        };
         earlier
-            .filter(move |(_, list)| starts(list))
+            .skip(state.promised)
+            .filter(|(_, list)| self.cap(list).is_some())
             .map(|(at, list)| (list, list.members().filter(|it| state.known[*it] > at + 1).count()))
     }
 
@@ -94,7 +100,7 @@ impl Lists {
         list.next != list.voters
             && (2 * new <= list.next.len() || !self.keeps(Rule::WaitForNewNodes))
             && (list.earlier_cap.is_none_or(|cap| list.next.len() <= cap)
-                || !self.keeps(Rule::WaitForTheCap))
+                || !self.keeps(Rule::WaitForAPromise))
     }
 }
 
@@ -113,6 +119,7 @@ impl Model for Lists {
                 earlier_cap: None,
             }],
             known: std::array::from_fn(|node| usize::from(node < size)),
+            promised: 0,
         };
         (1..=4).map(founded).collect()
     }
@@ -121,7 +128,7 @@ impl Model for Lists {
         let List { voters, next, .. } = &state.log[state.log.len() - 1];
         actions.extend((state.today < DAYS).then_some(Action::Sleep));
         for is_low in [true, false].into_iter().filter(|_| state.log.len() < self.entries) {
-            actions.extend([Action::Renew(is_low), Action::Complete(is_low)]);
+            actions.extend([Action::Renew, Action::Promise, Action::Complete].map(|it| it(is_low)));
             // A change that is under way can only be called off.
             let is_open = |it: &Range<usize>| it != next && (next == voters || it == voters);
             let lists = (voters.start..=if self.replaces { voters.end } else { 0 })
@@ -134,7 +141,8 @@ impl Model for Lists {
         let (mut state, old) = (last.clone(), last.log.last()?);
         let mut list = List { date: state.today, ..old.clone() };
         if old.date < state.today {
-            (list.is_new, list.earlier_cap) = ([false; NODES], None);
+            list.is_new = [false; NODES];
+            list.earlier_cap.take_if(|_| !self.keeps(Rule::CapsNeverExpire));
         }
         let is_low = match action {
             Action::Sleep => return Some(State { today: state.today + 1, ..state }),
@@ -144,6 +152,11 @@ impl Model for Lists {
                     .filter(|it| !old.voters.contains(it))
                     .for_each(|it| list.is_new[it] = true);
                 list.next = next;
+                is_low
+            }
+            Action::Promise(is_low) => {
+                list.earlier_cap.take_if(|cap| list.next.len() > *cap)?;
+                state.promised = state.log.len();
                 is_low
             }
             Action::Complete(is_low) => {
@@ -173,7 +186,9 @@ impl Model for Lists {
                 lists.images(state).all(|(_, old_disks)| 2 * old_disks >= voters(state).len())
             }),
             Property::always(STRANGERS, |lists: &Self, state: &State| {
-                lists.images(state).all(|(list, _)| {
+                let is_current =
+                    |list: &List| list.date == state.today || !lists.keeps(Rule::ListsExpire);
+                lists.images(state).filter(|(list, _)| is_current(list)).all(|(list, _)| {
                     let known = list.members().filter(|it| voters(state).contains(it));
                     2 * known.count() >= voters(state).len()
                 })
@@ -206,9 +221,11 @@ fn no_earlier_list_starts_unaided() {
 #[test]
 fn each_rule_of_the_cap_is_needed() {
     use Rule::*;
-    for rule in [ListsExpire, WaitForTheCap, KeepTheLowestCap, NoCapWhileOutgrowingIt] {
+    for rule in [WaitForAPromise, CapsNeverExpire, KeepTheLowestCap, NoCapWhileOutgrowingIt] {
         let checker = check(Lists { without: Some(rule), ..GROWING });
         println!("{:?}", checker.assert_any_discovery(MINORITY).into_actions());
     }
-    check(Lists { without: Some(WaitForNewNodes), ..REPLACING }).assert_any_discovery(STRANGERS);
+    for rule in [ListsExpire, WaitForNewNodes] {
+        check(Lists { without: Some(rule), ..REPLACING }).assert_any_discovery(STRANGERS);
+    }
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
-    Federation, Invitation, LabelDigests, LabelTexts, Lookup, PlaceCursor, Policy, Reason, Relay,
-    Who,
+    Federation, Invitation, LabelDigests, LabelTexts, Link, Lookup, PlaceCursor, Policy, Reason,
+    Relay, Who,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
@@ -277,9 +277,15 @@ impl Device {
     pub fn sponsor(&mut self, valid_for_ms: u64, now_ms: u64) -> Invitation {
         self.set_time(now_ms);
         let (federation, seen) = ((*self.federation).clone(), self.account.list().head());
-        let issued_ms = self.cx.log_ms();
-        let by_ms = issued_ms.saturating_add(valid_for_ms);
-        self.cx.identity.sponsor_at(issued_ms, federation, by_ms, seen, self.cx.rng.rng())
+        let (issued_ms, restart_nonce) = (self.cx.log_ms(), self.restart_nonce());
+        let enrol_by_ms = issued_ms.saturating_add(valid_for_ms);
+        let link = Link { issued_ms, enrol_by_ms, seen, restart_nonce, ..Link::default() };
+        self.cx.identity.sign_link(link, federation, self.cx.rng.rng())
+    }
+
+    /// What a new invitation [must bear](hawser_protocol::Terms::restart_nonce), as of the last connection.
+    pub fn restart_nonce(&self) -> u64 {
+        self.cx.link.restart_nonce
     }
 
     /// Its account's device list, as far as it has been told. That is empty until it first connects.

@@ -261,6 +261,7 @@ impl Device {
                 .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
             node_count: Some(self.cx.node_count.clone().into()),
             block_version: self.blocks.list().version,
+            clock_ms: self.cx.now_ms.saturating_add_signed(self.cx.link.vouched_skew_ms),
             ..self.cx.identity.hello(challenge)
         };
         self.connection.send([self.account.greet(hello, &self.cx).into()]);
@@ -272,9 +273,12 @@ impl Device {
         }
         self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
-        self.cx.link.ready_ms = ready.time_ms;
+        (self.cx.link.ready_ms, self.cx.link.restart_nonce) = (ready.time_ms, ready.restart_nonce);
         self.connection.set_idle_limit(ready.idle_s);
         self.cx.skew.note_greeting(ready.time_ms, self.cx.now_ms);
+        if ready.restart_nonce == 0 {
+            self.cx.link.vouched_skew_ms = self.cx.skew.ms();
+        }
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });
         }

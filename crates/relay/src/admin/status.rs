@@ -103,6 +103,9 @@ pub struct Status {
     /// Whether invitations from before the last cold start wait for that command.
     #[serde(default)]
     pub invitations_held: bool,
+    /// Meanwhile, what a new invitation [must bear](hawser_protocol::Terms::restart_nonce).
+    #[serde(default)]
+    pub restart_nonce: u64,
     /// From when that list was last known to be in force until it expires, since 1970.
     #[serde(default)]
     pub list_term_ms: Option<std::ops::Range<u64>>,

@@ -129,6 +129,8 @@ pub(super) struct Peers {
     /// By shard, as is the next.
     pub(super) leaders: Vec<Option<NodeId>>,
     pub(super) cold_starts: Vec<(Duration, Duration)>,
+    pub(super) restart_nonce: u64,
+    pub(super) list_term: Option<std::ops::Range<Duration>>,
     pub(super) round_trip: Duration,
     pub(super) commit_delay: Duration,
     pub(super) egress_delay: Duration,
@@ -160,6 +162,8 @@ impl Peers {
                 .shards()
                 .map(|it| (cluster.last_cold_start(it), cluster.cold_start_hold(it)))
                 .collect(),
+            restart_nonce: cluster.restart_nonce(),
+            list_term: cluster.list_term(),
             round_trip: cluster.round_trip(),
             commit_delay: cluster.commit_delay(),
             egress_delay: cluster.egress_delay(),

@@ -321,6 +321,14 @@ impl Handle {
         self.view.peers.cold_starts[usize::from(shard.0)]
     }
 
+    pub fn restart_nonce(&self) -> u64 {
+        self.view.peers.restart_nonce
+    }
+
+    pub fn list_term(&self) -> Option<std::ops::Range<Duration>> {
+        self.view.peers.list_term.clone()
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.view.peers.round_trip
     }

@@ -234,7 +234,7 @@ impl Gateway {
             && let Some(payer) = session.payer(Pool::Hellos)
             && self.queue_quota.admits(payer, 0)
         {
-            let Hello { version, list_length, block_version, .. } = **hello;
+            let Hello { version, list_length, block_version, clock_ms, .. } = **hello;
             let (certificate, link) = (hello.certificate.clone(), hello.link.clone());
             let hello = Hello {
                 version,
@@ -242,6 +242,7 @@ impl Gateway {
                 link,
                 list_length,
                 block_version,
+                clock_ms,
                 recovery: hello.recovery.clone(),
                 ..Hello::default()
             };

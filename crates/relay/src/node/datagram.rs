@@ -39,6 +39,8 @@ pub(crate) enum Datagram {
     Count(SignedCount),
     /// To shard 0's leader: the change of the nodes is about to stop the sender's shards.
     ChangeBlocks,
+    /// To every node: a device's clock has borne out the nodes' after a cold start.
+    WitnessedTime(u64),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +99,10 @@ impl Datagram {
                 count.encode_raw(&mut out);
             }
             Self::ChangeBlocks => out.put_u8(11),
+            Self::WitnessedTime(time_ms) => {
+                out.put_u8(70);
+                out.put_u64(*time_ms);
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload =
@@ -150,6 +156,7 @@ impl Datagram {
             9 => Self::Retain(get_message(&bytes)?),
             10 => Self::Count(get_message(&bytes)?),
             11 => Self::ChangeBlocks,
+            70 => Self::WitnessedTime(bytes.try_get_u64().map_err(|_| Unreadable)?),
             _ => return Err(Unreadable),
         })
     }

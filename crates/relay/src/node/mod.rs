@@ -3,6 +3,7 @@
 mod admission;
 mod balance;
 mod batch_timer;
+mod cold_starts;
 mod conditions;
 mod counting;
 pub(crate) mod datagram;
@@ -498,6 +499,7 @@ impl Node {
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
             Ok(Datagram::Count(count)) => self.log_peers_count(count),
             Ok(Datagram::ChangeBlocks) => self.abort_change(),
+            Ok(Datagram::WitnessedTime(time_ms)) => _ = self.catch_up_with(time_ms),
             Ok(Datagram::Space(space, condition)) => {
                 self.archive.set_disk_space(archive_id(from), space);
                 self.conditions.heard.insert(from, condition);

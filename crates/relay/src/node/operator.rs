@@ -28,7 +28,8 @@ impl Node {
     /// Tells the sequencer of a shard's last cold start, and of the hold that the operator has yet to end.
     pub(super) fn note_cold_start(&mut self, shard: u16) {
         let (time, hold) = self.cluster.last_cold_start(ShardId(shard));
-        self.sequencer.note_cold_start(shard, time, hold);
+        let nonce = (!hold.is_zero()).then(|| self.cluster.restart_nonce());
+        self.sequencer.note_cold_start(shard, time, nonce);
     }
 
     /// Counts the halted groups that this node leads.

@@ -54,7 +54,8 @@ impl Node {
     /// Takes a request from a device on this node.
     pub(super) fn submit(&mut self, caller: Caller, request: Request) {
         if let Some(Kind::Hello(hello)) = &request.kind
-            && let Some(answer) = self.sequencer.greet(self.now, caller.device, hello)
+            && let Some(answer) = (self.judge_clock(hello.clock_ms).err().map(Err))
+                .or_else(|| self.sequencer.greet(self.now, caller.device, hello))
         {
             let refuse = |denial| About::subject(Subject::Hello).refuse(denial);
             return self.tell(caller, answer.map_or_else(refuse, Notice::from));
@@ -294,7 +295,10 @@ impl Node {
     }
 
     /// Tells a device on this node.
-    pub(super) fn tell(&mut self, caller: Caller, notice: Notice) {
+    pub(super) fn tell(&mut self, caller: Caller, mut notice: Notice) {
+        if let Some(notice::Kind::Ready(ready)) = &mut notice.kind {
+            ready.restart_nonce = self.cluster.restart_nonce();
+        }
         if let Some(notice::Kind::Queued(queued)) = &notice.kind {
             let shard = self.settings.layout.group_shard(queued.group);
             let (now, origin) = (self.now.instant, self.origin(self.cluster.id(), caller));

@@ -12,17 +12,23 @@ impl Node {
     pub fn handle_time(&mut self, now: Now) {
         let now = Now { instant: self.clock.read(now), ..now };
         self.cluster.handle_time(now, self.clock.awake());
+        self.now.instant = now.instant;
+        self.review_time();
+        self.batch_timer.handle_time(now);
+        self.archive.tick(now.instant - self.started);
+    }
+
+    /// Works out the time to go by, and how far that is in doubt.
+    pub(super) fn review_time(&mut self) {
         let agreed_ms = self.cluster.wall_time().as_millis() as u64;
-        let wall_ms = self.trusted_time.follow(agreed_ms, self.logged_ms(), self.clock.awake());
-        self.now = Now { wall_ms, ..now };
+        self.now.wall_ms =
+            self.trusted_time.follow(agreed_ms, self.logged_ms(), self.clock.awake());
         self.cluster.set_time_limit(self.trusted_time.limit());
         // If the leap is true, what is logged meanwhile is dated early, as it is by a slow clock.
         let leap = self.unconfirmed_leap();
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap() || !leap.is_zero());
         self.sequencer.set_clocks_agree(self.cluster.clocks_agree() && leap.is_zero());
         self.sequencer.set_clock_lag(self.cluster.clock_lag() + leap);
-        self.batch_timer.handle_time(now);
-        self.archive.tick(now.instant - self.started);
     }
 
     /// The time by which the node dates entries and judges what has expired, in milliseconds since

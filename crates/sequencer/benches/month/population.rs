@@ -86,6 +86,7 @@ impl Population {
         let mut random = |length| Bytes::from_iter((0..length).map(|_| self.rng.u8(..)));
         let handle = format!("person-{index}");
         let grant = Grant {
+            restart_nonce: 0,
             serial: 1,
             recovery: false,
             clerk: None,

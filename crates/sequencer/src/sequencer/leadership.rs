@@ -110,12 +110,12 @@ impl Sequencer {
     }
 
     /// Says when a shard that this node leads last started cold, since the Unix epoch. That may have
-    /// been from backups, so it refuses earlier invitations that it does not know. All others from
-    /// before `hold` wait, as such a restore reopens those that were used since the backup.
-    pub fn note_cold_start(&mut self, shard: ShardId, time: Duration, hold: Duration) {
+    /// been from backups, so it refuses earlier invitations that it does not know. While there
+    /// is a `hold`, all others wait unless they bear that nonce, as a restore reopens used ones.
+    pub fn note_cold_start(&mut self, shard: ShardId, time: Duration, hold: Option<u64>) {
         if let Some(leadership) = &mut self.leaderships[usize::from(shard)] {
             leadership.lists.cold_start_ms = time.as_millis() as u64;
-            leadership.lists.hold_ms = hold.as_millis() as u64;
+            leadership.lists.hold = hold;
         }
     }
 

@@ -43,8 +43,8 @@ pub(super) struct ListGate {
     clerks: ClerkAllowances,
     /// When the shard last started cold, or zero.
     pub(super) cold_start_ms: u64,
-    /// Earlier invitations wait until the operator has said whether that was a restore.
-    pub(super) hold_ms: u64,
+    /// Until the operator has said whether that was a restore, the nonce that codes must bear.
+    pub(super) hold: Option<u64>,
 }
 
 /// Whether a request must be logged, as far as the leader's copy of the list can tell.
@@ -104,12 +104,9 @@ impl ListGate {
             }
             _ => false,
         };
-        let is_refused = |restored_ms, voided_ms| {
-            is_forgotten(&account, sender, request, restored_ms, voided_ms)
-        };
-        let verdict = is_refused(restored_ms, voided_ms)
+        let verdict = is_forgotten(&account, sender, request, restored_ms, voided_ms)
             .and_then(
-                |it| if it { Err(forgotten()) } else { is_refused(self.hold_ms, self.hold_ms) },
+                |it| if it { Err(forgotten()) } else { self.holds(&account, sender, request) },
             )
             .and_then(|it| if it { Err(held()) } else { Ok(()) })
             .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
@@ -136,6 +133,25 @@ impl ListGate {
         }
         self.in_flight.entry(id).or_default().push(revoked);
         Ok(Admission::Log)
+    }
+
+    /// Whether this is a code that may be from before the last cold start. Its date cannot tell, as the
+    /// relays' clocks may have gone back with their disks.
+    fn holds(
+        &self,
+        account: &Account,
+        sender: DeviceId,
+        request: &ListRequest,
+    ) -> Result<bool, Denial> {
+        let Some(wanted) = self.hold else { return Ok(false) };
+        let nonce = match &request.event {
+            Event::Invited(grant) if is_unlisted(account, sender, grant) => grant.restart_nonce,
+            Event::Enrolled(_) if account.device(sender).is_some() => wanted,
+            Event::Enrolled(Enrolment { link: Some(link), .. }) => link.restart_nonce,
+            Event::Enrolled(it) => Certificate::parse(it.certificate.clone())?.grant.restart_nonce,
+            Event::Invited(_) | Event::Amended(_) | Event::Expired(_) => wanted,
+        };
+        Ok(nonce != wanted)
     }
 
     /// The oldest of an account's entries in flight has been applied.
@@ -190,13 +206,10 @@ fn is_forgotten(
     restored_ms: u64,
     voided_ms: u64,
 ) -> Result<bool, Denial> {
-    let is_grant_forgotten = |grant: &Grant| {
-        grant.issued_ms() < restored_ms
-            && account.invitations(restored_ms).all(|(listed, _)| listed.key != grant.key)
-    };
+    let is_grant_forgotten =
+        |grant: &Grant| grant.issued_ms() < restored_ms && is_unlisted(account, sender, grant);
     Ok(match &request.event {
-        // Any device can send a grant to be registered. The operator's orders have no sender.
-        Event::Invited(grant) => sender != DeviceId::default() && is_grant_forgotten(grant),
+        Event::Invited(grant) => is_grant_forgotten(grant),
         Event::Enrolled(_) if account.device(sender).is_some() => false,
         Event::Enrolled(Enrolment { link: Some(link), .. }) => link.issued_ms < restored_ms,
         Event::Enrolled(Enrolment { certificate, link: None }) => {
@@ -205,6 +218,11 @@ fn is_forgotten(
         }
         Event::Amended(_) | Event::Expired(_) => false,
     })
+}
+
+/// Whether a device brings a grant that the list lacks, as any can. The operator's orders have no sender.
+fn is_unlisted(account: &Account, sender: DeviceId, grant: &Grant) -> bool {
+    sender != DeviceId::default() && account.invitations(0).all(|(it, _)| it.key != grant.key)
 }
 
 fn held() -> Denial {

@@ -69,7 +69,7 @@ fn a_rollback_that_nobody_has_proved_lets_no_forgotten_device_enrol() {
     dock.node.host.sequencer.restore(dock.node.host.now, 0, backup);
     dock.node.fail_over();
     let now = Duration::from_millis(dock.node.host.now.wall_ms);
-    dock.node.host.sequencer.note_cold_start(0, now, Duration::ZERO);
+    dock.node.host.sequencer.note_cold_start(0, now, None);
     assert!(dock.refusal(thief, dock.hello(thief)).is_some(), "it has enrolled");
     dock.enrol();
 }

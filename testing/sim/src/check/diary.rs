@@ -17,6 +17,8 @@ pub(crate) struct Diary {
     pub(crate) fetches: Vec<Fetch>,
     /// What it saved or showed, each with the latest time that a sound clock then showed.
     pub(crate) events: Vec<(u64, Event)>,
+    /// The places there of the rejections that a cold start accounts for.
+    pub(crate) due_rejections: BTreeSet<usize>,
     /// The seats that have been offered to it since it last crashed, by their first records.
     pub(crate) offers: BTreeSet<(GroupId, u64)>,
     /// Its owner has tried to revoke it, so it is owed nothing more.
@@ -70,6 +72,7 @@ impl Diary {
             commands: Vec::new(),
             fetches: Vec::new(),
             events: Vec::new(),
+            due_rejections: BTreeSet::new(),
             offers: BTreeSet::new(),
             revoked: false,
             revoked_ms: None,

@@ -13,7 +13,6 @@ mod messages;
 mod progress;
 mod roll;
 
-use hawser_protocol::wire::Reason;
 use std::collections::BTreeSet;
 
 use hawser_client::Event;
@@ -40,18 +39,10 @@ pub(crate) fn in_full(diaries: &[&Diary], ledger: &Ledger, now_ms: u64) -> Verdi
 fn check(diaries: &[&Diary], ledger: &Ledger, drained_ms: Option<u64>) -> Verdict {
     for (phone, diary) in diaries.iter().enumerate() {
         files::check(phone, diary, drained_ms.is_some())?;
-        let mut has_enrolled = false;
-        for (_, event) in &diary.events {
-            has_enrolled |= matches!(event, Event::Connected { .. });
-            let refused = match event {
-                // After a cold start an earlier invitation waits for the operator.
-                Event::Rejected(denial)
-                    if matches!(denial.reason, Reason::RolledBack | Reason::Held) =>
-                {
-                    has_enrolled
-                }
-                _ => matches!(event, Event::Rejected(_) | Event::Revoked { result: Err(_), .. }),
-            };
+        for (place, (_, event)) in diary.events.iter().enumerate() {
+            let refused =
+                matches!(event, Event::Rejected(_) | Event::Revoked { result: Err(_), .. })
+                    && !diary.due_rejections.contains(&place);
             ensure!(!refused || diary.revoked, Answered, "phone {phone} saw {event:?}");
         }
     }

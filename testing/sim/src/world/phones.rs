@@ -200,6 +200,7 @@ impl World {
         let held = Vec::from_iter(held.map(|it| (it.group, it.id)));
         phone.diary.given_up.extend(held);
         phone.diary.events.truncate(events);
+        phone.diary.due_rejections.retain(|it| *it < events);
         (phone.store, phone.durable, phone.diary.restored) = (store, commands, true);
         self.narrate(format_args!("phone {index} is restored, to {events} events"));
         self.end_phone(index, true);
@@ -392,6 +393,21 @@ impl World {
                 diary.revoked = true;
                 diary.expired_ms =
                     device.device_list().device(device.id()).map(|it| it.valid_until_ms);
+            }
+            Event::Rejected(denial)
+                if matches!(denial.reason, Reason::RolledBack | Reason::Held) =>
+            {
+                let has_started_cold =
+                    (0..self.servers.len()).any(|it| self.log_disk(it).tally.holds > 0);
+                let Phone { diary, clock_ms, .. } = &mut self.phones[index];
+                let has_enrolled =
+                    diary.events.iter().any(|it| matches!(it.1, Event::Connected { .. }));
+                // After a cold start, an earlier invitation waits for the operator. So does a phone
+                // by whose clock the list of nodes has expired.
+                let is_doubted = denial.reason == Reason::Held && *clock_ms > DAY_MS as i64;
+                if has_started_cold && (is_doubted || !has_enrolled) {
+                    diary.due_rejections.insert(diary.events.len());
+                }
             }
             _ => {}
         }

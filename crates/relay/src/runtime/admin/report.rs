@@ -168,6 +168,7 @@ impl Report {
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired)
                 && (inside.list_term_ms(config).is_none() || inside.knows_when_it_ran()),
             invitations_held: inside.cluster.has_hold,
+            restart_nonce: inside.cluster.restart_nonce,
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes.clone(),
             shards: inside.shards(config),
