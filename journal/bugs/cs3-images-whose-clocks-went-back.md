@@ -30,5 +30,5 @@ Its test, `restored_founders_wait_for_an_operator_even_if_their_list_has_not_exp
 Codes that are made offline wait too. So does a link from a device that stayed connected throughout, to a relay that did not restart, until it reconnects. A device that an image refuses tries no other relay until it is opened again.
 A device whose own clock went back as far cannot tell. A clock that is put back only partly, and wrongly in the same way as some device's, can gain an image up to a day.
 
-**Tests.** Those of `old_clocks.rs`, and `a_cluster_outgrows_its_cap_only_on_a_promise_however_long_it_waits`. [The model](../../crates/cluster/tests/cluster/list_model.rs) finds a fork if caps expire.
+**Tests.** Those of `old_clocks.rs` and the device's `cold_starts.rs`, and `a_cluster_outgrows_its_cap_only_on_a_promise_however_long_it_waits`. [The model](../../crates/cluster/tests/cluster/list_model.rs) finds a fork if caps expire.
 [`cs3_images_whose_clocks_went_back.py`](../../audit/bugs/restores/cs3_images_whose_clocks_went_back.py) puts back founders that were outgrown or replaced, and reuses codes.

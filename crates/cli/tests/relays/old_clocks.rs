@@ -1,6 +1,6 @@
 //! Bugs CS3 and CS4: cold starts after which the relays' clocks, or their logs' time, are behind.
 
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use crate::clerks::appoint;
 use crate::fleet::{ATTENDED, Fleet, eventually};
@@ -109,26 +109,6 @@ fn an_image_whose_clock_went_back_takes_nothing_from_a_device_that_knows_better(
     operator.ok(&["admin", "resume", "--keep-invitations", "--last-ran", &began]);
     ana.ok(&["send", "Quay", "answered"]);
     ana.expect("Quay", &["ana: within the day", "ana: kept meanwhile", "ana: answered"]);
-}
-
-#[test]
-fn an_image_cannot_correct_the_clock_by_which_a_running_device_judges_it() {
-    let (mut fleet, [ana]) = relay_and_moving_devices(["ana"]);
-    ana.ok(&["enrol", &fleet.invite(&["ana"]).to_code()]);
-    ana.ok(&["create", "Quay"]);
-    back_up(&fleet);
-    copy_and_launch(&mut fleet, &[0], "backup", "data");
-    fleet.await_ready(0);
-    fleet.skip_to(0.9);
-    let mut running =
-        ana.command(&["read", "Quay", "--follow"]).stdout(Stdio::null()).spawn().unwrap();
-    eventually("its connection", || (fleet.status(0)["connections"] == 1).then_some(()));
-    ana.ok(&["send", "Quay", "within the day"]);
-
-    fleet.signal(0, "STOP");
-    fleet.skip_to(1.8);
-    copy_and_launch(&mut fleet, &[0], "backup", "data");
-    assert_eq!(eventually("its refusal", || running.try_wait().unwrap()).code(), Some(3));
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod additions;
 mod admins;
 mod aftermath;
 mod attestations;
+mod cold_starts;
 mod connection;
 mod crashes;
 mod direct;
