@@ -1,284 +1,24 @@
 // What the page, the worker and the Rust core (crates/web) say to each other.
 
+import type { AdminsOnly, Group, Listing, Member, Overview, People, Row, Stretch } from "./views";
 import type { Ratchet, Sealed } from "./wal";
+
+export type * from "./views";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
-export interface Overview {
-  person: string;
-  device: string;
-  federation: string;
-  /** The relay that serves it. One that is stalled does not. */
-  relay: string | null;
-  enrolled: boolean;
-  /** Why the relays will not have this device. */
-  rejection: string | null;
-  /** Why it cannot connect until the app or the relays have been updated. */
-  versionMismatch: string | null;
-  /** Whether the rejection is a verdict on its invitation, so that erasing the device loses nothing. */
-  invitationRefused: boolean;
-  /** Whether that is because it has been revoked or has expired. */
-  revoked: boolean;
-  /** Whether it is to be erased once the relays have revoked it. */
-  erasing: boolean;
-  /** What was queued then, and has failed. */
-  undone: string[];
-  /** Why its revocation is not being sent, if only the user can change that. */
-  obstacle: string | null;
-  /** Goes up whenever the history changes. */
-  applied: number;
-  /** Whether something is waiting for room on the relays' disks. */
-  relaysFull: boolean;
-  /** Goes up whenever words are erased. Any that the page has kept must then be checked. */
-  erasures: number;
-  displayName: string;
-  /** Why a new one was refused, until the user has dismissed that. */
-  nameRefusal: string | null;
-  /** Whether a later invitation was used before this device’s, until the user has dismissed that. */
-  passedOver: boolean;
-  /** The groups that wait for a member to add this device. The adder may be unknown, and empty. */
-  awaited: { id: string; adder: string }[];
-  /** The person's valid devices, each with the invitation that it used. */
-  devices: OwnDevice[];
-  /** Each is a device that has joined the account, or null if the relays rewrote its list. */
-  announcements: { device: string | null }[];
-  /** The people who are blocked. */
-  blocks: { account: string; person: string }[];
-  /** Whether the user wants notifications, once they have said. */
-  notifying: boolean | null;
-  /** What messages and copies of files take, and may take. */
-  storedBytes: number;
-  /** How much of that is copies of files, which a limit deletes first. */
-  copiesBytes: number;
-  limitBytes: number | null;
-  push: Push;
-  groups: Summary[];
-}
+export type Rule = keyof AdminsOnly;
 
-export interface Push {
-  /** The federation's VAPID key, if it has one and a relay has been reached. */
-  key: number[] | null;
-  /** Whether the last relay that was reached had none. */
-  lacksKey: boolean;
-  /** If there are any, that relay pushes only to these hosts and their subdomains. */
-  hosts: string[];
-  /** Whether the relays have found that they may not contact the subscription’s service. */
-  forbidden: boolean;
-  status: "off" | "pending" | "on" | "dropped";
-  /** Why the relays dropped the subscription. */
-  why: string | null;
-}
-
-export interface OwnDevice {
-  device: string;
-  invitation: string;
-  /** What the user calls it, on this device. */
-  name: string | null;
-  enrolledMs: number;
-  revoking: boolean;
-}
-
-export interface Summary {
-  id: string;
-  /** How it stands, if it is a direct conversation. Its name is then the other person's handle. */
-  direct: "open" | "awaiting_peer" | "awaiting_seat" | "ended" | null;
-  /** That person's account. */
-  peer: string | null;
-  name: string;
-  /** What whoever added this device calls the group, if no admin has signed that. */
-  unverifiedName: string | null;
-  status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
-  /** Set if a stranger added this device, until the user answers. */
-  request: { from: string; account: string; paused: boolean; days: number } | null;
-  /** Why this group alone is making no progress. */
-  trouble: string | null;
-  /** How many messages wait for keys that another member must give. */
-  delayed: number;
-  muted: boolean;
-  unread: number;
-  mentioned: boolean;
-  /** How many messages, edits, deletions and reactions are queued. */
-  unsent: number;
-  /** The position of the latest message that has failed, until it is sent again or discarded. */
-  failure: number | null;
-  /** How many bytes have come of its tree, or of a large change of keys. */
-  keys: [done: number, total: number] | null;
-  backlog: [done: number, total: number] | null;
-  last: Row | null;
-}
-
-export interface Group extends Summary {
-  topic: string;
-  people: number;
-  devices: number;
-  epoch: number | null;
-  code: string | null;
-  policy: Policy | null;
-  /** Whether the relays will not have this device, so that nothing queued is going. */
-  rejected: boolean;
-  /** Whether one of this device's changes is under way. */
-  changing: boolean;
-  /** Whether a new name or topic is. */
-  renaming: boolean;
-  /** Whether the user has yet to dismiss a removal's failure. Until then no message is taken. */
-  removalFailed: boolean;
-  /** Set from when the user asks to leave. */
-  leaving: boolean;
-  /** Set once the relays have that, or the device has been removed. */
-  departed: boolean;
-  read: number;
-  lifetimeS: number;
-}
-
-export type Rule = "add" | "remove" | "post";
-
-export interface Policy {
-  adminsOnly: Record<Rule, boolean>;
-  admins: string[];
-}
-
-/** The first few of `count` people. */
-export interface People {
-  names: string[];
-  count: number;
-}
-
-interface Placed {
-  /** Whether it is in a direct conversation, whose notices are worded differently. */
-  direct: boolean;
-  position: number;
-  timeMs: number;
-}
-
-/** A file, as its sender describes it. Only the name has been made safe. */
-export interface Enclosure {
-  name: string;
-  mediaType: string;
-  size: number;
-  width: number;
-  height: number;
-  /** In base 64. */
-  thumbnail: string | null;
-}
+export type Message = Extract<Row, { kind: "message" }>;
+export type Notice = Exclude<Row, { kind: "message" }>;
+/** An errand that failed, or whose end is not known. It has a text if it was a message. */
+export type Failure = Extract<Row, { kind: "failed" | "unknown" }>;
 
 /** Of an upload or download that is under way. */
 export type Progress = [doneBytes: number, totalBytes: number] | null;
 
-export interface Message extends Placed {
-  kind: "message";
-  from: string;
-  mine: boolean;
-  record: number | null;
-  text: string | null;
-  file: Enclosure | null;
-  progress: Progress;
-  deleted: boolean;
-  /** Whether it was an admin who deleted it. */
-  byAdmin: boolean;
-  edited: boolean;
-  /** Whether it shows an edit, deletion or reaction of the user's that is still queued. */
-  changing: boolean;
-  mentionsMe: boolean;
-  /** Where its text mentions members. Only a chat's rows say. */
-  mentions?: Span[];
-  expiresMs: number | null;
-  /** Whether it is to disappear, and its lifetime has yet to start. */
-  unshown: boolean;
-  isReply: boolean;
-  answersDeleted: boolean;
-  quote: { position: number; from: string; text: string } | null;
-  reactions: [emoji: string, count: number][];
-  myReaction: string | null;
-}
-
 /** A part of a text, as `slice` takes it. */
 export type Span = [start: number, end: number];
-
-/** What a message that was not sent must keep if it is sent again. Each is 0 if it had none. */
-interface Again {
-  replyTo: number;
-  lifetimeS: number;
-}
-
-/** An errand that failed, or whose end is not known. It has a text if it was a message. */
-export interface Failure extends Placed {
-  kind: "failed" | "unknown";
-  reason: string;
-  text: string | null;
-  file: Enclosure | null;
-  /** Whether this device still has that file. */
-  hasCopy: boolean;
-  again?: Again;
-  /** If it was an edit, the record of its message. */
-  edits?: number;
-}
-
-export type Notice = Placed &
-  (
-    | { kind: "founded" | "rejoined" | "unconfirmed" }
-    | { kind: "added" | "removed"; by: string | null }
-    | {
-        kind: "change";
-        /** What somebody is known to have asked for. The lists below leave those people out. */
-        additions: { by: string; joined: People; reserved: People }[];
-        removals: { by: string; people: People }[];
-        leavers: People;
-        policyBy: string | null;
-        joined: People;
-        left: People;
-        linked: People;
-        unlinked: People;
-        /** Those with a new device, those added with none, and those removed with none. */
-        seated: People;
-        reserved: People;
-        struck: People;
-        policy: Policy | null;
-      }
-    | { kind: "renamed"; by: string; name: string; topic: string }
-    | Failure
-    | { kind: "overtaken"; count: number }
-    | { kind: "undecryptable"; from: string }
-    | { kind: "partial" | "gap" | "delayed" | "alarm"; reason: string }
-  );
-
-export type Row = Message | Notice;
-
-/** A stretch of a timeline. */
-export interface Stretch {
-  rows: Row[];
-  earlier: boolean;
-  later: boolean;
-  /** What has no text is a reaction, an edit or a deletion. */
-  unsent: {
-    id: number;
-    text: string | null;
-    mentions: Span[];
-    file: Enclosure | null;
-    progress: Progress;
-    /** Why it may not go yet, in words that follow "Waiting". */
-    wait: string | null;
-    /** Whether it waits for the user to finish correcting it. */
-    correcting: boolean;
-    cancellable: boolean;
-    withdrawn: boolean;
-  }[];
-}
-
-export interface Member {
-  person: string;
-  devices: number;
-  admin: boolean;
-}
-
-export interface Listing {
-  /** Why a whole handle cannot be added, in words that follow it. */
-  absence: string | null;
-  people: { person: string; account: string; displayName: string | null; devices: string[] }[];
-  more: boolean;
-  /** These two are for opening a direct conversation, if a whole handle was asked for. */
-  generation: number;
-  hasBlocked: boolean;
-}
 
 export interface Invitation {
   person: string;
@@ -384,6 +124,7 @@ export interface Commands {
   label(_: In<{ name: string | null; topic: string | null }>): void;
   add(_: In<{ people: string[] }>): void;
   remove(_: In<{ people: string[] }>): void;
+  prepareToSend(_: In): void;
   dismissFailure(_: In): void;
   leave(_: In): void;
   clear(_: In): void;
