@@ -88,7 +88,7 @@ pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, Site, Tls, Waker};
-pub use driver::{EDGE_SUFFIX, OPERATOR_NAME, is_reserved_name};
+pub use driver::{OPERATOR_NAME, is_reserved_name};
 pub use egress::CROWDED;
 pub use event::Event;
 pub use expiry::ENDLESS_WAIT;

@@ -172,6 +172,7 @@ mod tests {
             assert_eq!(certified_edge(&ours, other), None);
             assert!(verify(&ours, "quay.edge.invalid", other, UnixTime::now()).is_err());
         }
+        assert!(hawser_cluster::is_reserved_name(&crate::federation::edge_name("quay")));
         assert_eq!(operator_generation(&ours, &edge), None);
         assert!(verify(&ours, "quay", &edge, UnixTime::now()).is_err());
         assert!(!dirs[0].path().join("edges/quay/directory.key").exists());

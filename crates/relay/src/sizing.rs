@@ -21,8 +21,9 @@ const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 /// A connection's memory in the process. The kernel's buffers come on top.
 const CONNECTION_BYTES: f64 = 12e3;
 /// An edge's memory with no devices, and for each connection with the groups that it follows.
-const EDGE_BYTES: f64 = 50e6;
-const EDGE_CONNECTION_BYTES: f64 = 30e3;
+/// These two are from journal/decisions/an-edge-is-a-relay-without-its-node.md.
+const EDGE_BYTES: f64 = 70e6;
+const EDGE_CONNECTION_BYTES: f64 = 26e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
 /// What a device adds to key history each day: 8.3 KB of commits, as much in trees for those, and its
@@ -288,5 +289,29 @@ mod tests {
         assert_eq!((history(1.0, 0.0) - history(0.0, 0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
         assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 778.0);
         assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 778.0);
+    }
+
+    #[test]
+    fn edges_take_the_deliveries_off_the_nodes_and_are_sized_for_the_loss_of_a_region() {
+        let sizes = |edges: &[usize]| {
+            let demand = Demand {
+                regions: vec![3; 3],
+                edges: edges.into(),
+                devices: 2e5,
+                connections: 8e4,
+                peak_sends: 1e4,
+                mean_sends: 1e3,
+                message_bytes: 100.0,
+                recipients: 64.0,
+                retention: Duration::from_hours(48),
+                file_bytes: 0.0,
+            };
+            demand.sizes()
+        };
+        let (alone, helped) = (sizes(&[]), sizes(&[6, 4, 4]));
+        assert!(alone.edge.is_none() && sizes(&[0; 3]).edge.is_none());
+        assert!(helped.cores < alone.cores / 10.0 && helped.egress[0] < alone.egress[0]);
+        let edge = helped.edge.unwrap();
+        assert!(edge.connections == 1e4 && edge.ingress < edge.egress);
     }
 }

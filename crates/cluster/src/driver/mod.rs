@@ -30,7 +30,7 @@ pub use self::direct::{DirectLinks, DirectSender};
 use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
-pub use self::tls::{EDGE_SUFFIX, OPERATOR_NAME, Tls, is_reserved_name};
+pub use self::tls::{OPERATOR_NAME, Tls, is_reserved_name};
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
 use crate::readmission::ReadmissionKey;

@@ -17,7 +17,7 @@ use rustls::{ServerConfig, ServerConnection};
 /// The name in an operator's certificate. No peer may have it, whatever a list of nodes says.
 pub const OPERATOR_NAME: &str = "operator.invalid";
 /// How the name in an edge's certificate ends. No peer may have such a name either.
-pub const EDGE_SUFFIX: &str = ".edge.invalid";
+const EDGE_SUFFIX: &str = ".edge.invalid";
 
 /// Whether a name is the operator's or an edge's, and so cannot be a node's.
 pub fn is_reserved_name(name: &str) -> bool {

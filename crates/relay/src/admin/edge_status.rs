@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// One of a relay's edges. All but its name, its certificate and the last two are its own word.
+/// One of a relay's edges. All but its name and the last two are its own word.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct EdgeStatus {
     /// The name that it was certified under.
@@ -13,7 +13,7 @@ pub struct EdgeStatus {
     pub address: String,
     /// The release that it runs.
     pub version: String,
-    /// When the certificate that it linked with expires, in seconds since 1970.
+    /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
     /// Whether it passes on what its devices ask.
     pub serving: bool,

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hawser_cluster::EDGE_SUFFIX;
+use hawser_protocol::EDGE_SUFFIX;
 use rustls::pki_types::DnsName;
 
 use super::directory::{self, Directory, DirectoryError, PUBLIC, lock, write, write_pair};

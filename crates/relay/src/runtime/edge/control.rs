@@ -4,9 +4,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The version of these frames and of the cores', which both ends must share.
-pub(super) const VERSION: u32 = 1;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum FromEdge {
     /// The first frame. The edge's name is in its certificate.
@@ -17,6 +14,7 @@ pub(super) enum FromEdge {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Hello {
+    /// The newest version of the devices' protocol that it speaks, which covers the cores' frames.
     pub(super) protocol: u32,
     pub(super) version: String,
     pub(super) region: String,
@@ -32,12 +30,16 @@ pub(super) struct Report {
     pub(super) delay_ms: u32,
     pub(super) is_serving: bool,
     pub(super) is_draining: bool,
+    /// That of the certificate which it shows devices, and may have renewed since it linked.
+    pub(super) certificate_expires_s: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum FromRelay {
     /// The first frame, with what devices are told of push.
     Welcome {
+        /// The version that the link will use.
+        protocol: u32,
         #[serde(with = "hex")]
         push_key: Vec<u8>,
         push_hosts: Vec<String>,

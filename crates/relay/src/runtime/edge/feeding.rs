@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use hawser_protocol::VERSION;
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report, VERSION};
+use super::control::{FromEdge, FromRelay, Hello, Member, Report};
 use super::pipe::{Frame, Pipe};
 use crate::admin::EdgeStatus;
 use crate::edge::{EdgeId, Feeder};
@@ -227,26 +228,17 @@ impl Thread {
 
     fn greet(&mut self, now: Instant, link: &mut Link, hello: Hello) -> io::Result<()> {
         let edge = &link.credential.name;
-        if let Err(why) = self.judge(edge, &hello) {
+        if let Err(why) = judge(&self.federation, edge, &hello) {
             tracing::debug!(edge, why, "refused an edge");
             return Err(link.refuse(why));
         }
         let (push_key, push_hosts) = self.push.clone();
-        link.pipe.say(&FromRelay::Welcome { push_key, push_hosts });
+        link.pipe.say(&FromRelay::Welcome { protocol: VERSION, push_key, push_hosts });
         if !self.members.is_empty() {
             link.pipe.say(&FromRelay::Members(self.members.clone()));
         }
         link.greeted = Some((self.feeder.open(now, &edge_name(edge)), hello));
         Ok(())
-    }
-
-    /// Says why an edge may not be linked, if it may not.
-    fn judge(&self, edge: &str, hello: &Hello) -> Result<(), String> {
-        if hello.protocol != VERSION {
-            let ours = env!("CARGO_PKG_VERSION");
-            return Err(format!("this relay runs {ours}, whose protocol for edges is another"));
-        }
-        check_edge(&self.federation, edge, &hello.region, &hello.address)
     }
 
     fn review(&mut self, now: Instant, post: &Post) {
@@ -267,7 +259,7 @@ impl Thread {
                 region: hello.region.clone(),
                 address: hello.address.clone(),
                 version: hello.version.clone(),
-                certificate_expires_s: credential.expires_s,
+                certificate_expires_s: report.certificate_expires_s,
                 serving: report.is_serving,
                 draining: report.is_draining,
                 connections: report.connections.into(),
@@ -279,5 +271,48 @@ impl Thread {
         };
         let edges = Vec::from_iter(self.links.values().filter_map(status));
         *post.edges.lock().unwrap_or_else(PoisonError::into_inner) = edges;
+    }
+}
+
+/// Says why an edge may not be linked, if it may not.
+fn judge(federation: &Federation, edge: &str, hello: &Hello) -> Result<(), String> {
+    // These reach the operator's terminal.
+    let is_plain =
+        |text: &&String| text.len() <= 300 && text.bytes().all(|it| it.is_ascii_graphic());
+    if hello.protocol < VERSION {
+        Err(format!("upgrade the edge, as this relay runs {}", env!("CARGO_PKG_VERSION")))
+    } else if ![&hello.version, &hello.address].iter().all(is_plain) {
+        Err("its `address` and its version must be plain ASCII".into())
+    } else {
+        check_edge(federation, edge, &hello.region, &hello.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::federation::{NodePlan, Plan, found};
+
+    #[test]
+    fn an_edge_is_refused_if_it_is_too_old_or_what_it_says_of_itself_is_unsound() {
+        let nodes = vec![NodePlan::new("n0", "east", "127.0.0.1", [1, 2, 3])];
+        let (name, regions) = ("harbor".into(), vec!["east".into()]);
+        let (plan, dir) =
+            (Plan { name, regions, shards_per_region: None, nodes }, tempfile::tempdir());
+        let federation = found(dir.unwrap().path(), &plan).unwrap().federation;
+        let is_taken = |protocol, texts: [&str; 3]| {
+            let [version, region, address] = texts.map(String::from);
+            judge(&federation, "quay", &Hello { protocol, version, region, address }).is_ok()
+        };
+        let sound = ["0.2.0", "east", "quay.example:7400"];
+        assert_eq!(
+            [VERSION - 1, VERSION, VERSION + 1].map(|it| is_taken(it, sound)),
+            [false, true, true]
+        );
+        for (place, text) in [(0, "\x1b[2J"), (1, "west"), (2, "quay.example"), (2, "a\nb:7400")] {
+            let mut texts = sound;
+            texts[place] = text;
+            assert!(!is_taken(VERSION, texts), "{text:?}");
+        }
     }
 }

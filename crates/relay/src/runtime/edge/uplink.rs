@@ -7,9 +7,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
+use hawser_protocol::VERSION;
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report, VERSION};
+use super::control::{FromEdge, FromRelay, Hello, Member, Report};
 use super::pipe::{Frame, Pipe};
 use super::{State, dial};
 use crate::config::EdgeConfig;
@@ -22,7 +23,6 @@ use crate::round::Machine;
 use crate::runtime::devices::Places;
 use crate::runtime::mailbox;
 use crate::runtime::ordering::{Host, post_updates, sort_update};
-use crate::runtime::rest::Rest;
 use crate::runtime::shared::{GatewayMail, NodeMail, Shared};
 
 /// How often the relay is told of the load, and the flow controller of the round trip.
@@ -98,9 +98,9 @@ impl Thread {
         let (mut events, mut mail, mut began) =
             (Events::with_capacity(4), Vec::new(), Instant::now());
         let longest_rest = Duration::from_micros(self.state.config.file.threads.rest_us.into());
-        let mut rests = Rest::new(began, longest_rest);
         while !self.shared.is_stopped() && !self.uplink.is_drained() {
-            let rest = rests.duration(Duration::ZERO);
+            // As at a relay, resting spreads a round's fixed cost, and is worth its wait only under load.
+            let rest = if self.controller.is_busy() { longest_rest } else { Duration::ZERO };
             self.shared.set_rest(rest);
             let is_busy = self.link.as_ref().is_some_and(|it| it.pipe.is_readable);
             if !is_busy {
@@ -113,7 +113,6 @@ impl Thread {
                 link.pipe.is_readable |= events.iter().any(|it| it.token() != mailbox::WAKER);
             }
             self.shared.node.collect(&mut mail);
-            rests.count_mail(began, mail.len());
             self.round(began, mail.drain(..))?;
         }
         Ok(())
@@ -214,7 +213,10 @@ impl Thread {
                     bytes += frame.len() as u64;
                     self.uplink.handle_frame(now, &frame);
                 }
-                Frame::Control(FromRelay::Welcome { push_key, push_hosts }) => {
+                Frame::Control(FromRelay::Welcome { protocol: ..VERSION, .. }) => {
+                    return Err(io::Error::other("it runs an earlier release"));
+                }
+                Frame::Control(FromRelay::Welcome { push_key, push_hosts, .. }) => {
                     for gateway in &self.shared.gateways {
                         let mail = GatewayMail::Push(push_key.clone().into(), push_hosts.clone());
                         gateway.mailbox.post([mail]);
@@ -272,6 +274,7 @@ impl Thread {
                 delay_ms: lag.as_millis() as u32,
                 is_serving,
                 is_draining,
+                certificate_expires_s: self.state.certificate.expires_s(),
             }));
         }
         let (mut figures, relay) = (self.state.link(), self.uplink.relay().filter(|_| is_serving));
