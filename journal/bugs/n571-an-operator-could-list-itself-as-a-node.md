@@ -9,4 +9,4 @@ It could also add one with a malformed name, or with another's name in capitals.
 
 A relay now checks the description as the file does, and no peer's certificate is accepted under the operator's name, whatever a list says.
 
-**Tests.** `an_operator_can_list_neither_itself_as_a_node_nor_one_that_spoils_other_folders`, and `an_operators_certificate_is_never_a_peers`.
+**Tests.** `an_operator_can_list_neither_itself_as_a_node_nor_one_that_spoils_other_folders`, and `neither_an_operators_certificate_nor_an_edges_is_ever_a_peers`.

@@ -8,7 +8,6 @@ mod clerks;
 mod console;
 mod disks;
 mod edge_orders;
-mod edge_table;
 mod forecast;
 mod halts;
 mod holdings;

@@ -18,6 +18,7 @@
 //! devices to edges that are not slow. Edges have a usual delay of their own, and give devices to
 //! relays only if they are slow, full or draining, and other edges cannot take them.
 
+mod advice;
 mod gauge;
 mod roster;
 
@@ -26,11 +27,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::advice::{Advice, Destination};
 use self::gauge::Gauge;
 pub use self::gauge::Load;
 pub(crate) use self::roster::Listing;
 pub use self::roster::{EdgeReport, Roster};
-use crate::link::{Advice, Destination};
 
 /// Delays below this are all alike.
 const NEGLIGIBLE_MS: u32 = 30;

@@ -258,6 +258,7 @@ impl Config {
 
     pub(crate) fn identity(&self) -> Identity {
         let File { name, certificate, key, web, .. } = self.file.clone();
+        let web = web.certificate.zip(web.key);
         Identity { federation: self.federation.clone(), name, certificate, key, web }
     }
 

@@ -13,7 +13,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::config::Web;
 use crate::federation::{Federation, OPERATOR, named_generation, short_edge_name};
 use crate::file::{self, FileError};
 
@@ -23,7 +22,8 @@ pub(crate) struct Identity {
     pub(crate) name: String,
     pub(crate) certificate: PathBuf,
     pub(crate) key: PathBuf,
-    pub(crate) web: Web,
+    /// The certificate and key for browsers.
+    pub(crate) web: Option<(PathBuf, PathBuf)>,
 }
 
 pub(crate) struct Credentials {

@@ -298,6 +298,7 @@ mod tests {
                 regions: vec![3; 3],
                 edges: edges.into(),
                 devices: 2e5,
+                page_loads: 0.0,
                 connections: 8e4,
                 peak_sends: 1e4,
                 mean_sends: 1e3,

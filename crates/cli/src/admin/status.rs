@@ -1,5 +1,7 @@
 //! `hawser admin status` and `hawser admin wait`.
 
+mod edge_table;
+
 use std::fmt::Write;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,7 +12,7 @@ use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey, joiners};
 use super::nodes::describe_delay;
-use super::{call_off, edge_table, rollback, warnings};
+use super::{call_off, rollback, warnings};
 use crate::exit::Stop;
 
 const HEADINGS: [&str; 10] = [

@@ -450,10 +450,8 @@ fn a_device_whose_user_waits_follows_a_referral_only_if_that_gains_more_than_it_
         let (mut world, group) = pair(1, 0);
         world.relay.host.stalled = true;
         world.send(0, group, "hello");
-        world.tell(
-            0,
-            Referral { relay: world.federation.relays[5].name.clone(), gain_ms, edge: None },
-        );
+        let relay = world.federation.relays[5].name.clone();
+        world.tell(0, Referral { relay, gain_ms, edge: None });
         world.run(1000);
         world.relay.host.stalled = false;
         world.verify(group);
@@ -471,8 +469,7 @@ fn a_relay_that_stalls_or_turns_a_device_away_chooses_its_next_dial() {
 
     world.go_offline(0);
     strike_region(&mut world, 0, Health::CutOff);
-    let referral =
-        Referral { relay: world.federation.relays[4].name.clone(), gain_ms: 0, edge: None };
+    let referral = Referral { relay: world.federation.relays[4].name.clone(), ..<_>::default() };
     world.tamper = Box::new(move |_, notice| match notice.kind {
         Some(Kind::Refusal(_)) => vec![referral.clone().into(), notice],
         _ => vec![notice],

@@ -97,6 +97,7 @@ impl EdgeConfig {
 
     pub(crate) fn identity(&self) -> Identity {
         let EdgeFile { name, certificate, key, web, .. } = self.file.clone();
+        let web = web.certificate.zip(web.key);
         Identity {
             federation: self.federation.clone(),
             name: edge_name(&name),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::served::{Commands, Served};
+use super::served::{Commands, EdgeId, Figures, Served};
 use super::stream::Fault;
 use super::wire::{Down, Standing};
 use crate::link::{Caller, Command, STUCK, SessionId, Update};
@@ -17,21 +17,6 @@ use crate::round::Backpressure;
 const TICK: Duration = Duration::from_millis(500);
 /// How soon an edge's input is looked at again, if the node has too much of it already.
 const PAUSE: Duration = Duration::from_millis(2);
-
-/// One connection from an edge.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct EdgeId(pub(super) usize);
-
-/// What one edge has at its relay.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Figures {
-    /// Its sessions that have sent a Hello.
-    pub sessions: usize,
-    /// The groups that it is sent.
-    pub groups: usize,
-    /// What waits to be sent to it.
-    pub unsent_bytes: usize,
-}
 
 /// All of a relay's edges, which its node takes for the gateway [`GATEWAY`](super::GATEWAY).
 ///

@@ -15,9 +15,11 @@ mod stream;
 mod uplink;
 mod wire;
 
-pub use self::feeder::{EdgeId, Feeder, Figures};
+pub use self::feeder::Feeder;
+pub use self::served::{EdgeId, Figures};
+pub use self::steering::Identity;
 pub use self::stream::{FRAME_BYTES, Fault};
-pub use self::uplink::{Action, Identity, Uplink};
+pub use self::uplink::{Action, Uplink};
 
 /// The index by which a node knows its [`Feeder`]. No gateway of its own may have it.
 pub const GATEWAY: u8 = 254;

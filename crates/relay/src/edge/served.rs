@@ -18,7 +18,6 @@ use hawser_protocol::wire::{
 use hawser_sequencer::MessageRun;
 
 use super::GATEWAY;
-use super::feeder::{EdgeId, Figures};
 use super::grants::{Grant, Grants, Serial};
 use super::stream::{Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, Up, put_messages};
@@ -49,6 +48,21 @@ const RUN_BYTES: usize = 32 << 10;
 const REPORT: Duration = Duration::from_millis(100);
 /// An edge pings many times in this long.
 const SILENCE: Duration = Duration::from_secs(15);
+
+/// One connection from an edge.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EdgeId(pub(super) usize);
+
+/// What one edge has at its relay.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Figures {
+    /// Its sessions that have sent a Hello.
+    pub sessions: usize,
+    /// The groups that it is sent.
+    pub groups: usize,
+    /// What waits to be sent to it.
+    pub unsent_bytes: usize,
+}
 
 /// What all edges have for the node, and the state of its queue.
 #[derive(Debug, Default)]

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::uplink::Identity;
 use crate::balance::{Balance, EdgeReport, Listing, Load, Report, Roster, Site};
 use crate::link::{Advice, Update};
 
@@ -17,6 +16,19 @@ const DRAIN: Duration = Duration::from_secs(4);
 const PATIENCE: (u32, u32) = (8, 9);
 /// Its moves are forgotten after so many reviews in the right place.
 const SETTLED_REVIEWS: u32 = 240;
+
+/// What an edge is.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Identity {
+    /// The name in its certificate, which devices sign.
+    pub name: String,
+    /// Its region, as devices number them.
+    pub region: u32,
+    /// Where devices reach it.
+    pub address: String,
+    /// How many gateways it has.
+    pub gateways: usize,
+}
 
 /// What the edge should do now.
 #[derive(Debug, Default)]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::Stalled;
 use hawser_sequencer::Layout;
 
-use super::steering::Steering;
+use super::steering::{Identity, Steering};
 use super::stream::{Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, put_command, put_ping};
 use crate::balance::Load;
@@ -33,19 +33,6 @@ const REST: Duration = Duration::from_millis(200);
 const HUSH: Duration = Duration::from_millis(1000);
 /// With this much unsent, gateways should refuse all but removals.
 const CONGESTION_BYTES: usize = 64 << 20;
-
-/// What an edge is.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Identity {
-    /// The name in its certificate, which devices sign.
-    pub name: String,
-    /// Its region, as devices number them.
-    pub region: u32,
-    /// Where devices reach it.
-    pub address: String,
-    /// How many gateways it has.
-    pub gateways: usize,
-}
 
 /// Something for an edge's driver to do on the network.
 #[derive(Debug, Clone, PartialEq, Eq)]

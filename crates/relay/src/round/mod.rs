@@ -23,6 +23,7 @@ use crate::queue_quota::Charge;
 type Visit = Box<dyn FnOnce(&mut Node) + Send>;
 
 /// What reaches a node from the relay's other threads.
+#[expect(clippy::large_enum_variant, reason = "nearly all mail is of the large kind")]
 pub enum NodeMail {
     /// With when the gateway passed it on. It must have been [counted](Backpressure::count).
     Command(Command, Option<Charge>, Instant),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::edge::feeding::Mail;
+use super::edge_post::Mail;
 use super::shared::Shared;
 use crate::federation::Member;
 use crate::learned_nodes::LearnedNodes;

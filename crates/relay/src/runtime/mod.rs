@@ -15,6 +15,8 @@ mod check;
 mod consensus;
 pub(crate) mod devices;
 mod edge;
+mod edge_post;
+mod edge_state;
 mod error;
 mod handshake_limiter;
 mod history;
@@ -24,6 +26,7 @@ mod listener;
 mod mailbox;
 mod members;
 mod ordering;
+mod pipe;
 mod push;
 mod qdiscs;
 mod rest;
@@ -147,7 +150,7 @@ impl Relay {
         let consensus_mailbox = Mailbox::new(move || waker.wake());
         let mut shared = Shared::new(node_mailbox, consensus_mailbox, posts);
         let (edges_poll, edges_mailbox) = mailbox::with_poll()?;
-        shared.edges = feeding::Post::new(edges_mailbox);
+        shared.edges = edge_post::Post::new(edges_mailbox);
         let mut threads = Threads::new(shared);
 
         threads.shared.certificate_expires_s.store(certificate.expires_s(), Relaxed);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hawser_sequencer::Now;
 
-use super::edge::feeding;
+use super::edge_post;
 use super::handshake_limiter::{Occupant, Place};
 use super::mailbox::{Mailbox, Slot};
 use crate::consensus::{Commands, Consensus, Report};
@@ -31,7 +31,7 @@ pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
     pub(super) gateways: Vec<GatewayPost>,
     /// The thread that feeds the edges. An edge has none.
-    pub(super) edges: feeding::Post,
+    pub(super) edges: edge_post::Post,
     /// How many connections were closed at once, for want of a place.
     pub(super) shut_out: AtomicU64,
     pub(super) backpressure: Backpressure,
@@ -130,7 +130,7 @@ impl Shared {
         Self {
             node,
             gateways: gateways.into_iter().map(post).collect(),
-            edges: feeding::Post::new(Mailbox::new(|| {})),
+            edges: edge_post::Post::new(Mailbox::new(|| {})),
             shut_out: 0.into(),
             backpressure: Backpressure::default(),
             consensus,

@@ -16,7 +16,7 @@ use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ServerConfig};
 
-use super::edge::pipe;
+use super::pipe;
 use super::web_certificate;
 use crate::admin::WebCertificate;
 use crate::credentials::{Credentials, Identity, read_pair, roots};
@@ -134,6 +134,6 @@ fn read(identity: &Identity) -> Result<Credentials, FileError> {
 }
 
 fn read_public(identity: &Identity) -> Result<Option<Arc<CertifiedKey>>, FileError> {
-    let files = identity.web.certificate.as_ref().zip(identity.web.key.as_ref());
+    let files = identity.web.as_ref();
     files.map(|(certificate, key)| Ok(read_pair(certificate, key)?.0.into())).transpose()
 }

@@ -1,19 +1,17 @@
-//! Edges' machines, the feeders at their relays, and the connections between the two.
+//! Edges' machines, and their connections to relays.
 //!
 //! An edge is a host like a server, numbered after them, and runs the same [gateways](super::gateways).
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::EDGE_SUFFIX;
-use hawser_relay::Now;
-use hawser_relay::edge::{Action, EdgeId, Feeder, GATEWAY, Identity, Uplink};
+use hawser_relay::edge::{Action, Identity, Uplink};
 use hawser_relay::link::Update;
 use hawser_relay::node::Load;
 
 use super::servers::{End, Porter, peer};
-use super::{Alarm, ServerStep, World};
+use super::{Alarm, EdgeStep, ServerStep, World};
 use crate::dice::ms;
 use crate::shape::Plant;
 
@@ -39,30 +37,15 @@ pub(super) struct EdgeProcess {
     alarm: Alarm,
 }
 
-/// A relay's thread for its edges.
-pub(super) struct FeederThread {
-    core: Feeder,
-    mail: Vec<Update>,
-    wires: BTreeMap<u64, EdgeId>,
-    alarm: Alarm,
-}
-
 /// A connection from an edge to a relay. Like TCP, it keeps order and loses only its end.
 pub(super) struct Wire {
-    edge: usize,
+    pub(super) edge: usize,
     server: usize,
     /// When the last thing sent each way arrives.
     up: Instant,
     down: Instant,
     /// When the edge's link will have taken all that the relay has sent.
-    busy_until: Instant,
-}
-
-/// What an edge's uplink or a relay's feeder does next. `None` for a frame ends the connection.
-pub(super) enum EdgeStep {
-    Wakes,
-    Connects(u64),
-    Frame(u64, Option<Bytes>),
+    pub(super) busy_until: Instant,
 }
 
 impl Edge {
@@ -75,13 +58,6 @@ impl Edge {
     #[cfg(test)]
     pub(crate) fn relay(&self) -> Option<usize> {
         self.process.as_ref()?.uplink.relay()?.strip_prefix("node")?.parse().ok()
-    }
-}
-
-impl FeederThread {
-    pub(super) fn new(now: Now) -> Self {
-        let (mail, wires, alarm) = Default::default();
-        Self { core: Feeder::new(now.instant), mail, wires, alarm }
     }
 }
 
@@ -250,86 +226,6 @@ impl World {
 
     pub(super) fn edge_process(&mut self, edge: usize) -> &mut EdgeProcess {
         self.edges[edge].process.as_mut().expect("only a running edge takes steps")
-    }
-
-    pub(super) fn mail_feeder(&mut self, server: usize, update: &Update) {
-        if let Some(feeder) = &mut self.process(server).feeder
-            && update.gateway().is_none_or(|it| it == GATEWAY)
-        {
-            feeder.mail.push(update.clone());
-            let at = self.soon(self.shape.lag);
-            self.wake_feeder_at(server, at);
-        }
-    }
-
-    pub(super) fn step_feeder(&mut self, server: usize, step: EdgeStep) {
-        let (now, true_now) = (self.clock(server).instant, self.now());
-        let name = |world: &Self, wire: u64| {
-            world.host_name(world.servers.len() + world.wires[wire as usize].edge)
-        };
-        match step {
-            EdgeStep::Wakes => {
-                let FeederThread { core, mail, alarm, .. } = self.feeder(server);
-                if !alarm.rings(true_now) {
-                    return;
-                }
-                mail.drain(..).for_each(|update| core.handle_update(now, &update));
-                core.handle_timeout(now);
-            }
-            EdgeStep::Connects(wire) => {
-                let (name, feeder) = (name(self, wire), self.feeder(server));
-                feeder.wires.insert(wire, feeder.core.open(now, &name));
-            }
-            EdgeStep::Frame(wire, frame) => {
-                let FeederThread { core, wires, .. } = self.feeder(server);
-                match (wires.get(&wire), frame) {
-                    (Some(edge), Some(frame)) => core.handle_frame(now, *edge, &frame),
-                    (None, Some(_)) => self.send_to_edge(wire, None),
-                    (_, None) => wires.remove(&wire).into_iter().for_each(|edge| core.close(edge)),
-                }
-            }
-        }
-        self.turn_feeder(server);
-    }
-
-    fn turn_feeder(&mut self, server: usize) {
-        while let Some(command) = self.feeder(server).core.poll_command() {
-            self.command(server, command);
-        }
-        let process = self.process(server);
-        process.feeder.iter_mut().for_each(|it| it.core.set_pressure(&process.backpressure));
-        while let Some((edge, fault)) = self.feeder(server).core.poll_cut_off() {
-            self.coverage.hit(&format!("edge: is cut off as {fault:?}"));
-            let ended = self.feeder(server).wires.extract_if(.., |_, it| *it == edge).next();
-            ended.into_iter().for_each(|(wire, _)| self.send_to_edge(wire, None));
-        }
-        let deadline = self.feeder(server).core.deadline();
-        let mut wakes = self.time_of(server, deadline);
-        for (wire, edge) in self.feeder(server).wires.clone() {
-            while self.wires[wire as usize].busy_until <= self.now()
-                && let Some(frame) = self.feeder(server).core.poll_frame(edge)
-            {
-                self.send_to_edge(wire, Some(frame));
-            }
-            let busy_until = self.wires[wire as usize].busy_until;
-            wakes = if busy_until > self.now() { wakes.min(busy_until) } else { wakes };
-        }
-        self.wake_feeder_at(server, wakes);
-    }
-
-    fn feeder(&mut self, server: usize) -> &mut FeederThread {
-        self.process(server).feeder.as_mut().expect("in a run with edges, every relay has one")
-    }
-
-    fn wake_feeder_at(&mut self, server: usize, at: Instant) {
-        if self.feeder(server).alarm.set(at) {
-            self.on_server(at, server, ServerStep::Edge(EdgeStep::Wakes));
-        }
-    }
-
-    /// A relay's process has been killed, which closes its connections.
-    pub(super) fn close_wires(&mut self, feeder: FeederThread) {
-        feeder.wires.into_keys().for_each(|wire| self.send_to_edge(wire, None));
     }
 
     fn send_to_relay(&mut self, wire: u64, step: EdgeStep) {

@@ -7,9 +7,8 @@ use bytes::Bytes;
 use hawser_client::{Action, LinkId};
 use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 
-use super::edges::EdgeStep;
 use super::servers::End;
-use super::{PhoneStep, ServerStep, Step, World};
+use super::{EdgeStep, PhoneStep, ServerStep, Step, World};
 use crate::dice::ms;
 
 /// The device at one end of a link.

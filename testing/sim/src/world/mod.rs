@@ -5,6 +5,7 @@
 
 mod attackers;
 mod edges;
+mod feeders;
 mod gateways;
 mod history;
 mod links;
@@ -30,7 +31,7 @@ use hawser_relay::node::{DirectoryKeys, Done, Job, Push};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::attackers::Hostile;
-use self::edges::{Edge, EdgeStep, Wire};
+use self::edges::{Edge, Wire};
 use self::links::Link;
 pub(crate) use self::phones::Phone;
 pub(crate) use self::servers::{End, Image, Server, Thread, peer};
@@ -68,6 +69,13 @@ enum ServerStep {
     /// The link's socket can take more.
     Writable(u64),
     HangsUp(u64),
+}
+
+/// What an edge's uplink or a relay's feeder does next. `None` for a frame ends the connection.
+enum EdgeStep {
+    Wakes,
+    Connects(u64),
+    Frame(u64, Option<Bytes>),
 }
 
 enum PhoneStep {

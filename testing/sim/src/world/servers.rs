@@ -16,7 +16,7 @@ use hawser_relay::link::{Command, Publication, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
 
-use super::edges::FeederThread;
+use super::feeders::FeederThread;
 use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};

@@ -11,22 +11,11 @@ use tokio::time::Instant;
 
 use super::callers::{Caller, Callers};
 use super::http::{self, Request, Response};
-use super::report::{Machine, STUCK};
+use super::report::{EdgeReport, Machine, STUCK};
 use super::{MONITORS_ONLY, PATHS, attend_all, is_local, metrics};
-use crate::runtime::edge::{LinkFigures, State};
+use crate::runtime::edge_state::State;
 use crate::runtime::listener::Listener;
-use crate::runtime::shared::{Figures, Shared};
-
-/// All that an edge can say of itself, at one instant.
-pub(super) struct EdgeReport {
-    pub(super) link: LinkFigures,
-    /// Why it takes no devices, if it does not.
-    pub(super) waiting_for: Option<String>,
-    pub(super) gateways: Vec<Figures>,
-    pub(super) certificate_expires_s: u64,
-    pub(super) write_limit: Option<f64>,
-    pub(super) machine: Machine,
-}
+use crate::runtime::shared::Shared;
 
 impl EdgeReport {
     fn gather(shared: &Shared, state: &State) -> Self {

@@ -4,8 +4,7 @@ use hawser_archive::{DiskSpace, SpaceLevel};
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
-use super::edge::EdgeReport;
-use super::report::Report;
+use super::report::{EdgeReport, Report};
 use crate::admin::{NodeState, NodeStatus, ShardStatus};
 use crate::flow::Class;
 use crate::latency::{BOUNDS_US, Latencies, Stage};

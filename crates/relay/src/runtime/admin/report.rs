@@ -17,6 +17,7 @@ use crate::config::Config;
 use crate::federation::Member;
 use crate::flow::PacketCounters;
 use crate::node::{self, Node};
+use crate::runtime::edge_state::LinkFigures;
 use crate::runtime::kernel::packet_counters;
 use crate::runtime::shared::{Figures, Shared};
 use crate::runtime::tls::Certificate;
@@ -34,6 +35,17 @@ pub(super) struct Report {
     pub(super) regional_delay: Duration,
     pub(super) peer_traffic: PeerTraffic,
     pub(super) write_limit: Option<f64>,
+}
+
+/// All that an edge can say of itself, at one instant.
+pub(super) struct EdgeReport {
+    pub(super) link: LinkFigures,
+    /// Why it takes no devices, if it does not.
+    pub(super) waiting_for: Option<String>,
+    pub(super) gateways: Vec<Figures>,
+    pub(super) certificate_expires_s: u64,
+    pub(super) write_limit: Option<f64>,
+    pub(super) machine: Machine,
 }
 
 /// What the operating system says. Whatever it will not say is zero.

@@ -11,8 +11,8 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 
 use super::control::Member;
-use super::pipe::Pipe;
 use crate::config::EdgeFile;
+use crate::runtime::pipe::Pipe;
 
 /// For each step. The uplink gives up sooner, so this only ends the thread that dials.
 const TIMEOUT: Duration = Duration::from_secs(3);

@@ -2,73 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::AtomicBool;
+use std::sync::PoisonError;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::VERSION;
 use mio::{Events, Poll, Token};
 
 use super::control::{FromEdge, FromRelay, Hello, Member, Report};
-use super::pipe::{Frame, Pipe};
 use crate::admin::EdgeStatus;
 use crate::edge::{EdgeId, Feeder};
-use crate::federation::{self, Federation, check_edge, edge_name};
-use crate::link::Update;
-use crate::runtime::mailbox::{self, Mailbox};
+use crate::federation::{Federation, check_edge, edge_name};
+use crate::runtime::edge_post::{Credential, Mail, Post};
+use crate::runtime::mailbox;
+use crate::runtime::pipe::{Frame, Pipe};
 use crate::runtime::shared::Shared;
 
 /// How often the edges' figures are published.
 const REVIEW: Duration = Duration::from_millis(100);
 /// An edge reports ten times a second, so one that is silent for this long is gone.
 const SILENCE: Duration = Duration::from_secs(3);
-
-pub(in crate::runtime) enum Mail {
-    Update(Update),
-    /// The edge of this name has finished its handshake.
-    Link(Box<Pipe>, Credential),
-    Members(Vec<federation::Member>),
-}
-
-/// What an edge's certificate says.
-pub(in crate::runtime) struct Credential {
-    /// Without the suffix.
-    pub(in crate::runtime) name: String,
-    pub(in crate::runtime) expires_s: u64,
-}
-
-/// How to reach the thread, and what it says of itself.
-pub(in crate::runtime) struct Post {
-    pub(in crate::runtime) mailbox: Mailbox<Mail>,
-    /// Set before any edge's command reaches the node.
-    has_edges: AtomicBool,
-    edges: Mutex<Vec<EdgeStatus>>,
-}
-
-impl Post {
-    pub(in crate::runtime) fn new(mailbox: Mailbox<Mail>) -> Self {
-        Self { mailbox, has_edges: false.into(), edges: Mutex::default() }
-    }
-
-    /// With no edge, nobody follows any record, and the rest can wait until the thread next wakes.
-    pub(in crate::runtime) fn update(&self, updates: impl IntoIterator<Item = Update>) {
-        let has_edges = self.has_edges.load(Relaxed);
-        let is_wanted =
-            |it: &_| has_edges || !matches!(it, Update::Messages(_) | Update::Publish(_));
-        let mut updates = updates.into_iter().filter(is_wanted).peekable();
-        if updates.peek().is_some() {
-            self.mailbox.post_with(|mail| {
-                mail.extend(updates.map(Mail::Update));
-                has_edges
-            });
-        }
-    }
-
-    pub(in crate::runtime) fn edges(&self) -> Vec<EdgeStatus> {
-        self.edges.lock().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-}
 
 pub(in crate::runtime) struct Thread {
     poll: Poll,

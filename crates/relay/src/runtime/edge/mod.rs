@@ -11,16 +11,14 @@
 mod control;
 mod dial;
 pub(super) mod feeding;
-pub(super) mod pipe;
 mod uplink;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use super::admin;
 use super::devices::Front;
+use super::edge_state::State;
 use super::error::RelayError;
 use super::listener::Listener;
 use super::mailbox::{self, Mailbox};
@@ -42,34 +40,6 @@ pub struct Edge {
 pub struct EdgeRemote {
     shared: Arc<Shared>,
     state: Arc<State>,
-}
-
-/// What an edge's own threads have in common, besides what a relay's have.
-pub(super) struct State {
-    pub(super) config: EdgeConfig,
-    pub(super) certificate: Arc<Certificate>,
-    is_told_to_stop: AtomicBool,
-    link: Mutex<LinkFigures>,
-}
-
-/// What the uplink's thread says of itself.
-#[derive(Clone, Default)]
-pub(super) struct LinkFigures {
-    pub(super) relay: Option<String>,
-    pub(super) is_serving: bool,
-    pub(super) is_draining: bool,
-    /// Why the last dial or link failed.
-    pub(super) failure: Option<String>,
-    pub(super) links: u64,
-    pub(super) received_bytes: u64,
-    /// How much longer than the least a round trip to the relay takes.
-    pub(super) delay: Duration,
-}
-
-impl State {
-    pub(super) fn link(&self) -> MutexGuard<'_, LinkFigures> {
-        self.link.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 impl Edge {

@@ -11,7 +11,6 @@ use hawser_protocol::VERSION;
 use mio::{Events, Poll, Token};
 
 use super::control::{FromEdge, FromRelay, Hello, Member, Report};
-use super::pipe::{Frame, Pipe};
 use super::{State, dial};
 use crate::config::EdgeConfig;
 use crate::edge::{Action, Identity, Uplink};
@@ -23,6 +22,7 @@ use crate::round::Machine;
 use crate::runtime::devices::Places;
 use crate::runtime::mailbox;
 use crate::runtime::ordering::{Host, post_updates, sort_update};
+use crate::runtime::pipe::{Frame, Pipe};
 use crate::runtime::shared::{GatewayMail, NodeMail, Shared};
 
 /// How often the relay is told of the load, and the flow controller of the round trip.

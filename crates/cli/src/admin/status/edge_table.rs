@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hawser_relay::admin::EdgeStatus;
 use serde_json::{Value, json};
 
-use super::console::{Console, Survey};
-use super::status::{days_left, table};
+use super::{days_left, table};
+use crate::admin::console::{Console, Survey};
 
 const HEADINGS: [&str; 9] =
     ["EDGE", "REGION", "ADDRESS", "RELAY", "DEVICES", "GROUPS", "CERTIFICATE", "VERSION", "STATE"];

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::edge::FRAME_BYTES;
 
 /// What an edge offers on a relay's administrative port, to ask for a link.
-pub(in crate::runtime) const ALPN: &[u8] = b"hawser-edge";
+pub(super) const ALPN: &[u8] = b"hawser-edge";
 /// A frame's length, and its kind.
 const HEAD_BYTES: usize = 5;
 const CORE: u8 = 0;
@@ -31,7 +31,7 @@ pub(super) enum Frame<C> {
 }
 
 /// A connection whose handshake is over.
-pub(in crate::runtime) struct Pipe {
+pub(super) struct Pipe {
     socket: TcpStream,
     tls: Connection,
     unsent: BytesMut,
@@ -41,10 +41,7 @@ pub(in crate::runtime) struct Pipe {
 }
 
 impl Pipe {
-    pub(in crate::runtime) fn new(
-        socket: std::net::TcpStream,
-        tls: Connection,
-    ) -> io::Result<Self> {
+    pub(super) fn new(socket: std::net::TcpStream, tls: Connection) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
