@@ -22,6 +22,7 @@ mod returning;
 mod rollback;
 mod status;
 mod time;
+mod upgrade;
 mod warnings;
 
 use std::path::{Path, PathBuf};
@@ -56,6 +57,8 @@ enum Command {
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
+    /// Once every node runs the new release, start to use its formats. No node can then be rolled back
+    FinishUpgrade,
     /// After a power cut or a restore, say which it was, and start the cluster if it waits for that
     Resume(resume::Args),
     /// Let the cluster follow a leap of its clocks, if this machine's agrees. What is then too old expires
@@ -285,6 +288,7 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
         }
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
+        Command::FinishUpgrade => upgrade::finish(&reconciled(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),
         Command::ConfirmTime => time::confirm(&reconciled(directory)?),
         Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),

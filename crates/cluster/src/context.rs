@@ -54,6 +54,8 @@ pub(crate) struct Context {
     /// When each node was last learned to have a new standing or new addresses, since the start.
     pub(crate) changed_at: BTreeMap<NodeId, Instant>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
+    /// The highest version that each node supported when it last said so, this one included.
+    pub(crate) newest_versions: BTreeMap<NodeId, u32>,
     pub(crate) fetch_windows: FetchWindows,
     pub(crate) egress: Egress,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
@@ -125,6 +127,7 @@ impl Context {
             withdrawn: Vec::new(),
             changed_at: BTreeMap::new(),
             peers: BTreeMap::new(),
+            newest_versions: BTreeMap::new(),
             egress: Egress::default(),
             has_new_promise: false,
             fetch_windows: FetchWindows::default(),

@@ -84,7 +84,7 @@ mod traffic;
 mod urgency;
 mod wire;
 
-pub use cluster::{Cluster, Frame, Stall, StartError};
+pub use cluster::{Cluster, FIRST_VERSION, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, OPERATOR_NAME, Site, Tls, Waker};

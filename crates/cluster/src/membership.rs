@@ -21,6 +21,9 @@ const V8: u8 = 8;
 /// It lacks the branches too.
 const V7: u8 = 7;
 
+/// Whatever holds a membership has a checksum, so this is a later release's doing, and no damage.
+pub(crate) const UNKNOWN_FORMAT: Malformed = Malformed("membership format");
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Membership {
     /// At most one for each node.
@@ -170,7 +173,7 @@ impl Membership {
             Some(V7) => NodeList::decode_v7,
             Some(V8) => NodeList::decode_v8,
             Some(FORMAT) => NodeList::decode,
-            Some(_) => return Err(Malformed("membership format")),
+            Some(_) => return Err(UNKNOWN_FORMAT),
         };
         let replica = |input: &mut Reader| input.node().and_then(|node| input.nonce(node));
         let voters: BTreeSet<_> = input.list(replica)?;

@@ -137,6 +137,8 @@ pub(crate) struct NodeList {
     pub(crate) cap: Cap,
     /// The version that last added each former member, and its leader's [proof](crate::readmission).
     pub(crate) readmitted: BTreeMap<NodeId, (u64, u64)>,
+    /// See [`Cluster::version`](crate::Cluster::version). Zero stands for the first.
+    pub(crate) cluster_version: u32,
 }
 
 impl NodeList {
@@ -198,6 +200,11 @@ impl NodeList {
     /// The next version, with nothing changed yet.
     pub(crate) fn successor(&self) -> Self {
         Self { version: self.version + 1, ..self.clone() }
+    }
+
+    /// The next version, which raises the cluster's.
+    pub(crate) fn upgraded(&self, cluster_version: u32) -> Self {
+        Self { cluster_version, ..self.successor() }
     }
 
     /// Makes a change in this version, which must be discarded after an error.
@@ -355,6 +362,7 @@ impl NodeList {
             out.varint(*version);
             out.varint(*tag);
         }
+        out.varint(self.cluster_version.into());
     }
 
     pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -362,6 +370,7 @@ impl NodeList {
         Ok(Self {
             cap: Cap::decode(input)?,
             readmitted: input.list(|it| Ok((it.node()?, (it.varint()?, it.varint()?))))?,
+            cluster_version: input.short()?.into(),
             ..head
         })
     }

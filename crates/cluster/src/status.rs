@@ -11,6 +11,8 @@ use crate::node_list::{Node, NodeState};
 pub struct Status {
     /// Whether this node is caught up and in touch.
     pub serving: bool,
+    /// See [`Cluster::version`](crate::Cluster::version).
+    pub cluster_version: u32,
     /// The version of the list of nodes. Zero until the cluster has agreed on one.
     pub list_version: u64,
     /// From when that list was last known to be in force until it expires, since the Unix epoch.
@@ -46,6 +48,8 @@ pub struct NodeStatus {
     pub current: bool,
     /// Whether it is live and says that a write to its disk was overdue in the last ten seconds.
     pub slow_disk: bool,
+    /// The highest version that its program supports, if it is live.
+    pub newest_version: Option<u32>,
     /// In how many shards it has a vote. A removed node may be switched off once this is zero.
     pub votes: usize,
     /// Whether the cluster called off its joining or leaving, and the operator has yet to answer that.

@@ -99,11 +99,27 @@ pub enum DiskError {
     /// its log, and all that the application has made from it, are [set aside](crate::Driver::set_aside).
     #[error("since a restore, this node's log and most other nodes' have had different entries")]
     Diverged,
+    /// This program is too old for its cluster.
+    #[error(
+        "the cluster has been upgraded to version {version}, and this release has version {newest}: \
+         install the later release on this node, and keep its data"
+    )]
+    Outdated {
+        /// The cluster's.
+        version: u32,
+        /// The highest that this program supports.
+        newest: u32,
+    },
 }
 
 impl From<Malformed> for DiskError {
     fn from(error: Malformed) -> Self {
-        Self::Damaged(error.to_string())
+        match error {
+            crate::membership::UNKNOWN_FORMAT => {
+                Self::Unsuitable("a later release has written its log".into())
+            }
+            _ => Self::Damaged(error.to_string()),
+        }
     }
 }
 
@@ -113,6 +129,8 @@ pub struct Write {
     pub(crate) parts: Vec<(ShardId, ShardWrite)>,
     /// These are for the [restart marker](crate::restart_marker), and never for the disk.
     pub(crate) votes: Votes,
+    /// The cluster's version, with which the disk is to be marked first.
+    pub(crate) version: u32,
 }
 
 /// Changes to one shard, in the order of the fields.

@@ -2,7 +2,7 @@
 //!
 //! An item is a tag and its fields. Replica ids go without their node, which the link implies, and
 //! Raft messages leave out the fields that are zero: an acknowledgement takes about 25 bytes and a
-//! commit notice about 7. Any change here needs a new [`VERSION`].
+//! commit notice about 7. Any change here needs a new [version](crate::Cluster::version).
 
 mod dissent;
 pub(crate) mod fetch;
@@ -27,7 +27,7 @@ use crate::request::Request;
 use crate::restart_marker::Tenure;
 use crate::urgency::Urgency;
 
-/// Nodes refuse to link with any other version.
+/// The first byte of a hello. It stays as it is, and turns away the releases that had no rolling upgrades.
 pub(crate) const VERSION: u8 = 18;
 
 pub(crate) enum Item {

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use hawser_protocol::limits::RETURN_MS;
 use hawser_protocol::packed::Aliases;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Referral, Relay, Request};
+use hawser_protocol::{Versions, stand_in};
 
 use crate::base::rng::DeviceRng;
 use handover::Handovers;
@@ -104,6 +105,8 @@ pub(crate) struct Connection {
     keepalive: Keepalive,
     /// Those of the current link.
     pub(crate) aliases: Aliases,
+    /// Likewise.
+    pub(crate) versions: Versions,
     /// The link that was sent a Hello.
     current: Option<Link>,
     /// When its relay first spoke.
@@ -132,6 +135,7 @@ impl Connection {
             routes: Routes::new(home),
             keepalive: Keepalive::new(idle_ping_ms),
             aliases: Aliases::default(),
+            versions: Versions::default(),
             current: None,
             challenged_ms: 0,
             ready: false,
@@ -394,7 +398,8 @@ impl Connection {
                 bytes += request.encoded_len();
                 frame.requests.push(request);
             }
-            self.actions.push_back(Action::Send { link, frame: frame.encode_to_vec().into() });
+            let frame = stand_in::encode(self.versions, frame.encode_to_vec().into());
+            self.actions.push_back(Action::Send { link, frame });
         }
     }
 

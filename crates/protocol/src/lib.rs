@@ -44,11 +44,14 @@ mod retention;
 pub mod roll;
 pub mod rules;
 mod seat_query;
+#[doc(hidden)]
+pub mod stand_in;
 mod statement;
 pub mod succession;
 pub mod text;
 pub mod traits;
 mod trust;
+mod version;
 mod window;
 pub mod wire;
 
@@ -72,11 +75,9 @@ pub use refusal::{About, Denial};
 pub use relays::relays_digest;
 pub use retention::Shortening;
 pub use trust::Trust;
+pub use version::{VERSION, Versions};
 pub use window::Window;
 pub use wire::{AccountId, DeviceId, GroupId};
-
-/// The version of the protocol that this crate speaks.
-pub const VERSION: u32 = 6;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";

@@ -1,8 +1,7 @@
-//! The version of every format that a relay stores or sends to its peers, above the cluster's own.
+//! The record in `data_dir` by which the releases that had no rolling upgrades refuse a later one's data.
 //!
-//! Peers compare the whole list in their handshake, so no node commits an entry that another cannot
-//! read. The stored ones are also recorded in `data_dir` before any is written, so a program can
-//! tell that a disk is a later release's without opening its log.
+//! It is written on starting, so it must never change again, or no node could be rolled back. Later
+//! releases go by the cluster's [version](hawser_protocol::Versions) alone.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -10,36 +9,21 @@ use std::path::Path;
 
 /// Of `node/shard_snapshot.rs`, which wraps the sequencer's and the archive's snapshots.
 pub(crate) const SNAPSHOT_VERSION: u8 = 3;
-/// Of the kinds of entry in `node/log.rs`, and their batches. Entries do not repeat it.
-const LOG_ENTRY_VERSION: u32 = 2;
-/// Of `node/datagram.rs`. Datagrams do not repeat it, as they only follow a handshake.
-const DATAGRAM_VERSION: u32 = 4;
 
 type Format = (&'static str, u32);
 
-/// A release reads each of these at its present version, and at any earlier one that was released.
+/// The stored formats of version 6, which also reads any earlier one that was released.
 const STORED: &[Format] = &[
-    ("log-entry", LOG_ENTRY_VERSION),
-    ("snapshot", SNAPSHOT_VERSION as u32),
-    ("sequencer", hawser_sequencer::FORMAT_VERSION as u32),
-    ("archive", hawser_archive::FORMAT_VERSION as u32),
-    ("archive-snapshot", hawser_archive::SNAPSHOT_VERSION as u32),
-    ("tree", hawser_mls::PublicGroup::CHECKPOINT_VERSION as u32),
-];
-const SENT_ONLY: &[Format] = &[
-    ("datagram", DATAGRAM_VERSION),
-    ("archive-datagram", hawser_archive::DATAGRAM_VERSION as u32),
-    // Nodes forward devices' requests and notices.
-    ("device-protocol", hawser_protocol::VERSION),
+    ("log-entry", 3),
+    ("snapshot", 3),
+    ("sequencer", 15),
+    ("archive", 1),
+    ("archive-snapshot", 3),
+    ("tree", 2),
 ];
 
 /// The file in `data_dir` that lists [`STORED`] on one line, and has its checksum on the next.
 const FILE: &str = "formats";
-
-/// What a peer must say in its handshake.
-pub(crate) fn for_peers() -> String {
-    describe(&[STORED, SENT_ONLY].concat())
-}
 
 /// Refuses a directory that may hold a format which this release does not read.
 ///
@@ -107,6 +91,22 @@ fn with_checksum(line: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// If this fails, follow "Changing a format" in CONTRIBUTING.md.
+    #[test]
+    fn no_format_is_raised_without_the_version() {
+        let present = [
+            SNAPSHOT_VERSION.into(),
+            hawser_sequencer::FORMAT_VERSION.into(),
+            hawser_archive::FORMAT_VERSION.into(),
+            hawser_archive::SNAPSHOT_VERSION.into(),
+            hawser_archive::DATAGRAM_VERSION.into(),
+            hawser_mls::PublicGroup::CHECKPOINT_VERSION,
+        ];
+        let (version, highest) = (6, [3, 15, 1, 3, 10, 2]);
+        assert_eq!(hawser_protocol::VERSION, version, "give the new version's formats here");
+        assert!(present.iter().zip(highest).all(|(it, highest)| *it <= highest), "{present:?}");
+    }
 
     #[test]
     fn only_a_sound_record_of_a_later_or_unknown_format_is_refused() {

@@ -12,9 +12,10 @@ use hawser_archive::{
 };
 use hawser_cluster::NodeId;
 use hawser_protocol::wire::{Notice, Reason};
-use hawser_protocol::{About, AccountId, GroupId};
+use hawser_protocol::{About, AccountId, GroupId, Versions, stand_in};
 use hawser_sequencer::RangeRead;
 
+use crate::ArchiveJob;
 use crate::link::{Caller, Content, Page, Update};
 
 /// From a node to its [`History`]. Orders must keep their order, and follow the node's earlier updates.
@@ -22,6 +23,7 @@ pub struct Order(pub(crate) Task);
 
 pub(crate) enum Task {
     Publish(Publication),
+    Version(u32),
     Read(Box<(PreparedRead, ReadHint, Asker)>),
 }
 
@@ -62,7 +64,7 @@ pub enum Output {
     /// For another node, on the direct lane. It may be lost.
     Send(NodeId, Bytes),
     /// To run on any thread. Its result must be handed back.
-    Job(hawser_archive::Job),
+    Job(ArchiveJob),
     /// For the node, which should get it before a gateway gets any later update.
     Report(Report),
 }
@@ -76,14 +78,15 @@ pub enum Output {
 /// [`poll`](Self::poll).
 pub struct History {
     reader: Reader,
+    versions: Versions,
     started: Instant,
     askers: BTreeMap<Ticket, Asker>,
     outputs: VecDeque<Output>,
 }
 
 impl History {
-    pub(crate) fn new(reader: Reader, started: Instant) -> Self {
-        Self { reader, started, askers: BTreeMap::new(), outputs: VecDeque::new() }
+    pub(crate) fn new(reader: Reader, versions: Versions, started: Instant) -> Self {
+        Self { reader, versions, started, askers: BTreeMap::new(), outputs: VecDeque::new() }
     }
 
     /// Gives the time.
@@ -95,6 +98,7 @@ impl History {
     pub fn handle_input(&mut self, input: Input) {
         match input {
             Input::Order(Order(Task::Publish(news))) => self.reader.handle_publication(news),
+            Input::Order(Order(Task::Version(it))) => self.versions = self.versions.following(it),
             Input::Order(Order(Task::Read(read))) => {
                 let (prepared, hint, asker) = *read;
                 match self.reader.read(prepared, hint) {
@@ -104,6 +108,7 @@ impl History {
             }
             Input::Datagram(from, bytes) => {
                 let sender = hawser_archive::NodeId(from.0.into());
+                let bytes = stand_in::decode(self.versions, bytes);
                 if let Err(error) = self.reader.handle_datagram(sender, bytes) {
                     tracing::warn!(peer = from.0, %error);
                 }
@@ -116,8 +121,10 @@ impl History {
     pub fn poll(&mut self) -> Option<Output> {
         while self.outputs.is_empty() {
             let output = match self.reader.poll()? {
-                ReaderOutput::Send(to, bytes) => Output::Send(NodeId(to.0 as u16), bytes),
-                ReaderOutput::Job(job) => Output::Job(job),
+                ReaderOutput::Send(to, bytes) => {
+                    Output::Send(NodeId(to.0 as u16), stand_in::encode(self.versions, bytes))
+                }
+                ReaderOutput::Job(job) => Output::Job(ArchiveJob(job, self.versions)),
                 ReaderOutput::Report(done) => Output::Report(Report(Finding::Archive(done.into()))),
                 ReaderOutput::Read(ticket, result) => {
                     let asker = self.askers.remove(&ticket).expect("each read is answered once");

@@ -18,6 +18,7 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 pub mod admin;
+mod archive_job;
 mod clock;
 pub mod config;
 pub mod consensus;
@@ -46,6 +47,7 @@ mod trusted_time;
 
 pub use hawser_net::quic::send_resets;
 
+pub use archive_job::ArchiveJob;
 pub use config::Config;
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};

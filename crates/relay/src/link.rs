@@ -130,6 +130,8 @@ pub enum Update {
     Relays(Arc<[Relay]>),
     /// How long records are kept, now that this has changed.
     Retention(Box<Retention>),
+    /// The version in force, now that this has changed.
+    Version(u32),
     /// Where devices should go, until the next such update.
     Advice(Arc<Advice>),
     /// The node takes no more devices, but keeps those that it has while they find another.

@@ -1,6 +1,7 @@
 //! One run, from its seed to its verdict.
 
 mod people;
+mod upgrade;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
@@ -182,6 +183,7 @@ fn storm_with(
         }
         if round <= world.now() {
             round += ROUND;
+            world.shape.upgrade.then(|| upgrade::proceed(world, operator));
             operator.attend(world);
             nothing_is_lost(world)?;
         }
@@ -191,7 +193,7 @@ fn storm_with(
     while crate::harsh::on("long") && world.is_any_frozen() {
         world.run_until(world.now() + ROUND)?;
     }
-    Ok(())
+    if world.shape.upgrade { upgrade::complete(world, operator) } else { Ok(()) }
 }
 
 /// Gives a minority a fault that does not end. The users' work must finish all the same.

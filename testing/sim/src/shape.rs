@@ -69,6 +69,12 @@ pub struct Variant {
     // consent, creation or the roll. See journal/decisions/direct-conversations.md.
     #[arg(long, global = true, requires = "people")]
     pub direct: bool,
+    /// Upgrade relays and phones, and roll relays back. Only with `planted-bugs` do the formats change.
+    // This checks that two releases run together. The gain was not measured. It is off so that other
+    // seeds tell the stories that they did. Give it after changing a format. See
+    // journal/decisions/rolling-upgrades.md.
+    #[arg(long, global = true)]
+    pub upgrade: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -78,6 +84,7 @@ pub(crate) struct Shape {
     pub(crate) hostile: bool,
     pub(crate) people: bool,
     pub(crate) direct: bool,
+    pub(crate) upgrade: bool,
     /// How many groups a connection may follow, in a run with attackers.
     pub(crate) subscriptions: Option<usize>,
     /// The nodes that found the cluster.
@@ -210,7 +217,7 @@ impl Shape {
 
     fn draw_honest(
         dice: &mut Dice,
-        Variant { plant, crowd, hostile, small_disks, people, direct }: Variant,
+        Variant { plant, crowd, hostile, small_disks, people, direct, upgrade }: Variant,
     ) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
@@ -241,6 +248,7 @@ impl Shape {
             hostile,
             people,
             direct,
+            upgrade,
             subscriptions: None,
             nodes,
             spares: 2,

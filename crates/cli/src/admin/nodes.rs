@@ -82,6 +82,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
     check(&survey, &goals)?;
     for (node, _) in goals.iter().filter(|(_, goal)| *goal == Goal::Active) {
+        super::upgrade::check_can_join(&survey, view, &node.name)?;
         returning::check_can_link(&console, &survey, node)?;
     }
     check_drain(&survey, &goals)?;

@@ -206,7 +206,7 @@ fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 10] {
         figure(&|own| own.shards.iter().map(|shard| shard.lag).sum::<u64>().to_string()),
         figure(&|own| own.connections.to_string()),
         figure(&|own| format!("{} days", own.certificate_expires_s.saturating_sub(now_s) / 86_400)),
-        figure(&|own| own.version.clone()),
+        figure(&super::upgrade::release),
         state.into(),
     ]
 }
@@ -236,6 +236,7 @@ fn verdict(view: &Status, unreadable: bool) -> String {
         (None, 0) => "Writes   will stop if one more node is lost.\n".into(),
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
+    text += &super::upgrade::describe(view);
     text += &super::disks::describe(view);
     text += &format!("Messages are kept for {}.\n", super::retention::describe(view));
     text += &match view.history() {

@@ -278,7 +278,7 @@ impl Cluster {
                 let tenure = Tenure { writes: self.tenure.writes + 1, ..self.tenure };
                 let heard = self.context.peers.iter().map(|(node, it)| (*node, it.rewind.tenure));
                 let votes = Votes { ids, tenure, heard: heard.collect() };
-                return Some(Job::Write(Write { parts, votes }));
+                return Some(Job::Write(Write { parts, votes, version: self.version() }));
             }
         }
         let Context { jobs, read_times, awake, .. } = &mut self.context;
@@ -305,7 +305,7 @@ impl Cluster {
         self.writing_since = Some(self.context.awake);
         let shards = self.shards.iter_mut().zip((0..).map(ShardId));
         let parts = shards.filter_map(|(it, id)| Some((id, it.take_last_write()?))).collect();
-        Some(Write { parts, votes: Votes::default() })
+        Some(Write { parts, ..Write::default() })
     }
 
     /// Every shard's promise, if any is new. They must be put beside the restart marker before the

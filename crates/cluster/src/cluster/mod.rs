@@ -8,6 +8,7 @@ mod introductions;
 mod io;
 mod resuming;
 mod stall;
+mod upgrade;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,6 +17,8 @@ use bytes::Bytes;
 
 use self::introductions::Introductions;
 pub use self::stall::Stall;
+pub use self::upgrade::FIRST_VERSION;
+pub(crate) use self::upgrade::{Greeting, Incompatible, check_reads};
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
 use crate::config::{Config, ConfigError};
@@ -505,11 +508,13 @@ impl Cluster {
                 None => node.id == self.id() && self.is_current(),
             },
             slow_disk: context.has_slow_disk(node.id),
+            newest_version: context.newest_version(node.id),
             change_aborted: context.node_list.aborted.contains(&node.id),
             votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
         });
         Status {
             serving: context.serving,
+            cluster_version: self.version(),
             list_version: context.node_list.version,
             list_term: context.expiry.term(&context.node_list),
             called_off_in: context.node_list.called_off_in,
@@ -542,5 +547,6 @@ impl Cluster {
                 shard.advance(&mut self.context);
             }
         }
+        self.halt_if_older_than(self.context.node_list.cluster_version);
     }
 }

@@ -1,6 +1,7 @@
 //! The data directory, and the three threads that work on it.
 //!
 //! ```text
+//! version-N        the cluster's version, once an upgrade has been finished
 //! log/identity     whose log this is
 //! log/entries/     raft-engine's files
 //! log/mark         how far they had got
@@ -23,6 +24,7 @@ use super::generation::Generation;
 use super::restart_marker::RestartMarkerFile;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
+use super::version_marker::VersionMarker;
 use super::{identity, parallel};
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
@@ -179,6 +181,7 @@ impl Disk {
     /// `wake` is called whenever there is something to [`poll`](Self::poll).
     pub(super) fn start(
         store: Store,
+        marker: VersionMarker,
         wake: impl Fn() + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let Store { writer, snapshots, restart_marker } = store;
@@ -198,7 +201,7 @@ impl Disk {
         let log_files = files.clone();
         let log = move || {
             if let Err(error) =
-                write_log(writer, also_restart_marker.as_deref(), &write_queue, &answer)
+                write_log(writer, marker, also_restart_marker.as_deref(), &write_queue, &answer)
             {
                 // Nothing was promised on a write that a stop gave up, and the disk is sound.
                 if !log_files.has_given_up() {
@@ -262,6 +265,7 @@ impl Drop for Disk {
 
 fn write_log(
     mut writer: EngineWriter,
+    mut version_marker: VersionMarker,
     restart_marker: Option<&RestartMarkerFile>,
     queue: &Receiver<Write>,
     answer: &impl Fn(Done),
@@ -278,6 +282,7 @@ fn write_log(
             }
         };
         let votes = std::mem::take(&mut write.votes);
+        version_marker.raise(write.version);
         writer.write(write)?;
         if let Some(file) = restart_marker {
             file.set(&RestartMarker { stamp: writer.stamps.last, votes }).map_err(failed)?;

@@ -1,9 +1,11 @@
 //! The first frame that each side of a connection sends: who it is, and what it expects.
 //!
 //! A caller that only introduces its list of nodes puts that after its hello, and gets no answer.
+//! No release may change this layout, so that any two can say why they do not link.
 
 use bytes::Bytes;
 
+use crate::cluster::{Greeting, Incompatible};
 use crate::codec::{Malformed, Reader, Writer};
 use crate::config::Config;
 use crate::ids::NodeId;
@@ -21,8 +23,7 @@ pub(crate) struct Hello {
     pub(super) shards: u16,
     /// See [`Config::homes_checksum`].
     pub(super) homes: u32,
-    /// See [`Site::formats`](super::Site::formats).
-    pub(super) formats: String,
+    pub(super) greeting: Greeting,
 }
 
 /// Why a peer that holds a certificate from our authority is turned away.
@@ -30,8 +31,8 @@ pub(crate) struct Hello {
 pub(crate) enum Refusal {
     #[error("it speaks version {0} of the peer protocol, and this node version {VERSION}")]
     Version(u8),
-    #[error("it is of another release: its formats are [{theirs}], and this node's [{ours}]")]
-    Formats { theirs: String, ours: String },
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
     #[error("it has {theirs} shards, and this node {ours}")]
     Shards { theirs: u16, ours: u16 },
     #[error("its list of regions differs from this node's, in their names or their order")]
@@ -49,8 +50,8 @@ pub(crate) enum Refusal {
 }
 
 impl Hello {
-    /// What a node says of itself. `to` and `lane` are to be filled in for each connection.
-    pub(super) fn new(config: &Config, formats: String) -> Self {
+    /// What a node says of itself. Each connection fills in `to`, `lane` and `greeting`.
+    pub(super) fn new(config: &Config) -> Self {
         Self {
             from: config.id,
             to: config.id,
@@ -58,18 +59,14 @@ impl Hello {
             uid: config.uid(),
             shards: config.homes.len() as u16,
             homes: config.homes_checksum(),
-            formats,
+            greeting: Greeting::default(),
         }
     }
 
-    /// Checks that a peer is the node that the list names, with the same formats and shards.
+    /// Checks that a peer is the node that the list names, with the same shards.
     pub(super) fn check(&self, peer: &Self, listed: &Node) -> Result<(), Refusal> {
         if peer.uid != listed.uid {
             return Err(Refusal::Namesake(listed.id));
-        }
-        if peer.formats != self.formats {
-            let (theirs, ours) = (peer.formats.clone(), self.formats.clone());
-            return Err(Refusal::Formats { theirs, ours });
         }
         if peer.shards != self.shards {
             return Err(Refusal::Shards { theirs: peer.shards, ours: self.shards });
@@ -89,7 +86,8 @@ impl Hello {
         out.varint(self.uid);
         out.varint(self.shards.into());
         out.varint(self.homes.into());
-        out.text(&self.formats);
+        out.varint(self.greeting.newest.into());
+        out.varint(self.greeting.known.into());
         introduction.inspect(|node_list| node_list.encode(&mut out));
         out.finish()
     }
@@ -105,8 +103,8 @@ impl Hello {
         let lane = *lanes.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
         let (uid, shards) = (input.varint()?, input.short()?);
         let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
-        let formats = input.text()?;
+        let greeting = Greeting { newest: input.short()?.into(), known: input.short()?.into() };
         let introduction = (!input.is_empty()).then(|| NodeList::decode(&mut input)).transpose()?;
-        Ok((Self { from, to, lane, uid, shards, homes, formats }, introduction))
+        Ok((Self { from, to, lane, uid, shards, homes, greeting }, introduction))
     }
 }

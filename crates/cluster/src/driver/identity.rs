@@ -10,7 +10,7 @@ use super::snapshots::sync_dir;
 use crate::config::Config;
 use crate::storage::DiskError;
 
-/// The version of everything in the directory.
+/// This turns away the releases that had no rolling upgrades. Later ones go by the version marker.
 const FORMAT: u8 = 9;
 /// Release 0.1.0's. The formats since differ only in their memberships, which are all still read.
 const OLDEST: u8 = 6;

@@ -18,6 +18,7 @@ mod restart_marker;
 mod snapshots;
 mod space;
 mod tls;
+mod version_marker;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -31,6 +32,7 @@ use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
 pub use self::tls::{OPERATOR_NAME, Tls};
+use self::version_marker::VersionMarker;
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
 use crate::readmission::ReadmissionKey;
@@ -53,9 +55,8 @@ pub struct Site {
     pub dial: BTreeMap<String, String>,
     /// How to prove who this node is, and to check its peers.
     pub tls: Tls,
-    /// Names the formats of the application's entries, snapshots and datagrams. A peer that names
-    /// any others is refused.
-    pub formats: String,
+    /// The highest [version](Cluster::version) that this program supports.
+    pub newest_version: u32,
 }
 
 /// Runs a [`Cluster`]'s I/O. Dropping it closes the links, and waits for the disk's threads unless
@@ -105,6 +106,7 @@ impl Driver {
     /// hook that ends the process must be installed only afterwards.
     pub fn open(config: Config, site: Site) -> Result<(Self, Cluster), DriverError> {
         config.validate()?;
+        let marker = VersionMarker::check(&site.data_dir, site.newest_version)?;
         // This comes before the seed, so that no two machines go on with the same ids.
         let generation = Generation::open(site.vmclock.as_deref());
         let poll = mio::Poll::new()?;
@@ -116,12 +118,14 @@ impl Driver {
             .map_err(|error| DriverError::Listen(site.listen, error))?;
         listener.set_nonblocking(true)?;
         let listener = mio::net::TcpListener::from_std(listener);
-        let network = Network::new(poll, listener, tls, &config, site.dial, site.formats)?;
+        let network = Network::new(poll, listener, tls, &config, site.dial)?;
         let (store, mut cluster) =
             disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;
         cluster.set_readmission_key(readmission_key);
+        cluster.set_newest_version(site.newest_version);
+        cluster.failure().map_or(Ok(()), |error| Err(error.clone()))?;
         let wake = waker.clone();
-        let disk = Disk::start(store, move || wake.wake())?;
+        let disk = Disk::start(store, marker, move || wake.wake())?;
         Ok((Self { network, disk, generation, waker }, cluster))
     }
 
@@ -131,9 +135,10 @@ impl Driver {
     }
 
     /// Checks that a configuration makes sense, and that `data_dir` is not another node's or another
-    /// cluster's. It changes nothing, and is safe while the node runs.
-    pub fn check(config: &Config, data_dir: &Path) -> Result<(), DriverError> {
+    /// cluster's, or of a version above `newest`. It changes nothing, and is safe while the node runs.
+    pub fn check(config: &Config, data_dir: &Path, newest: u32) -> Result<(), DriverError> {
         config.validate()?;
+        VersionMarker::check(data_dir, newest)?;
         Ok(disk::check(data_dir, config)?)
     }
 

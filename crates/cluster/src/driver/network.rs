@@ -78,7 +78,6 @@ impl Network {
         tls: Authenticator,
         config: &Config,
         overrides: BTreeMap<String, String>,
-        formats: String,
     ) -> io::Result<Self> {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
@@ -86,7 +85,7 @@ impl Network {
             events: Events::with_capacity(1024),
             listener,
             tls,
-            hello: Hello::new(config, formats),
+            hello: Hello::new(config),
 
             links: BTreeMap::new(),
             last_token: LISTENER,
@@ -130,6 +129,7 @@ impl Network {
             _ => {}
         }
         let now = Instant::now();
+        self.hello.greeting = cluster.greeting();
         let mut ready: Vec<_> = self.unread.drain(..).map(|token| (token, false)).collect();
         ready.extend(self.events.iter().map(|event| (event.token(), event.is_read_closed())));
         for (token, closing) in ready {
@@ -221,6 +221,7 @@ impl Network {
                 link.connection.send(&Hello { to: from, lane, ..self.hello.clone() }.encode(None));
         }
         self.hello.check(&hello, node)?;
+        cluster.handle_greeting(from, hello.greeting)?;
         (link.route, link.up, link.heard) = (Some((from, lane)), true, now);
         if let Some(&old) = self.routes.get(&(from, lane)).filter(|old| **old != token) {
             self.close(old, &io::Error::other("the peer has dialled again"), cluster, now);
@@ -249,6 +250,7 @@ impl Network {
     }
 
     /// Passes on a caller's list of nodes, if its certificate bears out its place there, and hangs up.
+    /// Versions do not count, or restored nodes with an old program could form a second cluster.
     fn hear_introduction(
         &mut self,
         token: Token,

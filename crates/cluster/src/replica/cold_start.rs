@@ -381,6 +381,7 @@ impl Replica {
             // Only shard 0 makes versions of the list. The others will take up its first.
             if self.shard.0 == 0 && node_list.version == 0 {
                 (node_list.version, node_list.lineage) = (1, lineage);
+                node_list.cluster_version = context.founding_version();
                 context.expiry.renew(&mut node_list);
             }
         }

@@ -46,7 +46,7 @@ pub use self::fair_link::FairLink;
 use self::fair_link::Packet;
 pub use self::interface::Interface;
 use self::pipe::{BUFFERED, Pipe};
-use crate::cluster::{Cluster, Frame, StartError};
+use crate::cluster::{Cluster, Frame, Greeting, StartError};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
@@ -137,6 +137,8 @@ struct Machine {
     frozen_until: Option<Instant>,
     timer: Option<Instant>,
     next_dial: Option<Instant>,
+    /// What it would now say of versions, if it is running.
+    greeting: Option<Greeting>,
     /// The nodes that it keeps links with.
     links: Vec<NodeId>,
     /// The connections that are waiting for a pipe.
@@ -265,6 +267,7 @@ impl Hardware {
     pub fn kill(&mut self, node: NodeId) {
         let machine = self.machine(node);
         (machine.running, machine.connected, machine.run) = (false, false, machine.run + 1);
+        machine.greeting = None;
     }
 
     /// Like [`kill`](Self::kill), but the restart marker goes too, as it does when the service is
@@ -367,6 +370,7 @@ impl Hardware {
     pub fn collect(&mut self, cluster: &mut Cluster) {
         let (node, now, clock) = (cluster.id(), self.now, self.clock(cluster.id()));
         self.note_links(cluster);
+        self.machine(node).greeting = Some(cluster.greeting());
         if self.machine(node).next_dial <= Some(now) {
             self.machine(node).next_dial = Some(now + DIAL_INTERVAL);
             self.dial(cluster);
@@ -479,11 +483,15 @@ impl Hardware {
             }
         }
         for peer in self.machine(node).links.clone() {
-            let state = match (self.machine(peer).connected, self.chance(self.weather.hiccups)) {
-                (true, false) => LinkState::Ready,
-                (true, true) if self.rng.bool() => LinkState::Busy,
-                _ => LinkState::Down,
-            };
+            let greeting = self.machine(peer).greeting;
+            let greeting = greeting.filter(|_| !self.cuts.contains(&(peer, node)));
+            let agrees = greeting.is_none_or(|it| cluster.handle_greeting(peer, it).is_ok());
+            let state =
+                match (self.machine(peer).connected && agrees, self.chance(self.weather.hiccups)) {
+                    (true, false) => LinkState::Ready,
+                    (true, true) if self.rng.bool() => LinkState::Busy,
+                    _ => LinkState::Down,
+                };
             if state == LinkState::Down {
                 self.schedule(now + (self.delay)(peer, node), node, Kind::Link(peer, state));
             } else {

@@ -285,23 +285,22 @@ fn a_log_that_cannot_grow_takes_its_node_out() {
 }
 
 #[test]
-fn a_peer_with_other_formats_gets_no_link() {
+fn a_peer_that_is_two_releases_ahead_gets_no_link() {
     let mut rack = Rack::serving(3);
     let is_cut_off =
         |rack: &mut Rack| [0, 2].iter().all(|node| !rack.node(*node).cluster.is_live(NodeId(1)));
     rack.stop(1);
     rack.run_until("it is missed", is_cut_off);
-    rack.formats = "entry 2".into();
+    rack.newest_version += 2;
     rack.start(1);
     let until = Instant::now() + Duration::from_millis(1200);
     rack.run_until("it has had its chance", |rack| {
         assert!(is_cut_off(rack));
         Instant::now() > until
     });
-    for node in [0, 2] {
-        rack.stop(node);
-        rack.start(node);
-    }
+    rack.stop(1);
+    rack.newest_version -= 1;
+    rack.start(1);
     rack.settle();
 }
 

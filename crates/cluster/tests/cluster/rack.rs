@@ -58,8 +58,8 @@ pub(crate) struct Rack {
     pub(crate) run_dir: Option<TempDir>,
     /// Where all the nodes dial particular peers.
     pub(crate) dial: BTreeMap<String, String>,
-    /// The formats of the nodes that start from now on.
-    pub(crate) formats: String,
+    /// The release of the nodes that start from now on.
+    pub(crate) newest_version: u32,
     dir: TempDir,
 }
 
@@ -97,7 +97,7 @@ impl Rack {
             written: Default::default(),
             run_dir: None,
             dial: [].into(),
-            formats: String::new(),
+            newest_version: hawser_cluster::FIRST_VERSION,
             dir,
         }
     }
@@ -136,7 +136,7 @@ impl Rack {
             listen: self.address(node),
             dial: self.dial.clone(),
             tls,
-            formats: self.formats.clone(),
+            newest_version: self.newest_version,
         };
         let (driver, cluster) = Driver::open(config, site)?;
         let (entries, applied, restores, received) = Default::default();

@@ -47,6 +47,9 @@ pub struct Config {
     // driver. Turn it on in a driver that makes the check; the native one and the web app turn it
     // on. See journal/bugs/m9-a-device-could-be-stranded-for-good.md.
     pub any_relay: bool,
+    /// What it supports of the protocol. Only a simulator has reason to set this.
+    #[doc(hidden)]
+    pub versions: hawser_protocol::Versions,
     /// Whether whoever queues an intent waits for its end before writing again, as a command does.
     /// If not, every removal that fails is a [`RemovalFailed`](crate::CommandError::RemovalFailed).
     pub awaits_intents: bool,
@@ -110,6 +113,7 @@ impl Default for Config {
             rotate_every_ms: Some(7 * DAY_MS),
             unaccepted: Some(Quota::default()),
             any_relay: false,
+            versions: Default::default(),
             awaits_intents: true,
             shared: None,
             suppliers: None,

@@ -33,6 +33,7 @@ impl Device {
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
         let bytes = frame.len();
+        let frame = hawser_protocol::stand_in::decode(self.cx.config.versions, frame);
         for notice in notices(&frame) {
             match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
                 Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
@@ -248,7 +249,9 @@ impl Device {
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+        self.connection.versions = self.cx.config.versions.following(challenge.version);
         let hello = Hello {
+            version: self.connection.versions.in_force,
             slow: self.cx.link.has_slow_link,
             cursors: followed,
             accepted,

@@ -105,6 +105,8 @@ pub enum Order {
     Retain(Retention),
     /// Revokes a clerk in the shards that the node leads. Answered with whether all shards have that.
     RevokeClerk(ClerkRevocation),
+    /// Finishes an upgrade, if the node leads shard 0, and every node is up and supports this version.
+    RaiseVersion(u32),
     /// Logs a decree, if the node leads shard 0. Answered with whether the node has applied it.
     Decree(Decree),
 }

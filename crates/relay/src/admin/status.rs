@@ -21,6 +21,9 @@ pub struct Status {
     pub federation: String,
     /// The release that it runs.
     pub version: String,
+    /// The version whose formats the cluster writes. Zero if the release has no rolling upgrades.
+    #[serde(default)]
+    pub cluster_version: u32,
     /// The addresses on which it listens.
     #[serde(default)]
     pub listening: Vec<std::net::SocketAddr>,
@@ -177,6 +180,9 @@ pub struct NodeStatus {
     /// Whether it says that a write to its disk was overdue in the last ten seconds.
     #[serde(default)]
     pub slow_disk: bool,
+    /// The highest version that its release supports, if it is live.
+    #[serde(default)]
+    pub newest_version: Option<u32>,
     /// In how many shards it has a vote.
     pub votes: usize,
     /// Whether the cluster called off its joining or leaving, and the operator has yet to answer that.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use hawser_cluster::{
     Cluster, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall, Urgency,
 };
+use hawser_protocol::Versions;
 use hawser_sequencer::Now;
 
 use hawser_sequencer::Fence;
@@ -68,6 +69,7 @@ pub(super) struct View {
     /// For how long the node may go without another.
     pub(super) hang_timeout: Duration,
     pub(super) wall_time: Duration,
+    pub(super) versions: Versions,
     pub(super) shards: Vec<ShardView>,
     /// In order of node, and by lane.
     pub(super) links: Vec<(NodeId, [LinkView; 2])>,

@@ -8,6 +8,7 @@ use hawser_cluster::{
     Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError, SendQueue,
     ShardId, Stall, Urgency,
 };
+use hawser_protocol::Versions;
 use hawser_sequencer::Now;
 
 use super::exchange::{
@@ -272,6 +273,11 @@ impl Handle {
     /// Calls off the joining and leaving, on the same condition.
     pub fn abort_changes(&mut self) {
         self.commands.push(Command::AbortChanges(self.node_lists));
+    }
+
+    /// What this program can read, and the cluster's version, which decides what it may write.
+    pub fn versions(&self) -> Versions {
+        self.view.versions
     }
 
     /// What the other half has counted.

@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_cluster::{Cluster, Event, Lane, NodeId, Round, ShardId, Stall};
+use hawser_protocol::{Versions, stand_in};
 pub use hawser_sequencer::Fence;
 use hawser_sequencer::Now;
 
@@ -185,7 +186,17 @@ impl Consensus {
         }
     }
 
-    fn obey(&mut self, command: Command) {
+    fn versions(&self) -> Versions {
+        Versions::up_to(self.cluster.newest_version()).following(self.cluster.version())
+    }
+
+    fn obey(&mut self, mut command: Command) {
+        if let Command::Propose(_, bytes, _)
+        | Command::Send(.., bytes)
+        | Command::SaveSnapshot(.., bytes) = &mut command
+        {
+            *bytes = stand_in::encode(self.versions(), std::mem::take(bytes));
+        }
         match command {
             Command::Propose(leadership, ..) if !self.is_open(leadership) => {}
             Command::Propose(Leadership { shard, .. }, entry, fence) => {
@@ -221,7 +232,13 @@ impl Consensus {
     }
 
     fn take_events(&mut self) {
-        while let Some(event) = self.cluster.poll_event() {
+        while let Some(mut event) = self.cluster.poll_event() {
+            if let Event::Applied { data: bytes, .. }
+            | Event::Restore { snapshot: bytes, .. }
+            | Event::Received { bytes, .. } = &mut event
+            {
+                *bytes = stand_in::decode(self.versions(), std::mem::take(bytes));
+            }
             match event {
                 Event::Leading(shard) => {
                     let state = &mut self.shards[usize::from(shard.0)];
@@ -274,7 +291,7 @@ impl Consensus {
     }
 
     fn view(&mut self, now: Now) -> View {
-        let cluster = &self.cluster;
+        let (cluster, versions) = (&self.cluster, self.versions());
         self.peers.take_if(|(at, _)| *at + PEERS_INTERVAL <= now.instant);
         let (_, peers) = self.peers.get_or_insert_with(|| (now.instant, Peers::of(cluster).into()));
         let shards = cluster.shards().zip(&self.shards).map(|(shard, state)| ShardView {
@@ -296,6 +313,7 @@ impl Consensus {
                 false => cluster.hang_timeout().max(INDISPENSABLE_TIMEOUT),
             },
             wall_time: cluster.wall_time(),
+            versions,
             shards: shards.collect(),
             links: links.collect(),
             peers: peers.clone(),

@@ -30,7 +30,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{Notice, Reason, Referral, Refusal, Relays, Retention, Sleep, Subject};
-use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust, Versions, stand_in};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -99,6 +99,7 @@ pub struct Settings {
 #[derive(Debug)]
 pub struct Gateway {
     settings: Settings,
+    versions: Versions,
     rng: ChaCha12Rng,
     service: Service,
     stale: StaleShards,
@@ -148,6 +149,7 @@ impl Gateway {
         let mut rng = ChaCha12Rng::from_seed(seed);
         Self {
             referrer: Referrer::new(rng.random()),
+            versions: Versions::default(),
             rng,
             service: Service::Closed,
             stale: StaleShards::default(),
@@ -180,6 +182,11 @@ impl Gateway {
         }
     }
 
+    /// Has it stand for another release than this program's, in a simulator.
+    pub fn set_versions(&mut self, versions: Versions) {
+        self.versions = versions;
+    }
+
     /// Gives the VAPID public key and any allowed hosts, which devices are told as they are greeted.
     pub fn set_push(&mut self, key: Bytes, hosts: Vec<String>) {
         (self.push_key, self.push_hosts) = (key, hosts);
@@ -205,7 +212,11 @@ impl Gateway {
         // A device gives up the link that it has at a Challenge, so it must not get one in vain.
         match self.objection(now, id) {
             Some((denial, referral)) => self.turn_away(now, id, denial, referral),
-            None => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
+            None => self.tell(
+                now,
+                id,
+                requests::challenge(&self.settings.node, self.versions, nonce).into(),
+            ),
         }
         id
     }
@@ -332,7 +343,10 @@ impl Gateway {
 
     /// Appends at most [`FRAGMENT_BYTES`] of a lent session's frames to `out`.
     pub fn poll_fragment(&mut self, id: SessionId, out: &mut Vec<u8>) -> Option<Fragment> {
-        self.sessions.get(id)?.outbox.pop(out)
+        let (session, start) = (self.sessions.get(id)?, out.len());
+        let fragment = session.outbox.pop(out);
+        stand_in::encode_in_place(session.versions, &mut out[start..]);
+        fragment
     }
 
     /// Gives back a session whose socket can take more. Returns `false` if it has been refused and

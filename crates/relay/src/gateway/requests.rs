@@ -8,7 +8,7 @@ use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
 use hawser_protocol::wire::{
     Challenge, Follow, Hello, Message, Offers, Pong, Reason, Request, Subject, request::Kind,
 };
-use hawser_protocol::{About, Denial, VERSION};
+use hawser_protocol::{About, Denial, Versions, stand_in};
 use hawser_sequencer::Now;
 
 use super::Gateway;
@@ -32,7 +32,8 @@ const CURSOR_WEIGHT_BYTES: usize = 1 << 10;
 
 impl Gateway {
     /// Takes one DeviceFrame, of at most [`frame_limit`](Self::frame_limit) bytes.
-    pub fn handle_frame(&mut self, now: Now, id: SessionId, mut frame: &[u8]) {
+    pub fn handle_frame(&mut self, now: Now, id: SessionId, frame: &[u8]) {
+        let mut frame = &*stand_in::decode_slice(self.versions, frame);
         // Requests are decoded one by one, as a frame of empty ones would swell a hundredfold.
         while let Some(session) = self.sessions.get(id) {
             session.touch(now.instant);
@@ -66,7 +67,7 @@ impl Gateway {
         match (&request.kind, &session.phase, sender) {
             (None, ..) => return Err(Reason::Malformed.because("a request of no known kind")),
             (Some(Kind::Hello(hello)), Phase::Challenged(nonce), _) => {
-                let challenge = challenge(&self.settings.node, nonce.clone());
+                let challenge = challenge(&self.settings.node, self.versions, nonce.clone());
                 if let Err(denial) = self.handle_hello(now, id, hello, &challenge) {
                     let to = self.referrer.alternative().filter(|_| denial == full());
                     self.dismiss_to(now, id, About::subject(Subject::Hello).refusal(denial), to);
@@ -191,10 +192,7 @@ impl Gateway {
         hello: &Hello,
         challenge: &Challenge,
     ) -> Result<(), Denial> {
-        if hello.version != VERSION {
-            let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
-            return Err(Reason::UnsupportedVersion.because(detail));
-        }
+        let versions = self.versions.accept(hello.version)?;
         if !self.has_place(now, id) {
             return Err(full());
         }
@@ -214,6 +212,7 @@ impl Gateway {
 
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
+        session.versions = versions;
         session.is_slow = hello.slow;
         session.outbox.chunker = Chunker::new(hello.chunk_credit);
         session.device = Some(device);
@@ -292,6 +291,6 @@ fn flooding() -> Denial {
     Reason::Overloaded.because("far too many requests")
 }
 
-pub(super) fn challenge(node: &str, nonce: Bytes) -> Challenge {
-    Challenge { version: VERSION, node: node.to_owned(), nonce }
+pub(super) fn challenge(node: &str, versions: Versions, nonce: Bytes) -> Challenge {
+    Challenge { version: versions.in_force, node: node.to_owned(), nonce }
 }

@@ -138,6 +138,8 @@ pub(super) struct Session {
     is_unwatched: bool,
     /// Set while the outbox has only messages that [may wait](super::gathering).
     pub(super) gathers_until: Option<Instant>,
+    /// Those of its link, once its Hello has chosen one.
+    pub(super) versions: hawser_protocol::Versions,
     /// It has not been lent out since it was open, with every cursor located.
     new: bool,
 }
@@ -147,6 +149,7 @@ impl Session {
         Self {
             id,
             phase: Phase::Challenged(nonce),
+            versions: hawser_protocol::Versions::default(),
             device: None,
             holder: Holder::Stranger,
             counted: None,

@@ -80,6 +80,7 @@ impl Gateway {
                 }
                 self.retention = Some(*retention);
             }
+            Update::Version(version) => self.versions = self.versions.following(version),
             Update::Advice(advice) => self.referrer.follow(advice),
             Update::Stuck if self.service == Service::Closed => {}
             Update::Stuck => {

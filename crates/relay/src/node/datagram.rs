@@ -1,6 +1,6 @@
 //! What nodes send each other outside the logs. Losing any of it costs only a retry.
 //!
-//! Their version is in `formats.rs`, and peers compare it in their handshake.
+//! A new kind, or a new layout under a new tag, may be sent only once its [version](hawser_protocol::Versions) is in force.
 
 use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::DiskSpace;

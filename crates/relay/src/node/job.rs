@@ -11,6 +11,7 @@ use hawser_sequencer::Origin;
 
 use super::error::NodeError;
 use super::shard_snapshot::ShardSnapshot;
+use crate::ArchiveJob;
 use crate::history::{Finding, Report};
 
 /// A part of a file, and who is sending it. Nobody can spoil another's upload.
@@ -41,7 +42,7 @@ pub enum Class {
 pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
     /// With its number among the [`ArchiveJobs`].
-    Archive(u64, hawser_archive::Job),
+    Archive(u64, ArchiveJob),
     Snapshot {
         shard: u16,
         capture: Box<ShardSnapshot>,
@@ -86,7 +87,7 @@ impl ArchiveJobs {
     /// Far longer than a job takes on a disk that is merely busy.
     const OVERDUE: Duration = Duration::from_secs(20);
 
-    pub(super) fn begin(&mut self, job: hawser_archive::Job, now: Instant) -> Job {
+    pub(super) fn begin(&mut self, job: ArchiveJob, now: Instant) -> Job {
         self.last_number += 1;
         self.begun.insert(self.last_number, now);
         Job(Work::Archive(self.last_number, job))

@@ -264,6 +264,7 @@ impl Node {
                     _ = self.send(NodeId(to.0 as u16), Datagram::Archive(datagram));
                 }
                 Output::Job(job) => {
+                    let job = crate::ArchiveJob(job, self.cluster.versions());
                     self.jobs.push_back(self.archive_jobs.begin(job, self.now.instant))
                 }
                 Output::Read { ticket, result } => self.answer_read(ticket, result),

@@ -30,6 +30,7 @@ mod snapshots;
 mod space;
 mod stats;
 mod time;
+mod version;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -37,6 +38,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
+use hawser_protocol::Versions;
 use hawser_protocol::wire::Relay;
 pub use hawser_sequencer::DirectoryKeys;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
@@ -110,6 +112,8 @@ pub struct Node {
     relays: Vec<Relay>,
     /// The serial of the retention that the gateways were last told of.
     retention_serial: u64,
+    /// The version that the gateways and the history's thread go by.
+    announced_version: u32,
     reads: Reads,
     files: Files,
     links: Links,
@@ -161,6 +165,7 @@ impl Node {
             neighbours: Vec::new(),
             relays: Vec::new(),
             retention_serial: 0,
+            announced_version: Versions::up_to(cluster.versions().newest).in_force,
             reads: Reads::default(),
             files: Files::default(),
             links: Links::default(),
@@ -196,6 +201,7 @@ impl Node {
         node.sequencer.set_stamp_key(node.settings.stamp_key);
         node.sequencer.set_quota(node.settings.daily_bytes);
         node.sequencer.set_group_rate(node.settings.group_bytes_per_s);
+        node.announce_version();
         node.list_nodes();
         node.limit_delivery();
         node.review_service();
@@ -433,7 +439,10 @@ impl Node {
             }
             Event::SnapshotDamaged(ShardId(shard)) => self.replace_snapshot(shard),
             Event::SyncTimeChanged(time) => self.base_delay.set_sync_time(time),
-            Event::NodesChanged => self.list_nodes(),
+            Event::NodesChanged => {
+                self.announce_version();
+                self.list_nodes();
+            }
         }
         Ok(())
     }

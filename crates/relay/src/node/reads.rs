@@ -28,7 +28,7 @@ const RANGE_RETRY: Duration = Duration::from_millis(250);
 pub(super) struct Reads {
     /// The sequencer's reads that wait for the archive.
     tickets: BTreeMap<Ticket, hawser_sequencer::Ticket>,
-    orders: VecDeque<Order>,
+    pub(super) orders: VecDeque<Order>,
     pub(super) range_limit: RangeLimit,
 }
 
@@ -43,7 +43,8 @@ impl Node {
     /// every start.
     pub fn history(&self, seed: u64) -> History {
         let (me, shards) = (archive_id(self.cluster.id()), self.settings.layout.shards());
-        History::new(Reader::new(self.settings.archive.clone(), me, shards, seed), self.started)
+        let reader = Reader::new(self.settings.archive.clone(), me, shards, seed);
+        History::new(reader, self.cluster.versions(), self.started)
     }
 
     /// The next order for the node's [`History`]. Drain these after passing on the updates.

@@ -60,7 +60,11 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     // A start opens none of the archive's fragments, which are too many to look at.
     check_contents(&archive, 1)?;
     check_contents(&config.log_dir(), LOG_DEPTH)?;
-    Driver::check(&config.cluster(), &config.log_dir())?;
+    Driver::check(
+        &config.cluster(),
+        &config.log_dir(),
+        hawser_protocol::Versions::default().newest,
+    )?;
     if is_too_full_to_start(&file.data_dir) {
         warnings
             .push("the disk that holds `data_dir` is full, so a start may wait for room".into());

@@ -7,12 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select};
-use hawser_archive::{FileDisk, Job};
+use hawser_archive::FileDisk;
 use hawser_cluster::{DirectLinks, DirectSender};
 
 use super::job_queue::JobQueue;
 use super::shared::{GatewayMail, NodeMail, Shared};
 use super::threads::Threads;
+use crate::ArchiveJob as Job;
 use crate::history::{History, Input, Output};
 
 /// How many reads the disk is given at once.

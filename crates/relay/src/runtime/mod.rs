@@ -118,7 +118,7 @@ impl Relay {
             listen: listen.peers,
             dial,
             tls: peers_tls,
-            formats: formats::for_peers(),
+            newest_version: hawser_protocol::Versions::default().newest,
         };
         check::check_folders(&config)?;
         formats::check(data_dir)

@@ -8,6 +8,8 @@ mod slow_disks;
 mod slow_history;
 mod slow_members;
 mod thin_links;
+#[cfg(feature = "planted-bugs")]
+mod upgrades;
 
 use std::ops::Range;
 

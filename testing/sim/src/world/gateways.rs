@@ -23,7 +23,8 @@ impl World {
             connections: self.shape.connections / self.shape.gateways,
             limits,
         };
-        let gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
+        let mut gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
+        gateway.set_versions(hawser_protocol::Versions::up_to(self.servers[server].program));
         let (sockets, mail, mailed_at, worst_lag, writes, busy_until, lag, alarm) =
             Default::default();
         Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, busy_until, lag, alarm }

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use hawser_archive::Job;
 use hawser_cluster::NodeId;
+use hawser_relay::ArchiveJob as Job;
 use hawser_relay::history::{History, Input, Output};
 use hawser_relay::node::Node;
 

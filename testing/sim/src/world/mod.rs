@@ -9,6 +9,7 @@ mod history;
 mod links;
 mod phones;
 mod pushes;
+mod releases;
 mod servers;
 mod starvation;
 mod tripwire;
@@ -30,6 +31,7 @@ use xxhash_rust::xxh3::Xxh3;
 use self::attackers::Hostile;
 use self::links::Link;
 pub(crate) use self::phones::Phone;
+pub(crate) use self::releases::NEXT;
 pub(crate) use self::servers::{End, Image, Server, Thread, peer};
 use self::tripwire::Tripwire;
 pub(crate) use self::tripwire::{MOMENTS, Moment};
@@ -92,6 +94,8 @@ pub(crate) struct World {
     pub(crate) pages: Vec<Page>,
     /// The devices that a push service has taken a push for, each with its group.
     pub(crate) pushes: BTreeSet<(DeviceId, GroupId)>,
+    /// Whether a node that has since stopped went by the next release's version.
+    was_upgraded: bool,
     tripwire: Option<Tripwire>,
     pub(crate) authority: Authority,
     federation: Federation,
@@ -129,6 +133,7 @@ impl World {
             coverage: Coverage::default(),
             pages: Vec::new(),
             pushes: BTreeSet::new(),
+            was_upgraded: false,
             tripwire: None,
             authority,
             federation: Federation {

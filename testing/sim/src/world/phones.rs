@@ -34,7 +34,7 @@ pub(crate) struct Phone {
     pub(crate) tamper: Option<Tamper>,
     pub(super) run: u64,
     clock_ms: i64,
-    config: Config,
+    pub(super) config: Config,
     invitation: Invitation,
     pub(crate) store: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The batch being saved, and how many of the diary's commands it covers.
@@ -267,7 +267,8 @@ impl World {
             }
             PhoneStep::Frame(link, mut frame) => {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
-                let notices = phone.device.decode_frame(link.id, &frame);
+                let plain = hawser_protocol::stand_in::decode(phone.config.versions, frame.clone());
+                let notices = phone.device.decode_frame(link.id, &plain);
                 let mut notices = Vec::from_iter(notices.map(|it| it.expect("a gateway made it")));
                 let is_ready = notices.iter().any(|it| matches!(it.kind, Some(Kind::Ready(_))));
                 if is_ready && crate::harsh::on("stalls") && !self.shape.hostile {

@@ -21,7 +21,7 @@ use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
 use crate::shape::{Plant, Shape};
-use crate::violation::{Verdict, broken, ensure};
+use crate::violation::{Verdict, ensure};
 
 /// The gateway that [`World::read_history`] poses as.
 const AUDITOR: u8 = u8::MAX;
@@ -30,6 +30,8 @@ const AUDITOR: u8 = u8::MAX;
 const REQUEST_TIME: Duration = Duration::from_micros(5);
 
 pub(crate) struct Server {
+    /// The version of its program.
+    pub(crate) program: u32,
     pub(crate) files: SimDisk,
     pub(super) volume: Option<Volume>,
     /// How far its wall clock is ahead.
@@ -151,6 +153,7 @@ pub(crate) fn peer(shape: &Shape, server: usize) -> hawser_cluster::Node {
 impl Server {
     pub(super) fn new(shape: &Shape, dice: &mut Dice) -> Self {
         Self {
+            program: hawser_protocol::VERSION,
             files: SimDisk::default(),
             volume: shape.volume_bytes.map(Volume::new),
             clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
@@ -244,6 +247,7 @@ impl World {
         };
         self.log_disk(server).skips_sync = self.shape.plant == Some(Plant::AckBeforeSync);
         let Ok(mut cluster) = self.hardware.boot(config) else { return };
+        cluster.set_newest_version(self.servers[server].program);
         self.narrate(format_args!("node {server} starts"));
         if let Some(former) = self.servers[server].former.take() {
             cluster.plant_old_ids(former.cluster());
@@ -279,6 +283,7 @@ impl World {
     }
 
     pub(crate) fn stop(&mut self, server: usize, end: End) {
+        self.was_upgraded = self.is_upgraded();
         let now = self.now();
         let machine = &mut self.servers[server];
         let process = machine.process.take();
@@ -530,7 +535,7 @@ impl World {
                 self.exit_for_clock(server);
                 return Ok(());
             }
-            Err(error) => broken!(OneLog, "node {server} stops: {error}"),
+            Err(error) => return self.exit_with(server, error),
         }
         let ahead_ms = node.time_ms().saturating_sub(latest_ms);
         ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");

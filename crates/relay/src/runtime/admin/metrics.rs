@@ -23,6 +23,9 @@ const NODE: &[Metric<Report>] = &[
     ("change_waiting", "Whether a change waits for old images to expire, with every joining node up.",
         |it| (it.status.completion_delay_s > 0
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
+    ("cluster_version", "The version whose formats the cluster writes.", |it| it.status.cluster_version.into()),
+    ("newest_version", "The highest version that this node's release supports.",
+        |_| hawser_protocol::Versions::default().newest.into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
     ("invitations_held", "Whether invitations from before a cold start wait for `hawser admin resume`.",

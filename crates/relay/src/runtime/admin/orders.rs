@@ -51,6 +51,11 @@ pub(super) fn obey(
             tracing::info!("an operator let the cluster resume");
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
         }
+        Order::RaiseVersion(version) => {
+            tracing::info!(version, "an operator asked to finish the upgrade");
+            let raise = move |it: &mut Consensus| it.cluster_mut().raise_version(version);
+            Some(Response::json(&shared.visit_consensus(raise)?))
+        }
         Order::ConfirmTime(time_ms) => {
             tracing::info!(time_ms, "an operator confirmed the time");
             Some(Response::json(&shared.visit(move |node| node.confirm_time(time_ms))?))

@@ -1,0 +1,125 @@
+//! The cluster's version, which lets nodes be upgraded one at a time, as in etcd and CockroachDB.
+//!
+//! A program supports its newest version and the one before. It reads both, and writes only the
+//! cluster's. That number is in the list of nodes, so shard 0's log commits it, and it reaches
+//! snapshots, emptied nodes and cold starts as the list does. A node that is too old for it halts.
+
+use super::Cluster;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::node_list::NodeList;
+use crate::storage::DiskError;
+
+/// The version of a cluster whose list names none, as it was made before there were rolling upgrades.
+pub const FIRST_VERSION: u32 = 6;
+
+/// What a node says of versions on each new connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Greeting {
+    /// The highest that its program supports.
+    pub(crate) newest: u32,
+    /// The cluster's, or zero if it has no list yet.
+    pub(crate) known: u32,
+}
+
+/// Why two nodes cannot link.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the cluster is at version {version}, its release has version {theirs} and this node's {ours}: \
+     a release supports its own version and the one before"
+)]
+pub(crate) struct Incompatible {
+    version: u32,
+    theirs: u32,
+    ours: u32,
+}
+
+impl Cluster {
+    /// Says which is the highest version that this program supports. Call it before any input.
+    pub fn set_newest_version(&mut self, newest: u32) {
+        self.context.newest_versions.insert(self.id(), newest);
+        self.halt_if_older_than(self.context.node_list.cluster_version);
+    }
+
+    /// The highest version that this program supports.
+    pub fn newest_version(&self) -> u32 {
+        self.context.own_newest_version()
+    }
+
+    /// The version whose formats are to be written. A peer may write a later one a moment sooner.
+    pub fn version(&self) -> u32 {
+        self.context.node_list.cluster_version.max(FIRST_VERSION)
+    }
+
+    /// Proposes a higher version, if every node that is needed is live and supports it. Only shard
+    /// 0's leader acts, so repeat this until [`version`](Self::version) shows it.
+    ///
+    /// The request is not kept, or it could take effect days after the operator had given it up.
+    pub fn raise_version(&mut self, cluster_version: u32) {
+        let context = &self.context;
+        // Besides the members, these are the removed nodes that still have a vote.
+        let listed = self.links.iter().map(|it| it.id).filter(|it| self.standing(*it).is_some());
+        let mut needed = listed.chain([self.id()]);
+        if needed.all(|node| context.newest_version(node) >= Some(cluster_version)) {
+            let next = |list: &NodeList| {
+                (cluster_version > list.cluster_version.max(FIRST_VERSION))
+                    .then(|| list.upgraded(cluster_version))
+            };
+            self.shards[0].replace_node_list(next, &mut self.context);
+        }
+    }
+
+    pub(crate) fn greeting(&self) -> Greeting {
+        let known = if self.context.node_list.version > 0 { self.version() } else { 0 };
+        Greeting { newest: self.newest_version(), known }
+    }
+
+    /// Takes an authenticated peer's greeting. On an error, close the connection.
+    pub(crate) fn handle_greeting(
+        &mut self,
+        from: NodeId,
+        peer: Greeting,
+    ) -> Result<(), Incompatible> {
+        let own = self.greeting();
+        self.halt_if_older_than(peer.known);
+        self.context.newest_versions.insert(from, peer.newest);
+        let version = match own.known.max(peer.known) {
+            0 => own.newest.min(peer.newest),
+            known => known,
+        };
+        let supports = |newest: u32| matches!(newest.checked_sub(version), Some(0 | 1));
+        let refusal = Incompatible { version, theirs: peer.newest, ours: own.newest };
+        if supports(own.newest) && supports(peer.newest) { Ok(()) } else { Err(refusal) }
+    }
+
+    pub(super) fn halt_if_older_than(&mut self, version: u32) {
+        if self.context.failure.is_none()
+            && let Err(error) = check_reads(self.newest_version(), version)
+        {
+            self.halt(error);
+        }
+    }
+}
+
+/// Fails if a cluster at `version` may write what a program cannot read.
+pub(crate) fn check_reads(newest: u32, version: u32) -> Result<(), DiskError> {
+    if version <= newest { Ok(()) } else { Err(DiskError::Outdated { version, newest }) }
+}
+
+impl Context {
+    fn own_newest_version(&self) -> u32 {
+        self.newest_version(self.config.id).unwrap_or(FIRST_VERSION)
+    }
+
+    /// What a live node's program supports. One that is down may have been rolled back.
+    pub(crate) fn newest_version(&self, node: NodeId) -> Option<u32> {
+        self.newest_versions.get(&node).copied().filter(|_| self.is_live(node))
+    }
+
+    /// A new cluster has the highest version that all its founders support.
+    pub(crate) fn founding_version(&self) -> u32 {
+        let own = self.own_newest_version();
+        let newest = |node| self.newest_version(node).unwrap_or(own - 1);
+        self.node_list.members().map(|it| newest(it.id)).fold(own, Ord::min).max(FIRST_VERSION)
+    }
+}

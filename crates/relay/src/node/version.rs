@@ -1,0 +1,15 @@
+//! Telling a node's other threads which version is in force.
+
+use super::Node;
+use crate::history::{Order, Task};
+use crate::link::Update;
+
+impl Node {
+    pub(super) fn announce_version(&mut self) {
+        let version = self.cluster.versions().in_force;
+        if std::mem::replace(&mut self.announced_version, version) != version {
+            self.updates.push_back(Update::Version(version));
+            self.reads.orders.push_back(Order(Task::Version(version)));
+        }
+    }
+}
