@@ -164,6 +164,7 @@ soak:
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --people
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --people --direct
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 5)) --hostile
+	cargo run $(SOAK) -p hawser-sim --features planted-bugs -- soak --seeds $$(($(SEEDS) / 10)) --upgrade
 	from=$$(date +%s)000000; \
 	HAWSER_SEEDS=$$from..$$((from + $(SEEDS))) \
 		cargo test $(SOAK) -p hawser-cluster --test cluster soak -- --ignored --nocapture && \

@@ -257,6 +257,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Find flaky tests by starving them, and run the suites side by side](decisions/starve-the-tests.md)
 - [A gap excuses nothing by itself](decisions/a-gap-excuses-nothing-by-itself.md)
 - [What a release stored opens in every later one](decisions/stored-formats.md)
+- [Relays are upgraded one at a time](decisions/rolling-upgrades.md)
 - [The code uses the field's terms, and published names stay](decisions/the-fields-terms.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)

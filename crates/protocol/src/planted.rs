@@ -1,7 +1,7 @@
 //! Bugs planted on purpose, to show that the checker can fail.
 //!
 //! They exist only with the `planted-bugs` feature, and `HAWSER_PLANT` then names the one to wake.
-//! One more, `skipped_sync`, is in `hawser-cluster`.
+//! One more, `skipped_sync`, is in `hawser-cluster`, and `next_release` wakes [no bug](crate::stand_in).
 
 #[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
 compile_error!(

@@ -173,6 +173,7 @@ impl Update {
             | Self::Resumed
             | Self::Stale(..)
             | Self::Stuck
+            | Self::Version(_)
             | Self::Serving(_) => None,
         }
     }

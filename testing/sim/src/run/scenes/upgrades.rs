@@ -216,7 +216,7 @@ fn every_promise_holds_through_upgrades_and_rollbacks_in_a_storm() {
     for seed in 0..40 {
         let outcome = run(seed, Variant { upgrade: true, people: seed % 8 == 7, ..<_>::default() });
         assert_eq!(outcome.violation, None, "seed {seed}");
-        coverage.merge(&outcome.coverage);
+        coverage.merge(outcome.coverage);
     }
     for event in [
         "upgrade: finished during the storm",
