@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
+use crate::cluster::{FIRST_VERSION, Greeting};
 use crate::config::Config;
 use crate::connectivity::Connectivity;
 use crate::egress::Egress;
@@ -54,8 +55,9 @@ pub(crate) struct Context {
     /// When each node was last learned to have a new standing or new addresses, since the start.
     pub(crate) changed_at: BTreeMap<NodeId, Instant>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
-    /// The highest version that each node supported when it last said so, this one included.
-    pub(crate) newest_versions: BTreeMap<NodeId, u32>,
+    /// The highest version that this program supports, and what each peer last said of its own.
+    pub(crate) newest_version: u32,
+    pub(crate) greetings: BTreeMap<NodeId, Greeting>,
     pub(crate) fetch_windows: FetchWindows,
     pub(crate) egress: Egress,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
@@ -127,7 +129,8 @@ impl Context {
             withdrawn: Vec::new(),
             changed_at: BTreeMap::new(),
             peers: BTreeMap::new(),
-            newest_versions: BTreeMap::new(),
+            newest_version: FIRST_VERSION,
+            greetings: BTreeMap::new(),
             egress: Egress::default(),
             has_new_promise: false,
             fetch_windows: FetchWindows::default(),

@@ -1,6 +1,6 @@
 //! `hawser admin finish-upgrade`, and what `status` says of versions.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use hawser_relay::admin::{NodeStatus, Order, OrderError, Status};
 use serde_json::json;
 
@@ -43,13 +43,17 @@ const IN_DOUBT: &str = ". The order was given and may yet take effect, so roll n
 
 /// Fails if a node that is to be added runs a release that could not link with the others.
 pub(super) fn check_can_join(survey: &Survey, view: &Status, name: &str) -> Result<()> {
-    let version = view.cluster_version;
-    let newest = survey.of(name).and_then(|own| own.node(name)?.newest_version);
-    ensure!(
-        version == 0 || newest.is_none_or(|it| (version..=version + 1).contains(&it)),
-        "the cluster is at version {version}, which the release on {name} does not support"
-    );
-    Ok(())
+    survey.of(name).and_then(|own| unsupported(own, view)).map_or(Ok(()), |why| Err(anyhow!(why)))
+}
+
+/// Why a node cannot link with the others, if that is for its release.
+pub(super) fn unsupported(own: &Status, view: &Status) -> Option<String> {
+    let (version, name) = (view.cluster_version, &own.name);
+    // A release that does not say had no rolling upgrades.
+    let newest = own.node(name)?.newest_version.unwrap_or(0);
+    (version > 0 && !(version..=version + 1).contains(&newest)).then(|| {
+        format!("the cluster is at version {version}, which the release on {name} does not support")
+    })
 }
 
 /// A line for `status`.

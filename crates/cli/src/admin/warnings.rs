@@ -26,6 +26,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(mixed_push_keys(answers().map(|(_, status)| status)));
     warnings.extend(node_count::warning(survey));
     warnings.extend(slow_disks(view));
+    warnings.extend(survey.statuses().filter_map(|own| super::upgrade::unsupported(own, view)));
     warnings.extend(clocks(view));
     warnings.extend(super::time::warning(view));
     warnings.extend(super::resume::warning(view));

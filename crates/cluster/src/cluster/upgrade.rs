@@ -7,7 +7,8 @@
 use super::Cluster;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::node_list::NodeList;
+use crate::membership::majority;
+use crate::node_list::{Node, NodeList};
 use crate::storage::DiskError;
 
 /// The version of a cluster whose list names none, as it was made before there were rolling upgrades.
@@ -37,13 +38,13 @@ pub(crate) struct Incompatible {
 impl Cluster {
     /// Says which is the highest version that this program supports. Call it before any input.
     pub fn set_newest_version(&mut self, newest: u32) {
-        self.context.newest_versions.insert(self.id(), newest);
+        self.context.newest_version = newest;
         self.halt_if_older_than(self.context.node_list.cluster_version);
     }
 
     /// The highest version that this program supports.
     pub fn newest_version(&self) -> u32 {
-        self.context.own_newest_version()
+        self.context.newest_version
     }
 
     /// The version whose formats are to be written. A peer may write a later one a moment sooner.
@@ -81,8 +82,13 @@ impl Cluster {
         peer: Greeting,
     ) -> Result<(), Incompatible> {
         let own = self.greeting();
-        self.halt_if_older_than(peer.known);
-        self.context.newest_versions.insert(from, peer.newest);
+        self.context.greetings.insert(from, peer);
+        // One member's word costs only its own link, as it may be faulty or captured.
+        let known = |node: &Node| self.context.greetings.get(&node.id).map_or(0, |it| it.known);
+        let mut versions = Vec::from_iter(self.members().map(known));
+        versions.sort_unstable();
+        let of_majority = versions.iter().rev().nth(majority(versions.len()) - 1);
+        self.halt_if_older_than(of_majority.copied().unwrap_or(0));
         let version = match own.known.max(peer.known) {
             0 => own.newest.min(peer.newest),
             known => known,
@@ -107,19 +113,54 @@ pub(crate) fn check_reads(newest: u32, version: u32) -> Result<(), DiskError> {
 }
 
 impl Context {
-    fn own_newest_version(&self) -> u32 {
-        self.newest_version(self.config.id).unwrap_or(FIRST_VERSION)
-    }
-
     /// What a live node's program supports. One that is down may have been rolled back.
     pub(crate) fn newest_version(&self, node: NodeId) -> Option<u32> {
-        self.newest_versions.get(&node).copied().filter(|_| self.is_live(node))
+        let greeted = self.greetings.get(&node).filter(|_| self.is_live(node));
+        (node == self.config.id).then_some(self.newest_version).or(greeted.map(|it| it.newest))
     }
 
     /// A new cluster has the highest version that all its founders support.
     pub(crate) fn founding_version(&self) -> u32 {
-        let own = self.own_newest_version();
+        let own = self.newest_version;
         let newest = |node| self.newest_version(node).unwrap_or(own - 1);
         self.node_list.members().map(|it| newest(it.id)).fold(own, Ord::min).max(FIRST_VERSION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::{Config, Recovered, Timing};
+
+    #[test]
+    fn a_later_version_refuses_the_link_of_whoever_names_it_but_only_a_majority_halts_the_node() {
+        let node = |id: u16| Node {
+            id: NodeId(id),
+            uid: id.into(),
+            name: id.to_string(),
+            region: String::new(),
+            address: String::new(),
+            client_address: String::new(),
+            admin_address: String::new(),
+        };
+        let config = Config {
+            id: NodeId(0),
+            nodes: (0..5).map(node).collect(),
+            homes: vec![String::new()],
+            nodes_per_leader: std::num::NonZeroU8::MIN,
+            may_found: false,
+            timing: Timing::default(),
+        };
+        let (shards, votes, promises) = Default::default();
+        let mut cluster =
+            Cluster::new(config, Recovered { shards, votes, promises }, 0, Instant::now()).unwrap();
+        let later = Greeting { newest: FIRST_VERSION + 1, known: FIRST_VERSION + 1 };
+        for peer in [1, 1, 2, 3] {
+            assert_eq!(cluster.failure(), None);
+            assert!(cluster.handle_greeting(NodeId(peer), later).is_err());
+        }
+        assert!(matches!(cluster.failure(), Some(DiskError::Outdated { .. })));
     }
 }

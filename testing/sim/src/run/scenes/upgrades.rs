@@ -9,6 +9,7 @@ use crate::world::{Image, NEXT};
 struct Port {
     world: World,
     operator: Operator,
+    users: Users,
     group: GroupId,
     said: usize,
     /// The longest that a send has waited for its acknowledgement.
@@ -32,19 +33,19 @@ impl Port {
         [1, 3].into_iter().for_each(|phone| world.upgrade_phone(phone));
         run_for(&mut world, 3000);
         let (group, operator) = (found(&mut world, Who::Anyone, &[]), Operator::new(&world));
-        Self { world, operator, group, said: 0, longest: Duration::ZERO }
+        let users = Users::new(&mut world);
+        Self { world, operator, users, group, said: 0, longest: Duration::ZERO }
     }
 
     /// Has every phone send a message, and waits for the acknowledgements.
     fn talk(&mut self) {
-        let (Self { world, operator, group, said, .. }, phones) = (&mut *self, 0..4);
+        let (Self { world, operator, users, group, said, .. }, phones) = (&mut *self, 0..4);
         let (began, group) = (world.now(), *group);
         let sent = Vec::from_iter(phones.map(|phone| {
             *said += 1;
-            let (text, events) =
-                (format!("message {said}"), world.phones[phone].diary.events.len());
-            let id = world.with_device(phone, |it, now| it.device.send(group, text.into(), now));
-            (phone, events, id.unwrap())
+            let events = world.phones[phone].diary.events.len();
+            users.talk(world, phone, group);
+            (phone, events, world.phones[phone].diary.commands.last().unwrap().id)
         }));
         let is_saved = |world: &World, (phone, events, sent): &(usize, usize, _)| {
             world.phones[*phone].diary.events[*events..].iter().any(
