@@ -34,7 +34,7 @@ pub(super) fn proceed(world: &mut World, operator: &Operator) {
         // A third of the phones keep the old release.
         (7, _) if world.dice.one_in(2) => {
             let phone = world.dice.between(0, world.phones.len() - 1);
-            (phone % 3 != 0).then(|| world.upgrade_phone(phone));
+            (!phone.is_multiple_of(3)).then(|| world.upgrade_phone(phone));
         }
         _ => {}
     }
