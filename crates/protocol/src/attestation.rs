@@ -20,9 +20,14 @@ impl Lookup {
         !self.prefix && self.names.is_empty() && self.handle.len() <= TYPED_HANDLE_BYTES
     }
 
+    /// Whether it names devices, by their ids or as a range of members.
+    pub fn is_about_devices(&self) -> bool {
+        !self.devices.is_empty() || self.range.is_some()
+    }
+
     /// Whether one node's answer is not to be believed.
     pub fn needs_majority(&self) -> bool {
-        self.is_exact() || !self.devices.is_empty() || self.passed_ms != 0
+        self.is_exact() || self.is_about_devices() || self.passed_ms != 0
     }
 
     /// Whether every node is to attest its answer.
