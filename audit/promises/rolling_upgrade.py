@@ -133,6 +133,7 @@ class Rollout:
         stalls = [(fault["stall_ms"], name) for (name, _), fault in zip(self.steps, report["faults"], strict=True)]
         for stall_ms, name in stalls:
             note(f"{stall_ms:6.0f} ms: {name}")
+        note("load average", round(os.getloadavg()[1]), "; clients:", report["clients"])
         longest_ms, name = max(stalls)
         expect("D120", "no send stalls for over 3 s", longest_ms <= LONGEST_STALL_MS, f"longest stall {longest_ms:.0f} ms: {name}")
 
