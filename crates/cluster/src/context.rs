@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
-use crate::cluster::{FIRST_VERSION, Greeting};
 use crate::config::Config;
 use crate::connectivity::Connectivity;
 use crate::egress::Egress;
@@ -25,6 +24,7 @@ use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
 use crate::sync_times::SyncTimes;
+use crate::version::{FIRST_VERSION, Greeting};
 use crate::wire::{Item, NodeHeartbeat, ShardItem};
 
 pub(crate) struct Context {
@@ -215,6 +215,19 @@ impl Context {
 
     pub(crate) fn is_live(&self, node: NodeId) -> bool {
         node == self.config.id || self.peers.get(&node).is_some_and(|peer| peer.live)
+    }
+
+    /// What a live node's program supports. One that is down may have been rolled back.
+    pub(crate) fn newest_version(&self, node: NodeId) -> Option<u32> {
+        let greeted = self.greetings.get(&node).filter(|_| self.is_live(node));
+        (node == self.config.id).then_some(self.newest_version).or(greeted.map(|it| it.newest))
+    }
+
+    /// A new cluster has the highest version that all its founders support.
+    pub(crate) fn founding_version(&self) -> u32 {
+        let own = self.newest_version;
+        let newest = |node| self.newest_version(node).unwrap_or(own - 1);
+        self.node_list.members().map(|it| newest(it.id)).fold(own, Ord::min).max(FIRST_VERSION)
     }
 
     /// A quicker and less sure sign of life than `is_live`.

@@ -82,9 +82,10 @@ mod storage;
 mod sync_times;
 mod traffic;
 mod urgency;
+mod version;
 mod wire;
 
-pub use cluster::{Cluster, FIRST_VERSION, Frame, Stall, StartError};
+pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{DirectLinks, DirectSender, Driver, DriverError, OPERATOR_NAME, Site, Tls, Waker};
@@ -101,3 +102,4 @@ pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
 pub use storage::{DiskError, Done, Job, LogReader, Read, Write};
 pub use traffic::{PeerTraffic, Sent};
 pub use urgency::Urgency;
+pub use version::FIRST_VERSION;

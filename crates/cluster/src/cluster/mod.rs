@@ -17,8 +17,7 @@ use bytes::Bytes;
 
 use self::introductions::Introductions;
 pub use self::stall::Stall;
-pub use self::upgrade::FIRST_VERSION;
-pub(crate) use self::upgrade::{Greeting, Incompatible, check_reads};
+pub(crate) use self::upgrade::{Incompatible, check_reads};
 use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::clock::Clock;
 use crate::config::{Config, ConfigError};

@@ -5,23 +5,11 @@
 //! snapshots, emptied nodes and cold starts as the list does. A node that is too old for it halts.
 
 use super::Cluster;
-use crate::context::Context;
 use crate::ids::NodeId;
 use crate::membership::majority;
 use crate::node_list::{Node, NodeList};
 use crate::storage::DiskError;
-
-/// The version of a cluster whose list names none, as it was made before there were rolling upgrades.
-pub const FIRST_VERSION: u32 = 6;
-
-/// What a node says of versions on each new connection.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Greeting {
-    /// The highest that its program supports.
-    pub(crate) newest: u32,
-    /// The cluster's, or zero if it has no list yet.
-    pub(crate) known: u32,
-}
+use crate::version::{FIRST_VERSION, Greeting};
 
 /// Why two nodes cannot link.
 #[derive(Debug, thiserror::Error)]
@@ -110,21 +98,6 @@ impl Cluster {
 /// Fails if a cluster at `version` may write what a program cannot read.
 pub(crate) fn check_reads(newest: u32, version: u32) -> Result<(), DiskError> {
     if version <= newest { Ok(()) } else { Err(DiskError::Outdated { version, newest }) }
-}
-
-impl Context {
-    /// What a live node's program supports. One that is down may have been rolled back.
-    pub(crate) fn newest_version(&self, node: NodeId) -> Option<u32> {
-        let greeted = self.greetings.get(&node).filter(|_| self.is_live(node));
-        (node == self.config.id).then_some(self.newest_version).or(greeted.map(|it| it.newest))
-    }
-
-    /// A new cluster has the highest version that all its founders support.
-    pub(crate) fn founding_version(&self) -> u32 {
-        let own = self.newest_version;
-        let newest = |node| self.newest_version(node).unwrap_or(own - 1);
-        self.node_list.members().map(|it| newest(it.id)).fold(own, Ord::min).max(FIRST_VERSION)
-    }
 }
 
 #[cfg(test)]

@@ -5,12 +5,13 @@
 
 use bytes::Bytes;
 
-use crate::cluster::{Greeting, Incompatible};
+use crate::cluster::Incompatible;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::node_list::{Node, NodeList};
+use crate::version::Greeting;
 use crate::wire::VERSION;
 
 #[derive(Clone)]

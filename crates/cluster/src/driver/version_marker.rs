@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use super::engine::failed;
 use super::snapshots::sync_dir;
-use crate::cluster::{FIRST_VERSION, check_reads};
+use crate::cluster::check_reads;
 use crate::storage::DiskError;
+use crate::version::FIRST_VERSION;
 
 const PREFIX: &str = "version-";
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);

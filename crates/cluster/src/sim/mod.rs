@@ -46,13 +46,14 @@ pub use self::fair_link::FairLink;
 use self::fair_link::Packet;
 pub use self::interface::Interface;
 use self::pipe::{BUFFERED, Pipe};
-use crate::cluster::{Cluster, Frame, Greeting, StartError};
+use crate::cluster::{Cluster, Frame, StartError};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
 use crate::node_list::NodeList;
 use crate::readmission::ReadmissionKey;
 use crate::storage::{Done, Job};
+use crate::version::Greeting;
 
 /// How often a node finds out which of its links are up.
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
