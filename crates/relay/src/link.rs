@@ -139,6 +139,8 @@ pub enum Update {
     Relays(Arc<[Relay]>),
     /// How long records are kept, now that this has changed.
     Retention(Box<Retention>),
+    /// The version in force, now that this has changed.
+    Version(u32),
     /// Where devices should go, until the next such update.
     Advice(Arc<Advice>),
     /// For the node's edges: the load of those that they may send devices to.
@@ -191,6 +193,7 @@ impl Update {
             | Self::Stale(..)
             | Self::Stuck
             | Self::NewRelay
+            | Self::Version(_)
             | Self::Serving(_) => None,
         }
     }

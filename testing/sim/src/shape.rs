@@ -78,6 +78,12 @@ pub struct Variant {
     // what they did. Give it after changing gateways or edges. See journal/decisions/edges.md.
     #[arg(long, global = true)]
     pub edges: bool,
+    /// Upgrade relays and phones, and roll relays back. Only with `planted-bugs` do the formats change.
+    // This checks that two releases run together. The gain was not measured. It is off so that other
+    // seeds tell the stories that they did. Give it after changing a format. See
+    // journal/decisions/rolling-upgrades.md.
+    #[arg(long, global = true)]
+    pub upgrade: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -87,6 +93,7 @@ pub(crate) struct Shape {
     pub(crate) hostile: bool,
     pub(crate) people: bool,
     pub(crate) direct: bool,
+    pub(crate) upgrade: bool,
     /// How many groups a connection may follow, in a run with attackers.
     pub(crate) subscriptions: Option<usize>,
     /// The nodes that found the cluster.
@@ -224,7 +231,7 @@ impl Shape {
 
     fn draw_honest(
         dice: &mut Dice,
-        Variant { plant, crowd, hostile, small_disks, people, direct, .. }: Variant,
+        Variant { plant, crowd, hostile, small_disks, people, direct, upgrade, .. }: Variant,
     ) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
@@ -255,6 +262,7 @@ impl Shape {
             hostile,
             people,
             direct,
+            upgrade,
             subscriptions: None,
             nodes,
             spares: 2,

@@ -36,8 +36,8 @@ pub struct Feeder {
     edges: BTreeMap<EdgeId, Served>,
     last_edge: usize,
     standing: Standing,
-    /// The latest list of relays, retention and list of stale shards, for edges that come later.
-    latest: [Option<Update>; 3],
+    /// The latest list of relays, retention, list of stale shards and version, for edges that come later.
+    latest: [Option<Update>; 4],
     revoked: Arc<BTreeSet<String>>,
     commands: Commands,
     cut_off: VecDeque<(EdgeId, Fault)>,
@@ -108,6 +108,7 @@ impl Feeder {
             Update::Relays(_) => self.announce(0, update),
             Update::Retention(_) => self.announce(1, update),
             Update::Stale(..) => self.announce(2, update),
+            Update::Version(_) => self.announce(3, update),
             Update::Serving(true) | Update::Resumed => self.set_standing(Standing::Open),
             Update::Serving(false) | Update::Parting => self.set_standing(Standing::Closed),
             Update::Stuck if self.standing == Standing::Closed => {}

@@ -11,6 +11,7 @@ mod history;
 mod links;
 mod phones;
 mod pushes;
+mod releases;
 mod servers;
 mod starvation;
 mod tripwire;
@@ -34,6 +35,7 @@ use self::attackers::Hostile;
 use self::edges::{Edge, Wire};
 use self::links::Link;
 pub(crate) use self::phones::Phone;
+pub(crate) use self::releases::NEXT;
 pub(crate) use self::servers::{End, Image, Server, Thread, peer};
 use self::tripwire::Tripwire;
 pub(crate) use self::tripwire::{MOMENTS, Moment};
@@ -105,6 +107,8 @@ pub(crate) struct World {
     pub(crate) pages: Vec<Page>,
     /// The devices that a push service has taken a push for, each with its group.
     pub(crate) pushes: BTreeSet<(DeviceId, GroupId)>,
+    /// Whether a node that has since stopped went by the next release's version.
+    was_upgraded: bool,
     tripwire: Option<Tripwire>,
     pub(crate) authority: Authority,
     federation: Federation,
@@ -144,6 +148,7 @@ impl World {
             coverage: Coverage::default(),
             pages: Vec::new(),
             pushes: BTreeSet::new(),
+            was_upgraded: false,
             tripwire: None,
             authority,
             federation: Federation {
