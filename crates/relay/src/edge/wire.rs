@@ -77,6 +77,7 @@ mod kind {
     pub(super) const RETENTION: u8 = 44;
     pub(super) const STALE: u8 = 45;
     pub(super) const DISMISS: u8 = 46;
+    pub(super) const VERSION: u8 = 47;
     pub(super) const ROSTER: u8 = 64;
 }
 

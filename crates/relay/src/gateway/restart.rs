@@ -33,8 +33,8 @@ impl Gateway {
                 (session.outbox, session.held, session.noise) =
                     (last.outbox, last.held, last.noise);
                 (session.holder, session.has_socket) = (last.holder, last.has_socket);
-                session.is_restarted = true;
-                session.push_notice(challenge(&self.settings.node, nonce));
+                (session.versions, session.is_restarted) = (last.versions, true);
+                session.push_notice(challenge(&self.settings.node, self.versions, nonce));
             }
             self.schedule(now, id);
             self.greet(id);
