@@ -24,7 +24,9 @@ impl World {
             limits,
         };
         let mut gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
-        gateway.set_versions(hawser_protocol::Versions::up_to(self.servers[server].program));
+        // An edge runs the release that the first relay runs as it starts.
+        let program = self.servers.get(server).unwrap_or(&self.servers[0]).program;
+        gateway.set_versions(hawser_protocol::Versions::up_to(program));
         let (sockets, mail, mailed_at, worst_lag, writes, busy_until, lag, alarm) =
             Default::default();
         Porter { gateway, sockets, mail, mailed_at, worst_lag, writes, busy_until, lag, alarm }
