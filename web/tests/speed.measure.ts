@@ -1,5 +1,4 @@
 // Not a test: it prints the figures in docs/web.md. Run it with `make bench-web`.
-// SEATS=24000 measures a larger group.
 
 import { spawn } from "node:child_process";
 import { readdirSync, statSync } from "node:fs";
@@ -10,9 +9,8 @@ import { HAWSER } from "./harbor";
 import { Phone, test } from "./phone";
 
 const GROUP = "All hands";
-const SEATS = Number(process.env.SEATS ?? 8000);
 
-test(`a group of ${SEATS}`, async ({ harbor, playwright, launchOptions }) => {
+test("a group of 8,000", async ({ harbor, playwright, launchOptions }) => {
   const packed = readdirSync("dist", { recursive: true, encoding: "utf8" }).filter((it) =>
     it.endsWith(".gz"),
   );
@@ -20,7 +18,7 @@ test(`a group of ${SEATS}`, async ({ harbor, playwright, launchOptions }) => {
     `every file, compressed: ${packed.reduce((sum, it) => sum + statSync(`dist/${it}`).size, 0)} bytes`,
   );
 
-  const crowd = spawn(`${dirname(HAWSER)}/examples/crowd`, [`${harbor.dir}/harbor`, `${SEATS}`], {
+  const crowd = spawn(`${dirname(HAWSER)}/examples/crowd`, [`${harbor.dir}/harbor`], {
     stdio: ["pipe", "pipe", "inherit"],
   });
   const answers = createInterface(crowd.stdout)[Symbol.asyncIterator]();
@@ -56,7 +54,7 @@ test(`a group of ${SEATS}`, async ({ harbor, playwright, launchOptions }) => {
     page
       .getByRole("link", { name: "Members" })
       .click()
-      .then(() => shown(`${SEATS.toLocaleString("en")} members`)),
+      .then(() => shown("8,000 members")),
   );
   await time(page, "finding one", () =>
     page

@@ -1,7 +1,6 @@
-//! A large group in which to measure the web app. `web/tests/speed.measure.ts` runs it.
+//! A group of 8,000 in which to measure the web app. `web/tests/speed.measure.ts` runs it.
 //!
-//! Usage: `crowd FEDERATION_DIR [SEATS]`, with relays that have `web.plain` set. The group, of 8,000
-//! seats unless it is told otherwise, is dealt whole,
+//! Usage: `crowd FEDERATION_DIR`, with relays that have `web.plain` set. The group is dealt whole,
 //! and 25 of its members stay connected. They obey `add PERSON`, `rotate COUNT` and `say COUNT`, one a
 //! line, and a line is printed when each is done.
 
@@ -35,9 +34,7 @@ struct Crowd {
 }
 
 fn main() -> Result<()> {
-    let seats = std::env::args().nth(2).map_or(Ok(MEMBERS), |it| it.parse())?;
-    let mut crowd =
-        Crowd::found(std::env::args().nth(1).context("name a federation")?.into(), seats)?;
+    let mut crowd = Crowd::found(std::env::args().nth(1).context("name a federation")?.into())?;
     let (sender, orders) = mpsc::channel();
     std::thread::spawn(move || {
         std::io::stdin().lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
@@ -54,7 +51,7 @@ fn main() -> Result<()> {
 }
 
 impl Crowd {
-    fn found(dir: PathBuf, seats: u32) -> Result<Self> {
+    fn found(dir: PathBuf) -> Result<Self> {
         let (file, rng) = (Federation::load(&dir.join(federation::FILE))?, &mut rand::rng());
         let (authority, federation) =
             (federation::load_authority(&dir, &file)?, file.for_devices());
@@ -64,7 +61,7 @@ impl Crowd {
             let invitation = authority.invite(federation.clone(), terms, rng)?;
             Ok(Identity::enrol(&invitation, SigningKey::generate(rng))?)
         };
-        let identities = (1..seats).map(enrol).collect::<Result<Vec<_>>>()?;
+        let identities = (1..MEMBERS).map(enrol).collect::<Result<Vec<_>>>()?;
         let group = GroupId::random(0, rng);
         let order = Order {
             group_id: &group.to_bytes(),
@@ -90,7 +87,7 @@ impl Crowd {
             crowd.settle()?;
             crowd.members.clear();
         }
-        for leaf in (0..identities.len()).step_by(seats as usize / AWAKE) {
+        for leaf in (0..identities.len()).step_by(MEMBERS as usize / AWAKE) {
             let (identity, keys) = (identities[leaf].clone(), deal.member(LeafIndex(leaf as u32)));
             let mut device =
                 Device::new(identity, federation.clone(), config.clone(), rand::random());

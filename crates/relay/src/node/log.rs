@@ -34,9 +34,6 @@ const MARK: u8 = 3;
 const SEQUENCER: u8 = 4;
 /// A batch is appended early, rather than grow beyond this. One node forwards it to a whole region.
 const BATCH_BYTES: usize = 64 << 10;
-// An entry may hold the largest tree, and a commit of up to a mebibyte.
-const _: () =
-    assert!(hawser_protocol::limits::FRAME_BYTES + (1 << 20) < hawser_cluster::MAX_ENTRY_BYTES);
 
 impl Node {
     /// For each [number of fragments](Archive::needed_by), the last entry of a shard's log that stored

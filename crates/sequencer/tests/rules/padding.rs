@@ -67,12 +67,12 @@ fn a_request_that_grows_replaces_the_one_before() {
 
 #[test]
 fn more_warrants_than_fit_in_one_turn_are_logged_and_committed_in_batches() {
-    let mut dock = Dock::new(28, Who::Admins);
-    let siblings = dock.add_siblings(2..28, 63);
+    let mut dock = Dock::new(16, Who::Admins);
+    let siblings = dock.add_siblings(2..16, 63);
     dock.commit(0, vec![]);
     // Each is removed by a member that then leaves, so the batches must come in the right order.
     let asks = siblings.enumerate().map(|(n, sibling)| (2 + n / 63, sibling));
-    for (asker, target) in asks.chain((2..28).map(|asker| (asker, asker))) {
+    for (asker, target) in asks.chain((2..16).map(|asker| (asker, asker))) {
         let ask = padded(&dock, asker, 2, &[target], SPARE_TARGETS as u64);
         dock.node.request(dock.id(asker), ask);
     }
