@@ -208,6 +208,8 @@ function Shell({ me }: { me: Overview }) {
   const [screen, id, part, at] = useRoute();
   useSignal(today);
   usePush(me);
+  const open = screen === "group" ? (id ?? null) : null;
+  useEffect(() => void call("openGroup", { group: open }).catch(console.warn), [open]);
   return (
     <div className={screen ? "shell deep" : "shell"}>
       <Groups me={me} current={id} alone={!screen} searching={part === "search"} />

@@ -407,6 +407,8 @@ export interface Commands {
   notify(_: { wanted: boolean }): void;
   subscribePush(_: { endpoint: string; p256dh: number[]; auth: number[]; appUrl: string }): void;
   unsubscribePush(_: object): void;
+  /** The group that the user is looking at, whose backlog comes first. */
+  openGroup(_: { group: string | null }): void;
   awake(_: { awake: boolean }): void;
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;

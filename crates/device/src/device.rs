@@ -100,6 +100,8 @@ pub struct Device {
     wake: Wake,
     presence: Presence,
     window: ReceiveWindow,
+    /// The group that the user is looking at.
+    opened: Option<GroupId>,
     chunks: ChunkReceiver,
 }
 
@@ -195,6 +197,7 @@ impl Device {
             wake: Wake::default(),
             presence: Presence::default(),
             window: ReceiveWindow::default(),
+            opened: None,
             chunks: ChunkReceiver::default(),
         }
     }
@@ -422,16 +425,7 @@ impl Device {
             self.repeat_by(self.account.repeat.deadline());
             self.wake_by(self.account.renewal_ms(&self.cx));
             self.repeat_by(self.directory.repeat.deadline());
-            // Credit waits for the disk like any request, so a slow disk slows the relay.
-            let mut unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
-            let is_awaited = unsettled.clone().any(|it| it.has_message_behind_backlog());
-            let has_backlog = || unsettled.any(|it| it.may_have_backlog());
-            let full_bytes = self.cx.config.credit_bytes;
-            let bytes =
-                self.window.take_credit(full_bytes, self.work.awaits_commits(), has_backlog);
-            if let Some(credit) = self.window.announce(bytes, is_awaited, self.push.is_asleep()) {
-                self.cx.output.request(credit.into());
-            }
+            self.give_credit();
         }
         if self.cx.link.relays_full && !self.is_waiting_for_room() {
             self.set_relays_full(false);

@@ -113,6 +113,11 @@ impl Client {
         call(self.0.catch_up()).await
     }
 
+    /// Says which group the user is looking at, if any, so that its backlog comes first.
+    pub async fn set_open_group(&self, group: Option<GroupId>) -> Result<()> {
+        call(self.0.set_open_group(group)).await
+    }
+
     /// What the user has yet to be told about their account.
     pub async fn announcements(&self) -> Result<Vec<Announcement>> {
         call(self.0.inspect(Device::announcements)).await

@@ -221,3 +221,6 @@ pub const LEAST_RECORD_BYTES: u64 = 128;
 
 /// The most groups in an Awaited.
 pub const AWAITED_GROUPS: usize = 1024;
+
+/// The most groups that a Credit calls open. A relay ignores the rest.
+pub const OPEN_GROUPS: usize = 4;

@@ -110,6 +110,7 @@ pub(crate) fn footprint(request: &Request) -> usize {
         Kind::Hello(it) => size_of_val(&it.cursors[..]) + size_of_val(&it.unfollowed[..]),
         Kind::PostGapNote(_) | Kind::ReadGapAnswer(_) | Kind::OfferSeats(_) => 0,
         Kind::Offers(it) => size_of_val(&it.cursors[..]),
+        Kind::Credit(it) => size_of_val(&it.open[..]),
         Kind::Ask(it) => {
             size_of_val(&it.removals[..])
                 + size_of_val(&it.additions[..])
@@ -133,7 +134,7 @@ pub(crate) fn footprint(request: &Request) -> usize {
         | Kind::Hold(_)
         | Kind::Create(_)
         | Kind::Enter(_) => 0,
-        Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,
+        Kind::Ping(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,
         Kind::Lookup(it) => size_of_val(&it.devices[..]) + size_of_val(&it.names[..]),
         Kind::Claim(_) | Kind::Amend(_) | Kind::Register(_) => 0,
         Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_) => 0,

@@ -215,6 +215,9 @@ pub(crate) enum Request {
         app_url: String,
     },
     UnsubscribePush {},
+    OpenGroup {
+        group: Option<String>,
+    },
     Awake {
         awake: bool,
     },
@@ -497,6 +500,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::UnsubscribePush {} => {
             phone.device.unsubscribe_push(now_ms);
+            Value::Null
+        }
+        Request::OpenGroup { group } => {
+            phone.device.set_open_group(group.and_then(|it| it.parse().ok()), now_ms);
             Value::Null
         }
         Request::Awake { awake } => {

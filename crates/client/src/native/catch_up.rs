@@ -25,7 +25,7 @@ const OFFLINE_STALL: Duration = Duration::from_secs(5);
 pub enum CatchUp {
     /// Every group.
     All,
-    /// One group, however far behind the others are.
+    /// One group, however far behind the others are. It becomes the [open](Device::set_open_group) one.
     Group(GroupId),
     /// Every group's commits, and all of a group whose keys cannot follow them, as after a restore.
     Keys,
@@ -53,10 +53,12 @@ impl CatchUp {
         named.into_iter().chain(others).filter(move |it| !is_caught_up(device, *it))
     }
 
-    /// Asks for the commits that this waits for.
+    /// Asks for what this waits for to come first.
     pub(super) fn begin(self, device: &mut Device, now_ms: u64) {
-        if let Self::Names | Self::Keys = self {
-            device.look_ahead(now_ms);
+        match self {
+            Self::Names | Self::Keys => device.look_ahead(now_ms),
+            Self::Group(id) => device.set_open_group(Some(id), now_ms),
+            Self::All | Self::Welcomes | Self::Account => {}
         }
     }
 

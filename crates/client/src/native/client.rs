@@ -127,6 +127,15 @@ impl Client {
         Ok(())
     }
 
+    /// See [`Device::set_open_group`].
+    pub async fn set_open_group(&self, group: Option<GroupId>) -> Result<(), Error> {
+        let opening = self.run(move |device, now_ms| {
+            device.set_open_group(group, now_ms);
+            Ok(())
+        });
+        opening.await
+    }
+
     /// Whether the device's files may have been put back from a backup since it last
     /// [caught up](Self::catch_up). It misses a group's new messages until it has rejoined that.
     pub async fn may_be_restored(&self) -> Result<bool, Error> {

@@ -5,12 +5,15 @@
 //! The commits that are nearest to expiring go first, since the connection may end at any moment.
 //! A group's backlog also waits for the answer to a leave, which tells the application whether to store it.
 //!
-//! The relays keep commits for years, so none of that is worth a user's wait. While something is queued
-//! behind a backlog, other groups fetch commits only for a lookahead.
+//! The relays keep commits for years, so none of that is worth a user's wait. While an *open* group has
+//! a backlog, commits are fetched only for a lookahead, and the relay is told to serve that group first.
+//! A group is open if the user is looking at it, or has queued something in it.
 
 use hawser_protocol::GroupId;
+use hawser_protocol::limits::OPEN_GROUPS;
 
 use super::Device;
+use super::window::Backlog;
 
 /// How many groups fetch commits at once. A relay refuses a person more ranged reads than this.
 const FETCHES_AT_ONCE: usize = 4;
@@ -18,6 +21,17 @@ const FETCHES_AT_ONCE: usize = 4;
 const OLD_DIVISOR: u64 = 15;
 
 impl Device {
+    /// Says which group the user is looking at, if any. Its backlog then comes before all others',
+    /// still in order. The relay learns which it is, but only while it has a backlog.
+    pub fn set_open_group(&mut self, group: Option<GroupId>, now_ms: u64) {
+        self.set_time(now_ms);
+        self.opened = group;
+        if let Some(id) = group {
+            self.tell(id, |group, _| group.follow_from(0));
+        }
+        self.settle();
+    }
+
     /// Has each group with a long backlog learn its [latest name](crate::GroupView::latest_name) from
     /// its commits alone. That applies them twice, so ask only when a name is needed and not known.
     pub fn look_ahead(&mut self, now_ms: u64) {
@@ -56,6 +70,33 @@ impl Device {
         self.cx.link.page_bytes = self.window.size_bytes() / sharers as u64;
     }
 
+    /// Credit waits for the disk like any request, so a slow disk slows the relay.
+    pub(super) fn give_credit(&mut self) {
+        let group = |id: &GroupId| self.groups.get(id);
+        let mut unsettled = self.work.unsettled().iter().filter_map(group);
+        let mut busy = self.work.operations().iter().filter_map(group);
+        let backlog = unsettled.any(|it| it.may_have_backlog()).then(|| {
+            if self.work.awaits_commits() {
+                Backlog::BehindCommits
+            } else if busy.any(|it| it.has_message_behind_backlog()) {
+                Backlog::Awaited
+            } else {
+                Backlog::Plain
+            }
+        });
+        let open = self.open_groups().filter(|id| group(id).is_some_and(|it| it.is_far_behind()));
+        let open = Vec::from_iter(open.take(OPEN_GROUPS));
+        let bytes = self.window.take_credit(self.cx.config.credit_bytes, backlog);
+        if let Some(credit) = self.window.announce(bytes, open, self.push.is_asleep()) {
+            self.cx.output.request(credit.into());
+        }
+    }
+
+    fn open_groups(&self) -> impl Iterator<Item = GroupId> {
+        let busy = self.work.operations().iter().copied();
+        self.opened.into_iter().chain(busy.filter(|id| Some(*id) != self.opened))
+    }
+
     pub(super) fn advance_backlogs(&mut self) {
         if !self.work.awaits_commits() {
             return;
@@ -63,8 +104,8 @@ impl Device {
         self.work.set_awaits_commits(false);
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
-        let is_awaited = |id: &GroupId| self.groups.get(id).is_some_and(|it| it.may_have_backlog());
-        let is_user_waiting = self.work.operations().iter().any(is_awaited);
+        let is_awaited = |id: GroupId| self.groups.get(&id).is_some_and(|it| it.may_have_backlog());
+        let is_user_waiting = self.open_groups().any(is_awaited);
         for is_accepted in [true, false] {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)

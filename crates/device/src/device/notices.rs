@@ -46,7 +46,9 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
+            // Credit takes a round trip to be of use, and whatever a busy relay adds to that.
+            let lag_ms = self.connection.unloaded_round_trip_ms() + self.cx.link.busy_ms;
+            self.window.charge(bytes, lag_ms, self.cx.now_ms);
             self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.presence.note_frame(self.cx.connected);

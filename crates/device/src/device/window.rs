@@ -1,9 +1,10 @@
 //! The receive window: how many bytes the relay may send ahead of what the device has saved.
 //!
 //! Every answer waits behind the records that are on their way, and a removal may need an answer.
-//! So while there is a backlog, the window is what the device has lately taken in [`HORIZON_MS`], as
-//! in TCP's receive-buffer autotuning. With no backlog it is at least [`LIVE_BYTES`], for bursts of live records.
+//! So the window is what the device has lately taken in [`HORIZON_MS`], as in TCP's receive-buffer
+//! autotuning. With no backlog it is at least [`LIVE_BYTES`], for bursts of live records.
 
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::Credit;
 
 /// About the longest that an answer waits. Only one window arrives in a round trip, so on a longer
@@ -11,13 +12,23 @@ use hawser_protocol::wire::Credit;
 const HORIZON_MS: u64 = 750;
 const LONGEST_HORIZON_MS: u64 = 10_000;
 const INITIAL_BYTES: u64 = 32 << 10;
-/// All of this may be on its way over a slow link when a backlog begins.
-const LIVE_BYTES: u64 = 1 << 20;
+/// Credit cannot be taken back, so an answer may wait behind all of this: 2 s at 256 kbit/s.
+const LIVE_BYTES: u64 = 64 << 10;
 const LEAST_BYTES: u64 = 2 << 10;
+
+/// What a device's backlogs ask of its window.
+#[derive(Clone, Copy)]
+pub(super) enum Backlog {
+    Plain,
+    /// A message waits for one.
+    Awaited,
+    /// Pages of commits are being fetched. They need no credit, so records leave room for them.
+    BehindCommits,
+}
 
 #[derive(Default)]
 pub(super) struct ReceiveWindow {
-    /// Its size while there is a backlog.
+    /// Its size, as the link has been measured.
     size_bytes: u64,
     /// This connection's totals: the credit given, the part of it that has left, and what has come.
     granted_bytes: u64,
@@ -28,7 +39,7 @@ pub(super) struct ReceiveWindow {
     sample_bytes: u64,
     sample_ms: u64,
     /// As the relay was last told.
-    is_awaited: bool,
+    open: Vec<GroupId>,
     is_unwatched: bool,
 }
 
@@ -59,37 +70,39 @@ impl ReceiveWindow {
         self.size_bytes = self.size_bytes.max(measured_bytes).max(LEAST_BYTES);
     }
 
-    /// The credit that is due, if any. Pages of commits need none, so records leave room for them.
+    /// The credit that is due, if any.
     pub(super) fn take_credit(
         &mut self,
         full_bytes: u64,
-        is_fetching_commits: bool,
-        has_backlog: impl FnOnce() -> bool,
+        backlog: Option<Backlog>,
     ) -> Option<u64> {
-        let due = |size_bytes: u64| {
-            let limit = self.received_bytes.saturating_add(size_bytes);
-            limit.checked_sub(self.granted_bytes).filter(|bytes| *bytes > size_bytes / 4)
-        };
-        let mut bytes = due(full_bytes.min(self.size_bytes.max(LIVE_BYTES)))?;
-        if self.size_bytes < full_bytes && has_backlog() {
+        let size_bytes = match backlog {
             // A device that ran out of credit would miss its turns at a busy relay.
-            let size_bytes = full_bytes.min(self.size_bytes * if self.is_awaited { 2 } else { 1 });
-            bytes = due(size_bytes / if is_fetching_commits { 8 } else { 1 })?;
-        }
+            Some(Backlog::Awaited) => full_bytes.min(2 * self.size_bytes),
+            Some(Backlog::Plain) => full_bytes.min(self.size_bytes),
+            Some(Backlog::BehindCommits) if self.size_bytes < full_bytes => self.size_bytes / 8,
+            Some(Backlog::BehindCommits) => full_bytes,
+            None => full_bytes.min(self.size_bytes.max(LIVE_BYTES)),
+        };
+        let limit = self.received_bytes.saturating_add(size_bytes);
+        let bytes = limit.checked_sub(self.granted_bytes).filter(|it| *it > size_bytes / 4)?;
         self.granted_bytes += bytes;
         Some(bytes)
     }
 
-    /// What to tell the relay, if there is credit to give or anything else in a Credit has changed.
+    /// What to tell the relay, if there is credit to give or it lacks anything else in a Credit.
+    /// That a group is no longer open can wait, as it then has no backlog to put first.
     pub(super) fn announce(
         &mut self,
         bytes: Option<u64>,
-        is_awaited: bool,
+        open: Vec<GroupId>,
         is_unwatched: bool,
     ) -> Option<Credit> {
-        let has_changed = (self.is_awaited, self.is_unwatched) != (is_awaited, is_unwatched);
-        (self.is_awaited, self.is_unwatched) = (is_awaited, is_unwatched);
-        bytes.or(has_changed.then_some(0)).map(|bytes| Credit { bytes, is_awaited, is_unwatched })
+        let is_news =
+            self.is_unwatched != is_unwatched || open.iter().any(|it| !self.open.contains(it));
+        let bytes = bytes.or(is_news.then_some(0))?;
+        (self.open, self.is_unwatched) = (open.clone(), is_unwatched);
+        Some(Credit { bytes, open, is_unwatched })
     }
 
     /// Credit leaves once the disk is done. A wait for that says nothing of the link's speed.
@@ -105,12 +118,14 @@ impl ReceiveWindow {
 mod tests {
     use super::*;
 
+    const FULL_BYTES: u64 = 1 << 20;
+
     #[test]
     fn it_opens_for_live_records_once_there_is_no_backlog_and_not_before() {
-        for full_bytes in [LIVE_BYTES / 2, 8 * LIVE_BYTES] {
+        for full_bytes in [LIVE_BYTES * 3 / 4, FULL_BYTES] {
             let mut window = ReceiveWindow::new(full_bytes, false);
             let grants =
-                [true, false, false].map(|it| window.take_credit(full_bytes, false, || it));
+                [Some(Backlog::Plain), None, None].map(|it| window.take_credit(full_bytes, it));
             assert_eq!(grants, [None, Some(full_bytes.min(LIVE_BYTES) - INITIAL_BYTES), None]);
         }
     }
@@ -119,12 +134,12 @@ mod tests {
     #[test]
     fn it_opens_however_long_the_round_trip_is() {
         for round_trip_ms in [100, 800, 3000] {
-            let mut window = ReceiveWindow::new(LIVE_BYTES, false);
+            let mut window = ReceiveWindow::new(FULL_BYTES, false);
             for round in 0..10 {
-                let bytes = window.size_bytes().min(LIVE_BYTES) as usize;
+                let bytes = window.size_bytes().min(FULL_BYTES) as usize;
                 window.charge(bytes, round_trip_ms, round * round_trip_ms);
             }
-            assert!(window.size_bytes() >= LIVE_BYTES, "at {round_trip_ms} ms");
+            assert!(window.size_bytes() >= FULL_BYTES, "at {round_trip_ms} ms");
         }
     }
 }

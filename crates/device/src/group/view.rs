@@ -119,7 +119,7 @@ impl<'a> GroupView<'a> {
     /// Whether [looking ahead](crate::Device::look_ahead) has yet to show that its keys follow the log.
     #[doc(hidden)]
     pub fn has_unproved_keys(&self) -> bool {
-        let has_stopped = self.group.prefetch.is_lookahead_keyed() == Some(false);
+        let has_stopped = self.group.prefetch.has_lookahead_failed();
         has_stopped || self.is_looking_ahead() || self.status() == Status::Rejoining
     }
 

@@ -4,6 +4,7 @@ mod backlogs;
 mod bystanders;
 mod next_seat;
 mod no_signal;
+mod opened;
 mod ordering;
 mod partial;
 mod reseats;

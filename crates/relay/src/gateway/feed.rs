@@ -249,9 +249,10 @@ impl Feed {
 
     /// Queues cached history for a session, and asks for what is not cached.
     pub(super) fn refill(&mut self, session: &mut Session, stats: &mut Stats) {
-        while session.wants_history()
-            && let Some(group) = session.behind.pop_front()
-        {
+        while let Some(group) = session.next_behind() {
+            let turn = session.behind.iter().position(|it| *it == group);
+            session.behind.remove(turn.expect("all that are behind are listed"));
+            let is_open = session.opened.note_turn(group);
             let subscription = session.subscription(group).expect("only what is followed lags");
             let place = (group, subscription.next);
             if self.pages.get(place).is_empty() {
@@ -266,7 +267,7 @@ impl Feed {
                     0 => Demand { records, credit_bytes: session.credit_bytes() },
                     _ => Demand::LEAST,
                 };
-                self.pages.want(place, session.id, demand);
+                self.pages.want(place, session.id, demand, is_open);
             } else {
                 let head = self.channels[&group].head;
                 let fits = queue(session, place, self.pages.get(place), head, stats);

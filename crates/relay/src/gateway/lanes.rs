@@ -21,18 +21,31 @@ impl Lane {
     pub const ALL: [Self; 4] = [Self::Greeting, Self::Live, Self::Bulk, Self::Backlog];
 }
 
-/// The place of a second queue for [`Lane::Backlog`], of devices that cannot send until they have read
-/// theirs. Any device can claim that, so the others keep one turn in [`OTHERS_TURN`].
+/// The place of a second queue for [`Lane::Backlog`], of devices that are behind in an
+/// [open group](super::opened).
 const AWAITED: usize = Lane::ALL.len();
 const OTHERS_TURN: u8 = 8;
+
+/// Open groups go first. Any device can claim one, so the others keep one turn in [`OTHERS_TURN`].
+#[derive(Debug, Default)]
+pub(super) struct Precedence {
+    turns: u8,
+}
+
+impl Precedence {
+    /// Whether the next turn goes to an open group, given that one is waiting.
+    pub(super) fn take_turn(&mut self, are_others_waiting: bool) -> bool {
+        self.turns = (self.turns + 1) % OTHERS_TURN;
+        self.turns > 0 || !are_others_waiting
+    }
+}
 
 /// A first-come queue of session slots for each lane. A slot keeps its place in one lane while it
 /// is served in another, so the caller checks that a slot it pops still belongs there.
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
     queues: [VecDeque<u32>; AWAITED + 1],
-    /// How many turns the backlog has had.
-    turns: u8,
+    precedence: Precedence,
     /// For each slot, a bit for each lane that it is in.
     queued: Vec<u8>,
 }
@@ -51,11 +64,11 @@ impl Lanes {
 
     pub(super) fn pop(&mut self, lane: Lane) -> Option<usize> {
         let mut queue = lane as usize;
-        if lane == Lane::Backlog && !self.queues[AWAITED].is_empty() {
-            self.turns = (self.turns + 1) % OTHERS_TURN;
-            if self.turns > 0 || self.queues[queue].is_empty() {
-                queue = AWAITED;
-            }
+        if lane == Lane::Backlog
+            && !self.queues[AWAITED].is_empty()
+            && self.precedence.take_turn(!self.queues[queue].is_empty())
+        {
+            queue = AWAITED;
         }
         let slot = self.queues[queue].pop_front()? as usize;
         self.queued[slot] &= !(1 << queue);

@@ -9,6 +9,7 @@ mod frame;
 mod gathering;
 mod lanes;
 mod limits;
+mod opened;
 mod outbox;
 mod pages;
 mod pins;
@@ -417,6 +418,8 @@ impl Gateway {
             }
             Phase::Open => {
                 session.usage.sweep(now.instant);
+                session.opened.sweep(&session.subscriptions);
+                session.schedule(&mut self.lanes);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);
                 return None;

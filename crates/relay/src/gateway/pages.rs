@@ -2,7 +2,7 @@
 //!
 //! Sessions that want the same record wait on one read. The bytes being read are bounded. Beyond
 //! that, the reads that end a backlog take turns with the rest, so a short absence is not queued
-//! behind long ones. Pages are kept briefly for those who come after.
+//! behind long ones, and those for [open groups](super::opened) go before both. Pages are kept briefly for those who come after.
 //! Losing any of this costs only another read. A session that has lost a page reads no more than it
 //! takes at once, so a crowd that overflows the cache does not multiply the reads.
 
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_protocol::GroupId;
 
+use super::lanes::Precedence;
 use crate::link::{PAGE_BYTES, SessionId};
 
 /// A group, and the number of a record in it.
@@ -68,6 +69,9 @@ pub(super) struct Pages {
     queued: [VecDeque<(Place, Demand)>; 2],
     /// Which of those gave the last read.
     turn: usize,
+    /// Those for open groups, which may be in the other queues too.
+    awaited: VecDeque<(Place, Demand)>,
+    precedence: Precedence,
     /// Reads under way, and when each is to be given up.
     reading: BTreeMap<Place, (Instant, Demand)>,
     reading_bytes: usize,
@@ -86,6 +90,8 @@ impl Pages {
             waiters,
             queued,
             turn: 0,
+            awaited: VecDeque::new(),
+            precedence: Precedence::default(),
             reading,
             reading_bytes: 0,
             failing: BTreeMap::new(),
@@ -103,8 +109,10 @@ impl Pages {
     }
 
     /// Has `session` named by [`Pages::finish`] when there is news of this record.
-    pub(super) fn want(&mut self, place: Place, session: SessionId, demand: Demand) {
-        if !self.waiters.contains_key(&place) {
+    pub(super) fn want(&mut self, place: Place, session: SessionId, demand: Demand, is_open: bool) {
+        if is_open && !self.reading.contains_key(&place) {
+            self.awaited.push_back((place, demand));
+        } else if !self.waiters.contains_key(&place) {
             self.enqueue(place, demand);
         }
         self.waiters.entry(place).or_default().push(session);
@@ -120,10 +128,7 @@ impl Pages {
     /// The next read to start.
     pub(super) fn poll_read(&mut self, now: Instant) -> Option<(Place, Demand)> {
         while self.reading_bytes < BYTES_AT_ONCE {
-            let (place, demand) = (0..2).find_map(|_| {
-                self.turn ^= 1;
-                self.queued[self.turn].pop_front()
-            })?;
+            let (place, demand) = self.dequeue()?;
             if self.waiters.get(&place).is_none_or(Vec::is_empty) {
                 self.waiters.remove(&place);
             } else if let Entry::Vacant(reading) = self.reading.entry(place) {
@@ -178,6 +183,17 @@ impl Pages {
         self.bytes
     }
 
+    fn dequeue(&mut self) -> Option<(Place, Demand)> {
+        let has_others = self.queued.iter().any(|it| !it.is_empty());
+        if !self.awaited.is_empty() && self.precedence.take_turn(has_others) {
+            return self.awaited.pop_front();
+        }
+        (0..2).find_map(|_| {
+            self.turn ^= 1;
+            self.queued[self.turn].pop_front()
+        })
+    }
+
     fn enqueue(&mut self, place: Place, demand: Demand) {
         self.queued[usize::from(demand.page_bytes() == PAGE_BYTES)].push_back((place, demand));
     }
@@ -205,13 +221,22 @@ mod tests {
     fn reads_are_bounded_by_their_size_and_a_short_backlog_is_not_queued_behind_long_ones() {
         let (mut pages, group, now) = (Pages::new(0), GroupId::default(), Instant::now());
         let demand = |records| Demand { records, credit_bytes: 1 << 20 };
-        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand(50_000)));
+        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand(50_000), false));
         let started = Vec::from_iter(std::iter::from_fn(|| pages.poll_read(now)));
         assert_eq!((started.len(), started[0].1.ahead_bytes()), (256, (1 << 20) - PAGE_BYTES));
 
-        pages.want((group, 5000), SessionId(5000), demand(10));
+        pages.want((group, 5000), SessionId(5000), demand(10), false);
         (0..2).for_each(|at| drop(pages.finish((group, at), at + 1)));
         assert!(std::iter::from_fn(|| pages.poll_read(now)).any(|((_, at), _)| at == 5000));
+    }
+
+    #[test]
+    fn an_open_groups_read_passes_a_crowds_even_if_the_crowd_asked_for_it_first() {
+        let (mut pages, group, now) = (Pages::new(0), GroupId::default(), Instant::now());
+        let demand = Demand { records: 50_000, credit_bytes: 1 << 20 };
+        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand, false));
+        pages.want((group, 999), SessionId(1000), demand, true);
+        assert_eq!(pages.poll_read(now), Some(((group, 999), demand)));
     }
 
     #[test]

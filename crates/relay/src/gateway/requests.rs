@@ -99,7 +99,7 @@ impl Gateway {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 match kind {
                     Kind::Credit(credit) => {
-                        session.is_awaited = credit.is_awaited;
+                        session.opened.set(&credit.open);
                         session.set_unwatched(credit.is_unwatched);
                         session.grant(credit.bytes);
                     }

@@ -10,6 +10,7 @@ use hawser_protocol::{DeviceId, GroupId, MessageView, chunks};
 
 use super::lanes::{Lane, Lanes};
 use super::limits::RequestLimiter;
+use super::opened::Opened;
 use super::outbox::Outbox;
 use super::referrer::Candidate;
 use super::seats::SeatLimit;
@@ -132,8 +133,7 @@ pub(super) struct Session {
     /// Its next write must not be held. That may have a Turn, whose lease is running, and whose group
     /// may be halted until it is used.
     is_urgent: bool,
-    /// Whether the device has said that a message waits for its backlog.
-    pub(super) is_awaited: bool,
+    pub(super) opened: Opened,
     /// Whether the device has said that nobody is looking at it.
     is_unwatched: bool,
     /// Set while the outbox has only messages that [may wait](super::gathering).
@@ -174,7 +174,7 @@ impl Session {
             fresh: false,
             gathered: 0,
             is_urgent: false,
-            is_awaited: false,
+            opened: Opened::default(),
             is_unwatched: false,
             gathers_until: None,
             new: true,
@@ -263,8 +263,19 @@ impl Session {
     }
 
     pub(super) fn wants_history(&self) -> bool {
+        self.next_behind().is_some()
+    }
+
+    /// The group whose turn at history it is, if the session can take any. Others wait while an
+    /// open group's page is read, or they would have spent the credit when it came, and until its
+    /// last records have been written.
+    pub(super) fn next_behind(&self) -> Option<GroupId> {
+        let first = *self.behind.front().filter(|_| self.takes_history())?;
         let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
-        !self.behind.is_empty() && self.reading < most && self.takes_history()
+        let is_taken = self.opened.is_reading(&self.subscriptions)
+            || (self.opened.had_last_turn && !self.outbox.is_empty());
+        let has_room = self.reading < most && !is_taken;
+        self.opened.next_behind(&self.subscriptions).or(has_room.then_some(first))
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
@@ -416,7 +427,8 @@ impl Session {
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
         if let Some(lane) = self.lane() {
-            lanes.push(lane, self.is_awaited, self.id.slot());
+            let is_awaited = lane == Lane::Backlog && self.opened.is_lacking(&self.subscriptions);
+            lanes.push(lane, is_awaited, self.id.slot());
         }
     }
 }

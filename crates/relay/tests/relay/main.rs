@@ -8,6 +8,7 @@ mod evictions;
 mod files;
 mod gathering;
 mod hoards;
+mod opened;
 mod referrals;
 mod rig;
 mod sessions;

@@ -61,7 +61,7 @@ impl Group {
 
     /// Fetches no more commits, unless something needs them now. Returns whether it has stopped.
     pub(crate) fn stop_prefetch(&mut self) -> bool {
-        !self.has_operations() && self.prefetch.stop()
+        self.prefetch.stop()
     }
 
     /// Whether commits are being fetched, and backlogs should wait for them.
@@ -78,6 +78,10 @@ impl Group {
 
     pub(crate) fn may_have_backlog(&self) -> bool {
         !self.is_caught_up() && !self.is_paused() && !self.feed.is_refused()
+    }
+
+    pub(crate) fn is_far_behind(&self) -> bool {
+        self.feed.is_far_behind()
     }
 
     pub(crate) fn has_message_behind_backlog(&self) -> bool {

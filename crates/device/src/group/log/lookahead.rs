@@ -24,9 +24,15 @@ pub(in crate::group) struct Lookahead {
     pub(in crate::group) keys: Option<hawser_mls::Group>,
     pub(in crate::group) roster: Roster,
     pub(in crate::group) name: Name,
+    /// Whether the keys have followed every commit up to the device's removal.
+    pub(in crate::group) is_removed: bool,
 }
 
 impl Lookahead {
+    pub(in crate::group) fn new(keys: Option<hawser_mls::Group>, roster: Roster, name: Name) -> Self {
+        Self { keys, roster, name, is_removed: false }
+    }
+
     /// The epoch after which it needs the commits, unless it has stopped.
     pub(in crate::group) fn epoch(&self) -> Option<u64> {
         self.keys.is_some().then(|| self.roster.epoch())
@@ -57,6 +63,7 @@ impl Lookahead {
                 let is_applied = matches!(keys.apply(&verdict.commit, pending.held()), Ok(true));
                 keys.forget_epochs_before(keys.epoch());
                 self.keys = is_applied.then_some(keys);
+                self.is_removed = verdict.change.removed.contains(&cx.device.id);
                 if verdict.change.reseated.contains(&cx.device.id) {
                     self.take_welcome(&commit.welcome, shelf, cx);
                 }
@@ -106,7 +113,7 @@ impl LaterSeat {
 
     pub(in crate::group) fn handle_entry(&mut self, entry: &Entry, shelf: &Shelf, cx: &Scope) {
         if self.awaits(Subject::Enter, entry.asked) {
-            let new = |roster| Lookahead { keys: None, roster, name: Name::default() };
+            let new = |roster| Lookahead::new(None, roster, Name::default());
             self.lookahead = cx.import(entry).ok().map(new);
             self.lookahead.iter_mut().for_each(|it| it.take_welcome(&entry.welcome, shelf, cx));
             self.note_answer(true);

@@ -432,9 +432,8 @@ fn a_message_waits_for_no_commits_of_another_group() {
     assert_eq!(world.phones[0].heard(group), ["hello", "back"]);
 }
 
-/// What is left of bug N241. Credit that was given for live records cannot be taken back.
+/// Bug N241. Credit that was given for live records cannot be taken back.
 #[test]
-#[should_panic(expected = "bug N241")]
 fn a_removal_of_a_newcomer_waits_for_no_live_messages_that_fill_the_link() {
     let (mut world, group) = scene();
     [2, 3].into_iter().for_each(|phone| world.go_offline(phone));

@@ -36,7 +36,6 @@ fn a_sender_with_no_backlog_does_not_wait_for_slow_history() {
 
 /// Bug N436.
 #[test]
-#[should_panic(expected = "the send waited for its backlog")]
 fn a_sender_with_a_long_backlog_does_not_wait_for_slow_history() {
     assert!(acknowledgement_wait_s(1100) <= LONGEST_STALL_S, "the send waited for its backlog");
 }

@@ -31,7 +31,7 @@ impl Prefetch {
         }
         if self.lookahead.is_none() {
             let (keys, roster) = (Some(member.keys.clone()), member.roster.clone());
-            self.look_ahead(Lookahead { keys, roster, name: name.clone() });
+            self.look_ahead(Lookahead::new(keys, roster, name.clone()));
         }
     }
 
@@ -90,6 +90,12 @@ impl Prefetch {
     /// If there is a lookahead in the present seat, whether its keys have followed every commit so far.
     pub(in crate::group) fn is_lookahead_keyed(&self) -> Option<bool> {
         self.lookahead.as_ref().map(|it| it.keys.is_some())
+    }
+
+    /// Whether the lookahead has met a commit after which the device is a member without keys.
+    pub(in crate::group) fn has_lookahead_failed(&self) -> bool {
+        let is_over = |it: &Lookahead| it.is_removed && self.later_seat.is_none();
+        self.lookahead.as_deref().is_some_and(|it| it.keys.is_none() && !is_over(it))
     }
 
     /// The name that the furthest lookahead has found, if that is beyond this epoch.
