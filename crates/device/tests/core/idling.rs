@@ -87,7 +87,7 @@ fn each_relay_is_told_once_that_nobody_is_watching_and_again_when_somebody_is() 
     world.run(60_000);
     set_awake(&mut world, true);
     world.run(1000);
-    let said = world.requests.iter().filter_map(|(_, it)| match it.kind {
+    let said = world.requests.iter().filter_map(|(_, it)| match &it.kind {
         Some(request::Kind::Credit(credit)) => Some(credit.is_unwatched),
         _ => None,
     });
