@@ -29,6 +29,16 @@ pub fn divisible_bytes(notice: &Kind) -> usize {
     if matches!(record.body, Some(Body::Message(_))) { 0 } else { record.encoded_len() }
 }
 
+/// The bytes of a notice that are not charged against a device's credit. It paces chunks and slices
+/// of files by other means, and they must not use up what its messages need.
+pub fn uncharged_bytes(notice: &Kind) -> usize {
+    match notice {
+        Kind::Chunk(chunk) => chunk.bytes.len(),
+        Kind::Slice(slice) => slice.bytes.len(),
+        _ => 0,
+    }
+}
+
 /// Splits an Entry or a Range into that part and the rest. Any other notice is given back.
 pub fn split(notice: Kind) -> Result<(Bytes, Rest), Box<Kind>> {
     match notice {

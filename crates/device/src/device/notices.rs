@@ -32,10 +32,13 @@ impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
-        let bytes = frame.len();
+        let mut bytes = frame.len();
         for notice in notices(&frame) {
             match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
-                Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
+                Ok(notice) => notice.kind.into_iter().for_each(|it| {
+                    bytes -= hawser_protocol::chunks::uncharged_bytes(&it);
+                    self.handle_notice(link, it);
+                }),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
                     self.set_aside_unusable(id, denial);
                 }

@@ -282,7 +282,8 @@ impl Session {
         (self.fresh, self.gathers_until) = (true, None);
         let notice = notice.into();
         self.is_urgent |= matches!(notice.kind, Some(notice::Kind::Turn(_)));
-        self.credit -= self.outbox.push_notice(notice) as i64;
+        let uncharged = notice.kind.as_ref().map_or(0, chunks::uncharged_bytes);
+        self.credit -= (self.outbox.push_notice(notice) - uncharged) as i64;
     }
 
     /// Queues an answer from the node, or begins to send it in chunks. Returns `false` if it needs a

@@ -419,7 +419,7 @@ fn shuffle(seed: u64) {
         if step >= 4000 && step % 250 == 0 {
             let credit =
                 Credit { bytes: if step == 4000 { 2 << 20 } else { 10_000 }, ..Credit::default() };
-            readers.iter().for_each(|reader| rig.send(reader.session, credit));
+            readers.iter().for_each(|reader| rig.send(reader.session, credit.clone()));
             rig.settle();
             readers.iter_mut().for_each(|reader| reader.read(&mut rig));
         }
