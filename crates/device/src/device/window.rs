@@ -71,11 +71,7 @@ impl ReceiveWindow {
     }
 
     /// The credit that is due, if any.
-    pub(super) fn take_credit(
-        &mut self,
-        full_bytes: u64,
-        backlog: Option<Backlog>,
-    ) -> Option<u64> {
+    pub(super) fn take_credit(&mut self, full_bytes: u64, backlog: Option<Backlog>) -> Option<u64> {
         let size_bytes = match backlog {
             // A device that ran out of credit would miss its turns at a busy relay.
             Some(Backlog::Awaited) => full_bytes.min(2 * self.size_bytes),

@@ -66,7 +66,8 @@ impl Opened {
 
     fn find(&self, all: &[Subscription], progress: Progress) -> Option<GroupId> {
         self.groups.iter().copied().find(|group| {
-            all.binary_search_by_key(group, |it| it.group).is_ok_and(|at| all[at].progress == progress)
+            all.binary_search_by_key(group, |it| it.group)
+                .is_ok_and(|at| all[at].progress == progress)
         })
     }
 }

@@ -29,7 +29,11 @@ pub(in crate::group) struct Lookahead {
 }
 
 impl Lookahead {
-    pub(in crate::group) fn new(keys: Option<hawser_mls::Group>, roster: Roster, name: Name) -> Self {
+    pub(in crate::group) fn new(
+        keys: Option<hawser_mls::Group>,
+        roster: Roster,
+        name: Name,
+    ) -> Self {
         Self { keys, roster, name, is_removed: false }
     }
 

@@ -60,6 +60,7 @@ fn the_relay_is_not_told_of_an_open_group_that_has_no_backlog() {
     world.go_offline(1);
     world.phones[1].device.set_open_group(Some(group), world.now_ms);
     world.go_online(1);
+    world.settle();
     (0..100).for_each(|_| _ = world.send(0, group, &"x".repeat(900)));
     world.settle();
     assert_eq!((world.phones[1].heard(group).len(), named(&world)), (100, vec![]));
