@@ -43,6 +43,7 @@ mod history;
 mod laggards;
 mod links;
 mod measures;
+mod morning;
 mod observations;
 mod overtime;
 mod pairs;

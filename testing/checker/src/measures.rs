@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::{Histogram, Wait};
 use crate::laggards::Slowest;
 use crate::links::LinkWaits;
+use crate::morning::MorningWaits;
 
 /// Twice the goal for the slowest recovery, a cold start, so that only a stall that is no mere miss
 /// of a goal fails a run.
@@ -42,6 +43,7 @@ pub(crate) struct Measures {
     pub(crate) returning: Histogram,
     /// Until a device that was kept back showed the newest message of its group.
     pub(crate) newest: Histogram,
+    pub(crate) morning: MorningWaits,
     pub(crate) lateness: Histogram,
     /// For how long operations were held for devices that had no seat, and that nobody was adding.
     pub(crate) held: Histogram,
@@ -176,6 +178,7 @@ impl Measures {
         self.catch_up.merge(&other.catch_up);
         self.returning.merge(&other.returning);
         self.newest.merge(&other.newest);
+        self.morning.merge(other.morning);
         self.lateness.merge(&other.lateness);
         self.held.merge(&other.held);
         self.offline_in_catch_up.merge(&other.offline_in_catch_up);
@@ -207,6 +210,7 @@ impl Measures {
             .chain(rest)
             .chain([&mut self.newest, &mut self.unwatched])
             .chain(offline)
+            .chain(self.morning.histograms_mut())
             .chain(self.links.iter_mut().flat_map(LinkWaits::histograms_mut))
             .for_each(|waits| waits.coarsen(7));
         self.slices.iter_mut().for_each(|slice| slice.waits.coarsen(3));

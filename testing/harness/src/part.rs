@@ -102,7 +102,10 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         eprintln!("A part leaves the relays alone: faults and past_days are up to you.");
     }
     let rounds = past::rounds(&plan);
-    ensure!(rounds.is_empty() || options.shift.is_none(), "a past cannot be played in shifts");
+    ensure!(
+        past::allows_shifts(&plan) || options.shift.is_none(),
+        "a named group's past cannot be played in shifts"
+    );
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let start = Instant::from(Moment(SystemTime::UNIX_EPOCH + Duration::from_secs(options.start)));
     let zero = Zero(start + Time::ZERO.since(plan.start()));

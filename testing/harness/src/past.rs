@@ -1,4 +1,4 @@
-//! The named groups' pasts, merged by age and cut into rounds.
+//! The groups' pasts, merged by age and cut into rounds.
 //!
 //! A round's steps are played together, and each round waits for the one before.
 
@@ -38,6 +38,11 @@ pub(crate) fn rounds(plan: &Plan) -> Vec<Round> {
     // The clocks never go back.
     (1..rounds.len()).for_each(|at| rounds[at].age = rounds[at].age.min(rounds[at - 1].age));
     rounds
+}
+
+/// Whether only devices that start online act in the past, so that the others can enrol in shifts.
+pub(crate) fn allows_shifts(plan: &Plan) -> bool {
+    plan.workload().groups.iter().all(|named| named.past_epochs + named.past_messages == 0)
 }
 
 /// How far back the oldest step lies.

@@ -86,8 +86,9 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let plan = options.script.plan()?;
     let rounds = past::rounds(&plan);
     ensure!(
-        options.shift.is_none() || rounds.is_empty() && plan.workload().population.push == 0.0,
-        "neither a past nor push can be set up in shifts"
+        options.shift.is_none()
+            || past::allows_shifts(&plan) && plan.workload().population.push == 0.0,
+        "neither a named group's past nor push can be set up in shifts"
     );
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let out = options.out.canonicalize()?;
@@ -130,6 +131,9 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     conductor.cue(&Cue::Present)?;
     performance::settle(&mut conductor)?;
 
+    if plan.workload().night.is_some() {
+        stage.evict_from_page_cache()?;
+    }
     stage.start_delays();
     let zero = Zero(Instant::now() + LEAD_IN + Time::ZERO.since(plan.start()));
     conductor.cue(&Cue::Play(zero.0.into()))?;

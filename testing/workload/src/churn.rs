@@ -53,6 +53,8 @@ pub(crate) fn play(
             agenda.extend(items.into_iter().map(|(at, due)| Item { at, due, occasion }));
         }
     }
+    let wakings = workload.wakings().map(|it| (it.at, Due::KeptBack(it.device)));
+    agenda.extend(wakings.map(|(at, due)| Item { at, due, occasion: None }));
     agenda.sort_by_key(|item| item.at);
 
     let timeline = Timeline::new(world.devices.len(), &world.members);

@@ -30,6 +30,9 @@ impl Workload {
     /// The index in [`Workload::links`] of the one that `device` is on. No other draw depends on it.
     pub fn link_of(&self, device: DeviceId) -> Option<usize> {
         self.links.first()?;
+        if let Some(link) = self.waking(device).and_then(|_| self.night.as_ref()?.link) {
+            return Some(link);
+        }
         let mut left = Random::new(mix(self.seed) ^ u64::from(device.0), Stream::Links).unit();
         self.links.iter().position(|link| {
             left -= link.share;

@@ -27,8 +27,7 @@ const MOST: u32 = 1_000_000_000;
 /// The report's own spreads, which sit beside those of named groups.
 const RESERVED: [&str; 5] = ["all", "upto_100", "upto_1000", "over_1000", "unnamed"];
 
-const TOP: &str =
-    "seed warmup_s duration_s days drain_s cluster population group link traffic churn event fault";
+const TOP: &str = "seed warmup_s duration_s days drain_s cluster population group link traffic churn night event fault";
 const CLUSTER: &str = "nodes rtt_ms client_rtt_ms";
 const POPULATION: &str = "devices groups size_median size_sigma size_max region_share locality device_sigma online push unwatched";
 const GROUP: &str = "name size home locality rate tree past_epochs past_messages past_days";
@@ -67,6 +66,7 @@ impl Workload {
             churn: churn(top.table("churn", CHURN)?)?,
             groups: Vec::new(),
             links: Vec::new(),
+            night: None,
             events: Vec::new(),
             faults: Vec::new(),
         };
@@ -76,6 +76,7 @@ impl Workload {
         for section in top.tables("link", link::KEYS)? {
             workload.links.push(link::parse(section, &workload.links)?);
         }
+        workload.night = crate::night::parse(top.table("night", crate::night::KEYS)?, &workload)?;
         for section in top.tables("event", EVENT)? {
             workload.events.push(event(section, &workload)?);
         }

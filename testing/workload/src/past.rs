@@ -1,14 +1,15 @@
-//! The history of named groups, which set-up puts through the relay.
+//! The history of named groups and of the night's, which set-up puts through the relay.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use crate::action::ChangeKind;
 use crate::ids::{DeviceId, GroupId, RequestId};
+use crate::night::WRITERS;
 use crate::population::{KeptBack, Subjects, Wish, World};
 use crate::random::Weights;
 use crate::time::Time;
-use crate::workload::{EventKind, NamedGroup, Workload};
+use crate::workload::{EventKind, Workload};
 
 /// One step of a group's past. Finish each before starting the next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,8 +37,7 @@ pub enum PastKind {
 }
 
 pub(crate) struct Past {
-    /// By named group.
-    pub(crate) steps: Vec<Vec<PastStep>>,
+    pub(crate) steps: HashMap<GroupId, Vec<PastStep>>,
     /// By event entry, the devices that its repetitions bring back, one after another.
     pub(crate) kept_back: Vec<Vec<DeviceId>>,
 }
@@ -47,10 +47,45 @@ pub(crate) fn play(workload: &Workload, world: &mut World) -> Past {
     let kept_back = keep_back(workload, world);
     let present: Vec<bool> = world.devices.iter().map(|d| d.kept_back.is_none()).collect();
     let ids = (workload.population.groups..).map(GroupId);
-    let steps = (workload.groups.iter().zip(ids))
-        .map(|(named, group)| history(workload, world, named, group, &present))
-        .collect();
+    let mut steps = HashMap::new();
+    for (named, group) in workload.groups.iter().zip(ids) {
+        let outline = Outline {
+            epochs: named.past_epochs,
+            messages: named.past_messages,
+            days: named.past_days,
+            rates: workload.churn.rates,
+        };
+        let kept = |device: &DeviceId| world.devices[device.index()].kept_back;
+        let mut behind = HashMap::<u64, Vec<DeviceId>>::new();
+        for device in &world.groups[group.index()].founders {
+            if let Some(kept) = kept(device).filter(|it| it.group == group) {
+                behind.entry((outline.epochs - kept.epochs).into()).or_default().push(*device);
+            }
+        }
+        steps.insert(group, history(world, outline, group, behind, &present));
+    }
+    for (night, group) in
+        workload.night.iter().flat_map(|it| (0..it.groups()).map(move |g| (it, g)))
+    {
+        let (crew, messages) = night.of_group(group);
+        let (epochs, days) = (messages / night.epoch_messages, night.hours / 24.0);
+        let sleepers = night.crew(workload, crew).skip(WRITERS as usize).map(DeviceId);
+        // Only rotations, as whoever joined might be offline in set-up.
+        let outline = Outline { epochs, messages, days, rates: [0.0; 4] };
+        let (group, behind) = (GroupId(group), [(0, sleepers.collect())].into());
+        steps.insert(group, history(world, outline, group, behind, &present));
+    }
     Past { steps, kept_back }
+}
+
+/// What one group's past is to hold.
+#[derive(Clone, Copy)]
+struct Outline {
+    epochs: u32,
+    messages: u32,
+    days: f64,
+    /// The proportions of its changes, as in `[churn]`.
+    rates: [f64; 4],
 }
 
 fn keep_back(workload: &Workload, world: &mut World) -> Vec<Vec<DeviceId>> {
@@ -78,6 +113,7 @@ fn keep_back(workload: &Workload, world: &mut World) -> Vec<Vec<DeviceId>> {
             let sits = |members: &[DeviceId]| members.binary_search(&member).is_ok();
             if (picks.len() as u64) < u64::from(event.count) * u64::from(event.times)
                 && device.kept_back.is_none()
+                && workload.place_in_crew(member).is_none()
                 && event.region.is_none_or(|region| region == device.region)
                 && spare.iter().all(|(members, spare)| *spare > 0 || !sits(members))
             {
@@ -91,23 +127,17 @@ fn keep_back(workload: &Workload, world: &mut World) -> Vec<Vec<DeviceId>> {
     picks
 }
 
+/// `behind` has the devices that are kept back at each epoch.
 fn history(
-    workload: &Workload,
     world: &mut World,
-    named: &NamedGroup,
+    Outline { epochs, messages, days, rates }: Outline,
     group: GroupId,
+    mut behind: HashMap<u64, Vec<DeviceId>>,
     present: &[bool],
 ) -> Vec<PastStep> {
-    let rates = workload.churn.rates;
     let kinds = Weights::new(if rates == [0.0; 4] { [0.0, 0.0, 0.0, 1.0] } else { rates });
     let is_present = |device: DeviceId| present[device.index()];
-    let (epochs, messages) = (u64::from(named.past_epochs), u64::from(named.past_messages));
-    let mut behind = HashMap::<u64, Vec<DeviceId>>::new();
-    for &device in &world.groups[group.index()].founders {
-        if let Some(kept) = world.devices[device.index()].kept_back.filter(|k| k.group == group) {
-            behind.entry(epochs - u64::from(kept.epochs)).or_default().push(device);
-        }
-    }
+    let (epochs, messages) = (u64::from(epochs), u64::from(messages));
 
     let mut sent = HashMap::<DeviceId, u32>::new();
     let mut steps = Vec::new();
@@ -141,7 +171,7 @@ fn history(
     let total = (epochs + messages) as f64;
     let mut left = total;
     let dated = steps.into_iter().map(|kind| {
-        let age = Duration::from_secs_f64(named.past_days * 86_400.0 * left / total);
+        let age = Duration::from_secs_f64(days * 86_400.0 * left / total);
         left -= f64::from(!matches!(kind, PastKind::KeepBack(_)));
         PastStep { age, kind }
     });

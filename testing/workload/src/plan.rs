@@ -3,6 +3,7 @@
 //! Seats, connections and key changes are few, and are worked out once and kept. Messages are many
 //! and change nothing, so they are drawn afresh, in order, whenever [`Plan::actions`] is read.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ pub struct Plan {
     workload: Workload,
     devices: Vec<Device>,
     groups: Vec<Group>,
-    pasts: Vec<Vec<PastStep>>,
+    pasts: HashMap<GroupId, Vec<PastStep>>,
     requests: Vec<Request>,
     /// Every action but sends, in order of time.
     changes: Vec<Action>,
@@ -117,8 +118,7 @@ impl Plan {
 
     /// The history that set-up puts through the relay for `group`, oldest first.
     pub fn past(&self, group: GroupId) -> &[PastStep] {
-        let named = group.0.checked_sub(self.workload.population.groups);
-        named.map_or(&[], |named| &self.pasts[named as usize])
+        self.pasts.get(&group).map_or(&[], Vec::as_slice)
     }
 
     /// Every request, by [`RequestId`].

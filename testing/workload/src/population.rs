@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crate::action::{Change, ChangeKind, Request};
 use crate::ids::{DeviceId, GroupId, Region, RequestId};
+use crate::night::{Night, Waking};
 use crate::random::{Random, Stream, Weights, quantile};
 use crate::time::Time;
 use crate::workload::{Tree, Workload};
@@ -16,7 +17,7 @@ pub struct Device {
     pub region: Region,
     /// Whether it is connected.
     pub online: bool,
-    /// Set if it is not up to date, because a `return` event keeps it back.
+    /// Set if it is not up to date, because a `return` event or the night keeps it back.
     pub kept_back: Option<KeptBack>,
 }
 
@@ -94,7 +95,8 @@ impl World {
         let mut weights = |sigma| devices.iter().map(|_| random.lognormal(sigma)).collect();
         let sociability: Vec<f64> = weights(population.device_sigma);
         let loudness = weights(workload.traffic.sender_sigma);
-        let (groups, sizes) = empty_groups(workload, &region_share, &mut random);
+        let (groups, mut sizes) = empty_groups(workload, &region_share, &mut random);
+        sizes[..workload.night_groups() as usize].fill(0);
 
         let mut seats = Vec::with_capacity(sizes.iter().sum());
         for (group, &size) in sizes.iter().enumerate() {
@@ -115,6 +117,7 @@ impl World {
             regions,
             region_share,
         };
+        workload.night.iter().for_each(|night| world.seat_crews(workload, night));
         for group in seats {
             let device = world.newcomer(group, |_| true).expect("no group outnumbers the devices");
             world.seat(group, device);
@@ -124,6 +127,22 @@ impl World {
             group.founders = members.clone();
         }
         world
+    }
+
+    fn seat_crews(&mut self, workload: &Workload, night: &Night) {
+        for group in (0..night.groups()).map(GroupId) {
+            let crew = night.crew(workload, night.of_group(group.0).0);
+            self.groups[group.index()].home = self.devices[crew.start as usize].region;
+            for member in crew.map(DeviceId) {
+                self.seat(group, member);
+                let (device, waking) = (&mut self.devices[member.index()], workload.waking(member));
+                device.online = waking.is_none();
+                device.kept_back = waking.map(|Waking { group, .. }| KeptBack {
+                    group,
+                    epochs: night.missed[0] / night.epoch_messages,
+                });
+            }
+        }
     }
 
     /// The devices of one region, or all of them.
@@ -192,12 +211,13 @@ impl World {
         let local = self.random.unit() < locality;
         let region = if local { home.index() } else { self.region_share.draw(&mut self.random) };
         let free = |i: usize| !self.groups_of[i].contains(&group) && fits(DeviceId(i as u32));
+        let seatless = |i: &usize| self.groups_of[*i].is_empty();
         // Devices of a region are alike but for independent draws, so the next is a random one.
-        let device = (self.unseated[region].next())
+        let device = (self.unseated[region].find(seatless))
             .or_else(|| self.sociability.pick(&mut self.random, self.regions[region].clone(), free))
             .or_else(|| {
                 let left = Weights::new(self.unseated.iter().map(|range| range.len() as f64));
-                self.unseated[left.draw(&mut self.random)].next()
+                self.unseated[left.draw(&mut self.random)].find(seatless)
             })
             .or_else(|| self.sociability.pick(&mut self.random, 0..self.devices.len(), free))?;
         Some(DeviceId(device as u32))

@@ -24,6 +24,7 @@ pub(crate) enum Stream {
     Links,
     Outages,
     Unwatched,
+    Night,
 }
 
 /// SplitMix64's finaliser: a permutation in which every bit affects every other.

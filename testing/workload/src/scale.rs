@@ -35,6 +35,11 @@ impl Workload {
         for group in &mut self.groups {
             group.size = capped(group.size);
         }
+        if let Some(night) = &mut self.night {
+            night.devices = divide(night.devices);
+            night.crews = night.crews.min(night.devices);
+        }
+        self.night.iter().try_for_each(|night| night.check(&self))?;
         self.scale *= k;
         Ok(self)
     }

@@ -25,6 +25,10 @@ impl Section {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+
     pub(crate) fn invalid(&self, key: &str, expected: impl Into<String>) -> Error {
         Error::invalid(format!("{}{key}", self.prefix), expected)
     }

@@ -33,7 +33,7 @@ pub(crate) struct Talk {
     unnamed: Weights,
     /// For each group, the weight of each seat that it ever has.
     senders: Vec<Weights>,
-    /// The messages of `send` events.
+    /// The messages of `send` events, and the replies of those who return from the night.
     bursts: Vec<(Time, DeviceId, GroupId)>,
     skipped: u64,
 }
@@ -69,6 +69,9 @@ impl Talk {
             skipped: 0,
         };
         talk.draw_bursts(workload, timeline);
+        let replies =
+            workload.wakings().filter(|it| timeline.seated(it.device, it.group, it.at, it.at));
+        talk.bursts.extend(replies.map(|it| (it.at, it.device, it.group)));
         talk
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::action::ChangeKind;
 use crate::ids::{GroupId, Region};
+use crate::night::Night;
 
 /// What devices ask for and what befalls the relay.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,6 +40,8 @@ pub struct Workload {
     pub traffic: Traffic,
     /// `[churn]`.
     pub churn: Churn,
+    /// `[night]`.
+    pub night: Option<Night>,
     /// Each `[[event]]`.
     pub events: Vec<EventEntry>,
     /// Each `[[fault]]`.

@@ -46,13 +46,20 @@ impl<'a> CatchUp<'a> {
             for (session, finished) in self.plan.sessions(DeviceId(device)).iter().zip(finished) {
                 let measured = (Time::ZERO..=self.plan.end()).contains(&session.from);
                 let has_poor_link = self.plan.workload().link_of(DeviceId(device)).is_some();
-                if !measured || has_poor_link || session.arrival == Arrival::Resume {
+                let waking = self.plan.workload().waking(DeviceId(device));
+                let is_waking = waking.is_some_and(|it| it.at == session.from);
+                if !measured || (has_poor_link && !is_waking) || session.arrival == Arrival::Resume
+                {
                     continue;
                 }
                 let finished = Time(finished.load(Ordering::Relaxed));
                 let offline =
                     offline::of_device(self.plan, DeviceId(device), session.from..finished);
                 let wait = Wait::between(session.from + offline, finished);
+                if is_waking {
+                    measures.morning.backlog.record(wait);
+                    continue;
+                }
                 measures.catch_up.record(wait);
                 if session.arrival == Arrival::Return {
                     measures.returning.record(wait);

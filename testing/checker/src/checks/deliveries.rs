@@ -185,9 +185,14 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
             || size_class(scope.group.founders.len()),
             |named| SIZE_CLASSES.len() + named,
         );
+        let is_calm = scope.is_calm_morning(at) && plan.workload().waking(device).is_none();
         let (measures, wait) = (&mut scope.findings.measures, Wait::between(due, t));
         measures.deliveries[class].wait.record(wait);
         measures.deliveries[class].excess.record(Wait::between(due + floor, t));
+        if is_calm {
+            measures.morning.wait.record(wait);
+            measures.morning.excess.record(Wait::between(due + floor, t));
+        }
         if t != Time::NEVER && measures.slowest.has_room_for(wait.ms()) {
             measures.slowest.insert(SlowDelivery {
                 wait_ms: wait.ms(),

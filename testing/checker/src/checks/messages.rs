@@ -85,6 +85,7 @@ impl Messages {
                 message.ended_well(scope, seat, pressed);
                 message.is_not_stale(scope, chain, pressed);
                 message.measure(scope, pressed);
+                message.measure_reply(scope);
                 message.measure_availability(scope, seat, pressed);
             }
         }
@@ -203,6 +204,25 @@ impl Message {
                  after the removal at epoch {removal} was seen at {accepted}"
             );
             scope.flag(Promise::Immediately, what);
+        }
+    }
+
+    /// If it is the reply of a device that has just returned from the night.
+    fn measure_reply(&self, scope: &mut Scope<'_>) {
+        let (sender, at) = (self.sender, self.stamp.at);
+        let saved = match self.outcome {
+            Outcome::Acked(t) => t,
+            Outcome::Unknown => Time::NEVER,
+            Outcome::Moot(_) => return,
+        };
+        if scope
+            .plan
+            .workload()
+            .waking(sender)
+            .is_some_and(|it| (it.at, it.group) == (at, scope.id))
+        {
+            let offline = offline::of_device(scope.plan, sender, at..saved);
+            scope.findings.measures.morning.reply.record(Wait::between(at + offline, saved));
         }
     }
 

@@ -69,6 +69,7 @@ pub(super) fn check(
         }
         let done = story.ending.map_or(Some(Time::NEVER), |(t, epoch)| epoch.map(|_| t));
         let (measured, has_good_link) = (scope.measured(at), scope.has_good_link(asker));
+        let is_calm_removal = matches!(change, Change::Remove(_)) && scope.is_calm_morning(at);
         let measures = &mut scope.findings.measures;
         measures.counts.requests += 1;
         if measured {
@@ -90,6 +91,9 @@ pub(super) fn check(
                     committed,
                 );
                 measures.changes[change.kind() as usize].record(Wait::between(due + offline, done));
+                if is_calm_removal {
+                    measures.morning.removal.record(Wait::between(due + offline, done));
+                }
                 if !offline.is_zero() {
                     measures.offline_in_change.record(offline.into());
                 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hawser_workload::{DeviceId, Group, GroupId, Part, PastStep, Plan, RequestId, Time};
 
 use super::catch_up::CatchUp;
+use crate::measures::LONGEST_STALL_MS;
 use crate::observations::Struck;
 use crate::summary::Findings;
 use crate::violation::Promise;
@@ -74,6 +75,15 @@ impl Scope<'_> {
     /// Whether a device is on no `[[link]]`.
     pub(super) fn has_good_link(&self, device: DeviceId) -> bool {
         self.plan.workload().link_of(device).is_none()
+    }
+
+    /// Whether what was asked at `t` counts among everyone else's waits in a morning. A failover is
+    /// taken to last from 2 s before a fault until the longest stall that a run may have.
+    pub(super) fn is_calm_morning(&self, t: Time) -> bool {
+        let (before, after) =
+            (Duration::from_secs(2), Duration::from_millis(LONGEST_STALL_MS as u64));
+        self.plan.workload().night.is_some()
+            && !self.setting.faults.iter().any(|it| (it.at - before..it.at + after).contains(&t))
     }
 
     /// Whether `t` is between time 0 and the end of traffic.

@@ -84,6 +84,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "unwatched_excess_ms": figures.unwatched,
         "change_wait_ms": object(figures.changes),
         "catch_up_wait_ms": object(figures.catch_up),
+        "morning_wait_ms": object(figures.morning),
         "offline_ms": object(figures.offline),
         "uploads_per_rotation": figures.uploads_per_rotation(),
         "commits": object(commits),

@@ -32,6 +32,7 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     row("excess,", "unwatched", figures.unwatched)?;
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
+    figures.morning.iter().try_for_each(|&(what, spread)| row("morning,", what, spread))?;
     figures.push.iter().try_for_each(|push| row("push", "wait", push.wait_ms))?;
     for link in &figures.links {
         let on = format!("on {},", link.name);

@@ -9,10 +9,10 @@ mod scripts;
 mod session;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io, thread};
+use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use hawser_mls::SigningKey;
@@ -164,9 +164,7 @@ impl<'a> Benchmark<'a> {
 
     fn read(&mut self, title: &'static str) -> anyhow::Result<Value> {
         let _phase = Phase::begin(title);
-        for home in self.stage.disks_and_logs() {
-            evict_from_page_cache(&home.join("data/archive"))?;
-        }
+        self.stage.evict_from_page_cache()?;
         self.readers.iter_mut().for_each(|device| device.cursor = 0);
         let total = self.readers.iter().map(|device| device.posted).sum();
         let (relay, limit) = (self.stage.relay(0), Duration::from_secs(self.options.seconds));
@@ -232,18 +230,4 @@ fn group_sizes(options: &Options) -> Vec<u64> {
     let records = u64::from(options.groups) * options.segments * RUN_RECORDS;
     let scale = records as f64 / rates.iter().sum::<f64>();
     rates.into_iter().map(|rate| 1 + (rate * scale) as u64).collect()
-}
-
-fn evict_from_page_cache(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        return fs::read_dir(path)?.try_for_each(|entry| evict_from_page_cache(&entry?.path()));
-    }
-    match fs::File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        file => {
-            let file = file?;
-            file.sync_data()?;
-            Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
-        }
-    }
 }

@@ -151,6 +151,9 @@ impl Phone {
         match (std::mem::replace(&mut self.online, online), online) {
             (false, true) => {
                 let now = self.around.clock.now_ms();
+                let kept_back = self.around.plan.devices()[self.number.index()].kept_back;
+                let opened = kept_back.map(|it| self.around.names.group_id(it.group));
+                self.device.set_open_group(opened, now);
                 self.device.go_online(now);
                 if self.around.plan.is_unwatched(self.number) {
                     self.device.set_awake(false, now);

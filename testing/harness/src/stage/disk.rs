@@ -135,6 +135,20 @@ impl Disk {
     }
 }
 
+pub(super) fn evict_from_page_cache(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| evict_from_page_cache(&entry?.path()));
+    }
+    match fs::File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        file => {
+            let file = file?;
+            file.sync_data()?;
+            Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+        }
+    }
+}
+
 /// Fragments are in `fragments/SHARD/BUCKET`.
 fn holds_key_history(directory: &Path) -> bool {
     let mut names = directory.iter().rev().skip(1);

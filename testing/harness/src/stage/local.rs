@@ -267,6 +267,12 @@ impl Stage {
         self.nodes.iter().map(|node| node.home().to_owned()).collect()
     }
 
+    /// Has the kernel forget the relays' history, so that it is read from their disks.
+    pub(crate) fn evict_from_page_cache(&self) -> std::io::Result<()> {
+        let mut archives = self.nodes.iter().map(|node| node.home().join("data/archive"));
+        archives.try_for_each(|archive| super::disk::evict_from_page_cache(&archive))
+    }
+
     /// Each node's `/metrics`, or nothing from one that does not answer promptly.
     pub(crate) fn metrics(&self) -> Vec<Option<String>> {
         thread::scope(|scope| {

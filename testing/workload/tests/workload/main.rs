@@ -1,6 +1,7 @@
 //! `workloads/FORMAT.md`, rule by rule.
 
 mod files;
+mod nights;
 mod plans;
 
 use std::path::Path;
