@@ -44,9 +44,9 @@ impl Opened {
         self.sweeps < PATIENT_SWEEPS && self.find(all, Progress::Reading).is_some()
     }
 
-    /// Whether one may have history still to come, or to be written.
+    /// Whether one has history still to be queued.
     pub(super) fn is_lacking(&self, all: &[Subscription]) -> bool {
-        self.had_last_turn || self.next_behind(all).is_some() || self.is_reading(all)
+        self.next_behind(all).is_some() || self.is_reading(all)
     }
 
     /// A group is having a turn at history. Returns whether it is open.

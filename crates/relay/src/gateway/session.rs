@@ -428,7 +428,8 @@ impl Session {
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
         if let Some(lane) = self.lane() {
-            let is_awaited = lane == Lane::Backlog && self.opened.is_lacking(&self.subscriptions);
+            let is_awaited = lane == Lane::Backlog
+                && (self.opened.had_last_turn || self.opened.is_lacking(&self.subscriptions));
             lanes.push(lane, is_awaited, self.id.slot());
         }
     }
