@@ -61,7 +61,8 @@ pub(super) fn client(tls: rustls::ClientConfig) -> io::Result<ClientConfig> {
     let mut transport = transport();
     transport
         .max_concurrent_bidi_streams(1u8.into())
-        .stream_receive_window(FROM_RELAY_BYTES.into());
+        .stream_receive_window(FROM_RELAY_BYTES.into())
+        .congestion_controller_factory(Arc::<congestion::Factory>::default());
     let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = ClientConfig::new(Arc::new(DeclaringDelay(tls.into())));
     config.transport_config(transport.into());
