@@ -1,11 +1,12 @@
 //! Sending and fetching files.
 //!
-//! A file is fetched a part at a time, and each part is kept in the database beside its message.
+//! A file is fetched part by part, and each part is kept in the database beside its message.
 //! So a fetch that is cut short goes on from there, and erasing the message erases the copy.
 
 use std::path::Path;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use hawser_chat::timeline::{Operation, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Payload, Text};
@@ -15,6 +16,9 @@ use super::session::Question;
 use super::store::preferences;
 use super::wall_clock::wall_ms;
 use super::{Client, Error, Ticket};
+
+/// The device takes these in order. Asking for several keeps the link busy between them.
+const PARTS_AT_ONCE: usize = 3;
 
 /// What [`Client::send_draft`] sends.
 pub struct Draft {
@@ -101,25 +105,37 @@ impl Client {
     pub async fn prefetch_file(&self, position: Position) -> Result<Vec<u8>, Error> {
         let (group, file) = self.attachment(position).await?;
         let mut bytes = Vec::with_capacity(file.size as usize);
-        for index in 0..file.parts().count() {
-            if let Some(part) = self.handle.read(move |store| store.copy(position, index)).await? {
-                bytes.extend(part);
-                continue;
-            }
-            let file = file.clone();
-            let asking = self.handle.ask(move |session, reply| {
-                let now_ms = session.now_ms();
-                let id = session.device.fetch_parts(group, file, index..index + 1, now_ms);
-                Question::Fetch(
-                    id.expect("a stored message's group is known, and its file sound"),
-                    reply,
-                )
-            });
-            let part = asking.await?;
-            bytes.extend_from_slice(&part);
-            self.handle.read(move |store| store.keep_copy(position, index, &part)).await?;
+        let parts = (0..file.parts().count()).map(|index| self.part(position, group, &file, index));
+        let mut parts = stream::iter(Vec::from_iter(parts)).buffered(PARTS_AT_ONCE);
+        while let Some(part) = parts.next().await {
+            bytes.extend_from_slice(&part?);
         }
         Ok(bytes)
+    }
+
+    async fn part(
+        &self,
+        position: Position,
+        group: GroupId,
+        file: &Attachment,
+        index: usize,
+    ) -> Result<Bytes, Error> {
+        if let Some(part) = self.handle.read(move |store| store.copy(position, index)).await? {
+            return Ok(part.into());
+        }
+        let file = file.clone();
+        let asking = self.handle.ask(move |session, reply| {
+            let now_ms = session.now_ms();
+            let id = session.device.fetch_parts(group, file, index..index + 1, now_ms);
+            Question::Fetch(
+                id.expect("a stored message's group is known, and its file sound"),
+                reply,
+            )
+        });
+        let part = asking.await?;
+        let copy = part.clone();
+        self.handle.read(move |store| store.keep_copy(position, index, &copy)).await?;
+        Ok(part)
     }
 
     async fn attachment(&self, position: Position) -> Result<(GroupId, Attachment), Error> {

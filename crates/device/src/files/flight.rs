@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 const FIRST: u64 = 2;
-const MOST: u64 = 32;
+const MOST: u64 = 64;
 /// How long slices may wait in queues, besides half a round trip.
 const QUEUE_MS: u64 = 50;
 /// How long an answer counts for.
