@@ -84,7 +84,12 @@ impl Device {
                 Backlog::Plain
             }
         });
-        let open = self.open_groups().filter(|id| group(id).is_some_and(|it| it.is_far_behind()));
+        // It stays listed for the reply, whose answer would wait behind a window of other backlogs.
+        let open = self.open_groups().filter(|id| {
+            group(id).is_some_and(|it| {
+                it.is_far_behind() || (self.window.has_listed(*id) && it.is_user_waiting())
+            })
+        });
         let open = Vec::from_iter(open.take(OPEN_GROUPS));
         let bytes = self.window.take_credit(self.cx.config.credit_bytes, backlog);
         if let Some(credit) = self.window.announce(bytes, open, self.push.is_asleep()) {

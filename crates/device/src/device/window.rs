@@ -86,16 +86,19 @@ impl ReceiveWindow {
         Some(bytes)
     }
 
-    /// What to tell the relay, if there is credit to give or it lacks anything else in a Credit.
-    /// That a group is no longer open can wait, as it then has no backlog to put first.
+    /// Whether the relay was last told that this group is open.
+    pub(super) fn has_listed(&self, group: GroupId) -> bool {
+        self.open.contains(&group)
+    }
+
+    /// What to tell the relay, if there is credit to give or anything else in a Credit has changed.
     pub(super) fn announce(
         &mut self,
         bytes: Option<u64>,
         open: Vec<GroupId>,
         is_unwatched: bool,
     ) -> Option<Credit> {
-        let is_news =
-            self.is_unwatched != is_unwatched || open.iter().any(|it| !self.open.contains(it));
+        let is_news = self.is_unwatched != is_unwatched || self.open != open;
         let bytes = bytes.or(is_news.then_some(0))?;
         (self.open, self.is_unwatched) = (open.clone(), is_unwatched);
         Some(Credit { bytes, open, is_unwatched })

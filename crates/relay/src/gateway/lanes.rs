@@ -21,7 +21,7 @@ impl Lane {
     pub const ALL: [Self; 4] = [Self::Greeting, Self::Live, Self::Bulk, Self::Backlog];
 }
 
-/// The place of a second queue for [`Lane::Backlog`], of devices that are behind in an
+/// The place of a second queue for [`Lane::Backlog`], of devices that wait for an
 /// [open group](super::opened).
 const AWAITED: usize = Lane::ALL.len();
 const OTHERS_TURN: u8 = 8;

@@ -129,8 +129,9 @@ impl Gateway {
     /// Advises an open session to move, if the node wants one like it to. One whose user is waiting
     /// for a backlog has precedence here, and would only lose time by a handshake.
     pub(super) fn consider_referring(&mut self, now: Now, id: SessionId) {
-        let session = self.sessions.get(id).filter(|it| !it.opened.is_lacking(&it.subscriptions));
-        let Some(session) = session else { return };
+        let Some(session) = self.sessions.get(id).filter(|it| !it.opened.is_awaited()) else {
+            return;
+        };
         let (is_settled, device) = (session.is_settled(), &mut session.candidate);
         if let Some(referral) = self.referrer.refer(now.instant, device, is_settled) {
             self.refer(now, id, referral);

@@ -266,15 +266,11 @@ impl Session {
         self.next_behind().is_some()
     }
 
-    /// The group whose turn at history it is, if the session can take any. Others wait while an
-    /// open group's page is read, or they would have spent the credit when it came, and until its
-    /// last records have been written.
+    /// The group whose turn at history it is, if the session can take any.
     pub(super) fn next_behind(&self) -> Option<GroupId> {
         let first = *self.behind.front().filter(|_| self.takes_history())?;
         let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
-        let is_taken = self.opened.is_reading(&self.subscriptions)
-            || (self.opened.had_last_turn && !self.outbox.is_empty());
-        let has_room = self.reading < most && !is_taken;
+        let has_room = self.reading < most && !self.opened.is_awaited();
         self.opened.next_behind(&self.subscriptions).or(has_room.then_some(first))
     }
 
@@ -428,9 +424,7 @@ impl Session {
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
         if let Some(lane) = self.lane() {
-            let is_awaited = lane == Lane::Backlog
-                && (self.opened.had_last_turn || self.opened.is_lacking(&self.subscriptions));
-            lanes.push(lane, is_awaited, self.id.slot());
+            lanes.push(lane, self.opened.is_awaited(), self.id.slot());
         }
     }
 }

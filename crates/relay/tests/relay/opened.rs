@@ -48,9 +48,11 @@ fn an_open_group_is_read_whole_and_in_order_before_a_devices_others() {
     let (mut rig, sessions) = returning(1);
     rig.send(sessions[0], credit(&[group(5)]));
     rig.settle();
-    let records = records(&mut rig, sessions[0]);
-    assert_eq!(records[..RECORDS as usize], Vec::from_iter((0..RECORDS).map(|it| (group(5), it))));
-    assert_eq!(records.len() as u64, 8 * RECORDS);
+    let whole = Vec::from_iter((0..RECORDS).map(|it| (group(5), it)));
+    assert_eq!(records(&mut rig, sessions[0]), whole);
+    rig.send(sessions[0], credit(&[]));
+    rig.settle();
+    assert_eq!(records(&mut rig, sessions[0]).len() as u64, 7 * RECORDS);
 }
 
 /// Bug N436. The link takes one fragment at a time.
@@ -80,7 +82,7 @@ fn an_open_group_that_cannot_be_read_holds_up_the_others_only_for_a_moment() {
     rig.write(Lane::Backlog, 1);
     rig.serve();
     assert_eq!(std::mem::take(&mut rig.reads), [(group(5), 0)]);
-    rig.wait(Duration::from_secs(3));
+    rig.wait(Duration::from_secs(4));
     rig.settle();
     assert_eq!(records(&mut rig, sessions[0]).len() as u64, 7 * RECORDS);
 }

@@ -84,6 +84,11 @@ impl Group {
         self.feed.is_far_behind()
     }
 
+    /// Whether it has more to read, or a message or a removal that the relay has yet to confirm.
+    pub(crate) fn is_user_waiting(&self) -> bool {
+        self.may_have_backlog() || self.outbox.first().is_some() || self.has_unconfirmed_removal()
+    }
+
     pub(crate) fn has_message_behind_backlog(&self) -> bool {
         self.outbox.first().is_some() && self.feed.is_far_behind()
     }

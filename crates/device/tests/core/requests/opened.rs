@@ -46,6 +46,25 @@ fn an_open_group_is_named_to_the_relay_and_waits_for_no_other_groups_commits() {
 }
 
 #[test]
+fn a_group_stays_open_until_the_reply_is_saved_and_no_longer() {
+    let (mut world, _, long) = behind();
+    world.send(1, long, "back");
+    world.go_online(1);
+    world.settle();
+    let own = world.requests.iter().filter(|(phone, _)| *phone == 1);
+    let mut steps = Vec::from_iter(own.filter_map(|(_, request)| match &request.kind {
+        Some(request::Kind::Credit(credit)) if credit.open.is_empty() => Some("none"),
+        Some(request::Kind::Credit(_)) => Some("open"),
+        Some(request::Kind::Post(_) | request::Kind::PackedPost(_)) => Some("post"),
+        _ => None,
+    }));
+    steps.dedup();
+    let after_opening = Vec::from_iter(steps.into_iter().skip_while(|it| *it != "open"));
+    let place = |step| after_opening.iter().position(|it| *it == step).unwrap();
+    assert!(place("post") < place("none"), "{after_opening:?}");
+}
+
+#[test]
 fn a_waiting_removal_opens_its_group() {
     let (mut world, churning, _) = behind();
     world.request_change(1, churning, remove("p3"));
