@@ -4,8 +4,6 @@ Bug: N241
 
 Found by: an independent check of [early removals](../decisions/wishes-have-positions.md), with `audit/promises/backlogs.py removals`.
 
-Open: On a link that is very slow or full, a removal can take half a minute or more if its target joined, or the group was renamed, within your backlog, and the target reads meanwhile.
-
 **Fixed.** Each has a test in `requests::backlogs::` that failed before.
 
 - All queued removals shared one signed Removal, and a relay refuses that whole if one target is forbidden. So a mistaken removal of an admin held up every later one until the device had caught up.
@@ -54,3 +52,8 @@ and `a_name_from_the_backlog_is_learnt_ahead_of_its_messages` are new. `a_name_i
 `a_removal_of_a_newcomer_waits_for_no_live_messages_that_fill_the_link` is one.
 
 **Checked independently.** It holds as worded, but does not cover the expected failure, whose wait is 1 MiB of credit. It overlooks a credit that follows the link, and a second QUIC stream for answers.
+
+## The fix
+
+[The window follows the link for live records too](../decisions/an-open-group-goes-first.md#the-window), from a floor of 64 KiB in place of 1 MiB. That is 2 s at 256 kbit/s, where it was 33 s. A group with a waiting removal also goes before the device's other backlogs.
+`a_removal_of_a_newcomer_waits_for_no_live_messages_that_fill_the_link` now passes. What remains is in the proof above: an answer follows one large frame, and a new name needs its commits.

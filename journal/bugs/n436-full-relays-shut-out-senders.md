@@ -4,8 +4,6 @@ Bug: N436
 
 Found by: `peak-loss.toml` on forty VMs.
 
-Open: A device reads a group's backlog before it sends there, so while crowds are catching up on full links, a send can wait for minutes; nothing is lost.
-
 **How it showed.** In [that run](../runs/following-the-bottleneck.md#the-peaks-faults), all 21 survivors stayed at the 18,543 connections that 20,000 descriptors allow, throughout the drain.
 They dismissed 12,000 to 16,000 dials a second, and greeted about 2,400. The log was all but idle.
 
@@ -79,3 +77,8 @@ So evictions are back. Two earlier tries had failed for a reason in the load gen
 The last row is K12's own case. The owner revokes through the captured relay, which tells no other node, and her message to the group is all the evidence there is. The nodes then truly sign that nobody is revoked.
 That relay could also end the backlog early, but it need not even do that. On real relays, `the_newest_lines_and_a_reply_wait_for_a_long_backlog` failed too.
 A leak is worse than a wait that the brief allows, so the default was put back. The question to the nodes went too, as it was of no use by default. We had blamed it for a slow failover, but [those remain](n515-a-regions-failover-exceeds-its-bound.md) without it.
+
+## The fix
+
+[An open group goes first](../decisions/an-open-group-goes-first.md). The trace then showed why the sender moved: its relay was slow, and referred it elsewhere in the middle of its backlog. A relay no longer does that to a device whose user is waiting.
+The simulated sends take 16 and 17 s, against 18 s and a failure, and both tests above pass. The backlog is still read before the send, so if every device of a crowd has a send waiting, the relay's link bounds the wait. The run on forty machines has not been repeated.
