@@ -82,6 +82,7 @@ mod storage;
 mod sync_times;
 mod traffic;
 mod urgency;
+mod version;
 mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
@@ -101,3 +102,4 @@ pub use status::{ColdStart, NodeStatus, ShardStatus, Status};
 pub use storage::{DiskError, Done, Job, LogReader, Read, Write};
 pub use traffic::{PeerTraffic, Sent};
 pub use urgency::Urgency;
+pub use version::FIRST_VERSION;

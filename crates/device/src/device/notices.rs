@@ -33,10 +33,11 @@ impl Device {
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
         let mut bytes = frame.len();
+        let frame = hawser_protocol::stand_in::decode(self.cx.config.versions, frame);
         for notice in notices(&frame) {
             match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
                 Ok(notice) => notice.kind.into_iter().for_each(|it| {
-                    bytes -= hawser_protocol::chunks::uncharged_bytes(&it);
+                    bytes = bytes.saturating_sub(hawser_protocol::chunks::uncharged_bytes(&it));
                     self.handle_notice(link, it);
                 }),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
@@ -253,7 +254,9 @@ impl Device {
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+        self.connection.versions = self.cx.config.versions.following(challenge.version);
         let hello = Hello {
+            version: self.connection.versions.in_force,
             slow: self.cx.link.has_slow_link,
             cursors: followed,
             accepted,
