@@ -149,9 +149,17 @@ impl People {
                     world.phones[reader].device.id(),
                     epoch,
                 ));
+                // A leave of a conversation before its seat came declines that seat.
+                let has_left_unseated = || {
+                    let mut events = world.phones[reader].diary.seen_in(group);
+                    group.is_direct()
+                        && self.wishes.leaves.contains(&(group, reader))
+                        && !events.any(|it| matches!(it.1, GroupEvent::Entered(_)))
+                };
                 ensure!(
                     copies == owed
                         || (copies == 0 && world.phones[reader].diary.declined.contains(&group))
+                        || (copies == 0 && has_left_unseated())
                         || (copies == 0 && has_failed_to_add(&world.phones[reader].diary, group)),
                     Delivered,
                     "phone {reader} has {copies} of message {sent} of phone {sender} in {group}"
