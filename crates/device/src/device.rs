@@ -100,8 +100,6 @@ pub struct Device {
     wake: Wake,
     presence: Presence,
     window: ReceiveWindow,
-    /// The group that the user is looking at.
-    opened: Option<GroupId>,
     chunks: ChunkReceiver,
 }
 
@@ -197,7 +195,6 @@ impl Device {
             wake: Wake::default(),
             presence: Presence::default(),
             window: ReceiveWindow::default(),
-            opened: None,
             chunks: ChunkReceiver::default(),
         }
     }

@@ -44,7 +44,7 @@ pub use error::Error;
 pub use fault::{Fault, MidCommit};
 pub use habits::Preparation;
 pub use ids::{DeviceId, GroupId, Part, Region, RequestId};
-pub use night::{Night, Waking};
+pub use night::Waking;
 pub use past::{PastKind, PastStep};
 pub use plaintext::{Mark, Stamp};
 pub use plan::Plan;
@@ -52,6 +52,6 @@ pub use population::{Device, Group, KeptBack};
 pub use time::Time;
 pub use timeline::{Arrival, Seat, Session};
 pub use workload::{
-    Churn, Cluster, EventEntry, EventKind, FaultEntry, FaultKind, Link, NamedGroup, Population,
-    Target, Traffic, Tree, Workload,
+    Churn, Cluster, EventEntry, EventKind, FaultEntry, FaultKind, Link, NamedGroup, Night,
+    Population, Target, Traffic, Tree, Workload,
 };

@@ -11,33 +11,12 @@ use crate::ids::{DeviceId, GroupId};
 use crate::random::{Random, Stream, mix};
 use crate::section::{Section, count};
 use crate::time::Time;
-use crate::workload::Workload;
+use crate::workload::{Night, Workload};
 
 pub(crate) const KEYS: &str = "devices crews missed epoch_messages hours at_s over_s link";
 
 /// The members of each crew who stay online, and write its night.
 pub(crate) const WRITERS: u32 = 3;
-
-/// Devices that have been away, and what they missed.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Night {
-    /// How many return.
-    pub devices: u32,
-    /// How many crews they form.
-    pub crews: u32,
-    /// The messages missed in each of a crew's groups. The first is the one that is opened.
-    pub missed: Vec<u32>,
-    /// The messages between two of the night's commits.
-    pub epoch_messages: u32,
-    /// The night's span.
-    pub hours: f64,
-    /// When the returns start.
-    pub at_s: f64,
-    /// The span over which they are spread.
-    pub over_s: f64,
-    /// The link that those devices are on, as an index into [`Workload::links`].
-    pub link: Option<usize>,
-}
 
 pub(crate) fn parse(mut s: Section, workload: &Workload) -> Result<Option<Night>, Error> {
     if s.is_empty() {

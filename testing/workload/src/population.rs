@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use crate::action::{Change, ChangeKind, Request};
 use crate::ids::{DeviceId, GroupId, Region, RequestId};
-use crate::night::{Night, Waking};
+use crate::night::Waking;
 use crate::random::{Random, Stream, Weights, quantile};
 use crate::time::Time;
-use crate::workload::{Tree, Workload};
+use crate::workload::{Night, Tree, Workload};
 
 /// A device as it is at the start of warm-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

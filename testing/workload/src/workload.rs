@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::action::ChangeKind;
 use crate::ids::{GroupId, Region};
-use crate::night::Night;
 
 /// What devices ask for and what befalls the relay.
 #[derive(Clone, Debug, PartialEq)]
@@ -175,6 +174,27 @@ pub struct Link {
     pub outage_every_s: f64,
     /// How long each lasts.
     pub outage_s: f64,
+}
+
+/// Devices that have been away, and what they missed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Night {
+    /// How many return.
+    pub devices: u32,
+    /// How many crews they form.
+    pub crews: u32,
+    /// The messages missed in each of a crew's groups. The first is the one that is opened.
+    pub missed: Vec<u32>,
+    /// The messages between two of the night's commits.
+    pub epoch_messages: u32,
+    /// The night's span.
+    pub hours: f64,
+    /// When the returns start.
+    pub at_s: f64,
+    /// The span over which they are spread.
+    pub over_s: f64,
+    /// The link that those devices are on, as an index into [`Workload::links`].
+    pub link: Option<usize>,
 }
 
 /// Who sends how much.

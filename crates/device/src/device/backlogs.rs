@@ -25,7 +25,7 @@ impl Device {
     /// still in order. The relay learns which it is, but only while it has a backlog.
     pub fn set_open_group(&mut self, group: Option<GroupId>, now_ms: u64) {
         self.set_time(now_ms);
-        self.opened = group;
+        self.work.set_opened(group);
         if let Some(id) = group {
             self.tell(id, |group, _| group.follow_from(0));
         }
@@ -85,7 +85,7 @@ impl Device {
             }
         });
         // It stays listed for the reply, whose answer would wait behind a window of other backlogs.
-        let open = self.open_groups().filter(|id| {
+        let open = self.work.open().filter(|id| {
             group(id).is_some_and(|it| {
                 it.is_far_behind() || (self.window.has_listed(*id) && it.is_user_waiting())
             })
@@ -97,11 +97,6 @@ impl Device {
         }
     }
 
-    fn open_groups(&self) -> impl Iterator<Item = GroupId> {
-        let busy = self.work.operations().iter().copied();
-        self.opened.into_iter().chain(busy.filter(|id| Some(*id) != self.opened))
-    }
-
     pub(super) fn advance_backlogs(&mut self) {
         if !self.work.awaits_commits() {
             return;
@@ -110,7 +105,7 @@ impl Device {
         // A stranger's group waits for the accepted ones, and never they for it.
         let mut fetching = 0;
         let is_awaited = |id: GroupId| self.groups.get(&id).is_some_and(|it| it.may_have_backlog());
-        let is_user_waiting = self.open_groups().any(is_awaited);
+        let is_user_waiting = self.work.open().any(is_awaited);
         for is_accepted in [true, false] {
             let is_due = |id: &_| {
                 self.groups.get(id).is_some_and(|it| it.consent.request().is_none() == is_accepted)

@@ -13,6 +13,8 @@ pub(super) struct Worklist {
     /// The latest revocation that every group has been advanced for.
     revocations_seen: u64,
     awaits_commits: bool,
+    /// The group that the user is looking at.
+    opened: Option<GroupId>,
 }
 
 impl Worklist {
@@ -58,6 +60,16 @@ impl Worklist {
     /// Those in which the user is waiting.
     pub(super) fn operations(&self) -> &BTreeSet<GroupId> {
         &self.operations
+    }
+
+    pub(super) fn set_opened(&mut self, id: Option<GroupId>) {
+        self.opened = id;
+    }
+
+    /// Those, and before them the one that the user is looking at.
+    pub(super) fn open(&self) -> impl Iterator<Item = GroupId> {
+        let busy = self.operations.iter().copied().filter(|id| Some(*id) != self.opened);
+        self.opened.into_iter().chain(busy)
     }
 
     /// Takes the number of the latest revocation, and returns whether that is news.

@@ -16,12 +16,11 @@ use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, Cubic, CubicConfig};
 
 use super::acks::DELAYED_BYTES;
-use super::config::PACKET_BYTES;
 
 /// Noise loses no more than one byte in this many,
 const NOISE_DIVISOR: u64 = 32;
-/// give or take this much, or that share of the window.
-const NOISE_BYTES: u64 = 5 * PACKET_BYTES as u64;
+/// give or take five packets and that share of the window.
+const NOISE_BYTES: u64 = 6000;
 /// There is a queue once the round trip exceeds its least by an eighth, or by this if that is more.
 const LEAST_QUEUE: Duration = Duration::from_millis(5);
 
@@ -115,6 +114,8 @@ impl Controller for Widened {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const PACKET_BYTES: usize = 1200;
 
     /// How many of 10,000 packets' losses count as congestion, on a path of 200 ms.
     fn counted(lost_one_in: u32, round_trip_ms: u64) -> usize {

@@ -432,7 +432,7 @@ impl Gateway {
             }
             Phase::Open => {
                 session.usage.sweep(now.instant);
-                session.opened.sweep(&session.subscriptions);
+                session.opened.sweep(session.next_open().is_some());
                 session.schedule(&mut self.lanes);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);

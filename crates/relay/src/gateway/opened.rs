@@ -10,14 +10,11 @@
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::OPEN_GROUPS;
 
-use super::session::{Progress, Subscription};
-
 /// The others wait for no more sweeps than this, as a read or a reply may never end.
 const PATIENT_SWEEPS: u8 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Opened {
-    /// In the order of their turns.
     groups: Vec<GroupId>,
     /// The sweeps since one was listed or had a turn, in which none could have had one.
     sweeps: u8,
@@ -41,12 +38,9 @@ impl Opened {
         !self.groups.is_empty() && self.sweeps < PATIENT_SWEEPS
     }
 
-    /// The next that could be given history now.
-    pub(super) fn next_behind(&self, all: &[Subscription]) -> Option<GroupId> {
-        self.groups.iter().copied().find(|group| {
-            let place = all.binary_search_by_key(group, |it| it.group);
-            place.is_ok_and(|at| all[at].progress == Progress::Behind)
-        })
+    /// In the order of their turns.
+    pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.iter().copied()
     }
 
     /// A group is having a turn at history. Returns whether it is open.
@@ -58,7 +52,7 @@ impl Opened {
     }
 
     /// Call this about once a second.
-    pub(super) fn sweep(&mut self, all: &[Subscription]) {
-        self.sweeps += u8::from(self.is_awaited() && self.next_behind(all).is_none());
+    pub(super) fn sweep(&mut self, is_any_behind: bool) {
+        self.sweeps += u8::from(self.is_awaited() && !is_any_behind);
     }
 }

@@ -274,7 +274,13 @@ impl Session {
         let first = *self.behind.front().filter(|_| self.takes_history())?;
         let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
         let has_room = self.reading < most && !self.opened.is_awaited();
-        self.opened.next_behind(&self.subscriptions).or(has_room.then_some(first))
+        self.next_open().or(has_room.then_some(first))
+    }
+
+    /// The next open group that wants history.
+    pub(super) fn next_open(&self) -> Option<GroupId> {
+        let is_behind = |at: usize| self.subscriptions[at].progress == Progress::Behind;
+        self.opened.groups().find(|group| self.find(*group).is_ok_and(is_behind))
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
