@@ -23,3 +23,11 @@ By arithmetic, a relay's disk then holds about 0.8 GB as a keeper and 0.5 GB of 
 - A crew is in one region.
 - In parts, a group's night lies in about four segments, and a real one in about 190. The run on one machine has that number.
 - The phones have no store.
+
+## What history may cost at one relay
+
+By arithmetic, each of forty relays must send 375,000 records a second, or 580,000 with the largest region down. At about 270 bytes each, that is 0.8 and 1.25 Gbit/s.
+Encrypting, copying and sending so many bytes in full packets should take about 0.5 µs a record, or a third of a core. `hawser-load catch-up` measured about 3 µs. So a relay needs under two cores, and its link binds first.
+
+One profile of a small morning, on an overloaded machine, had 58% of the relay's time in its gateways and 16% in history's threads. No function of ours had over 3%. The largest was `Delivery::new`, which parses each record twice for each reader. Nothing was changed for it.
+That run failed: its phones were starved, and acted up to 38 s late, so 14 planned sends were never made.
