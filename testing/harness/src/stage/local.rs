@@ -285,6 +285,12 @@ impl Stage {
         self.processes().map(|node| node.home().to_owned()).collect()
     }
 
+    /// Has the kernel forget the relays' history, so that it is read from their disks.
+    pub(crate) fn evict_from_page_cache(&self) -> std::io::Result<()> {
+        let mut archives = self.nodes.iter().map(|node| node.home().join("data/archive"));
+        archives.try_for_each(|archive| super::disk::evict_from_page_cache(&archive))
+    }
+
     pub(crate) fn relays(&self) -> Tier<'_> {
         Tier(&self.nodes)
     }
