@@ -25,7 +25,8 @@ The relay learns which group was opened. The device therefore lists none that ha
 That scene has one group, so the second row could not gain, and its trace changed. It showed the sender leave a relay in mid-backlog and wait 5 s for the next one's greeting. An earlier guess had blamed late pings.
 
 **A wrong first version** let the other backlogs go as soon as the open group's last record was written. They then filled the window, just ahead of the answer to the reply.
-With 5,000 missed in the open group and 3,000 in another, on 10 Mbit/s, the reply was saved at a median of 2.26 s and the whole backlog read at 2.28 s. So the device now keeps the group listed until its reply is saved. That also removed two guesses from the gateway.
+With 5,000 missed in the open group and 3,000 in another, on 10 Mbit/s, the reply was saved at a median of 2.26 s and the whole backlog read at 2.28 s. So the device now keeps the group listed until its reply is saved. The medians became 1.66 and 2.55 s.
+Each is one run of 23 returns and a power cut, on an overloaded machine. The slowest reply went from 3.1 to 3.7 s, and the slowest backlog from 3.1 to 9.3 s, which was not traced.
 
 | Not built | Why |
 |---|---|
