@@ -7,6 +7,7 @@ mod certificates;
 mod clerks;
 mod console;
 mod disks;
+mod edge_orders;
 mod forecast;
 mod halts;
 mod holdings;
@@ -22,6 +23,7 @@ mod returning;
 mod rollback;
 mod status;
 mod time;
+mod upgrade;
 mod warnings;
 
 use std::path::{Path, PathBuf};
@@ -50,12 +52,14 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show the nodes, what they lead, how far they lag, and how many more may be lost
+    /// Show the nodes and edges, what they lead, how far they lag, and how many more may be lost
     ///
     /// Exits with 9 if writes have stopped, and with 5 if no node answers.
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
+    /// Once every node runs the new release, start to use its formats. No node can then be rolled back
+    FinishUpgrade,
     /// After a power cut or a restore, say which it was, and start the cluster if it waits for that
     Resume(resume::Args),
     /// Let the cluster follow a leap of its clocks, if this machine's agrees. What is then too old expires
@@ -67,6 +71,14 @@ enum Command {
         /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
         #[arg(required = true, value_name = "NAME,REGION,HOST[:PORT]")]
         nodes: Vec<String>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Make folders for new edges. Each takes devices as soon as it is started
+    CertifyEdge {
+        /// It takes devices at PORT (7400 by default), and monitoring at PORT+2
+        #[arg(required = true, value_name = "NAME,REGION,HOST[:PORT]")]
+        edges: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -127,12 +139,23 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Give nodes new keys and certificates, which they take up on SIGHUP
+    /// Give nodes or edges new keys and certificates, which they take up on SIGHUP
     Renew {
-        /// [default: every node of the cluster, and the operator]
+        /// [default: every node of the cluster, every edge, and the operator]
         nodes: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
+    },
+    /// Have an edge send its devices elsewhere, and exit
+    DrainEdge {
+        edge: String,
+    },
+    /// Cut an edge off for good, as when its key may have been stolen
+    RevokeEdge {
+        edge: String,
+        /// Take the name although no relay feeds such an edge, and it has no folder here
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Give this directory a new operator's key, and end all earlier ones. It needs the authority's key
     RevokeOperators {
@@ -263,6 +286,9 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             }
             certificates::certify(directory, &nodes, lifetime.valid_for, json)
         }
+        Command::CertifyEdge { edges, lifetime } => {
+            certificates::certify_edges(&directory, &edges, lifetime.valid_for, json)
+        }
         Command::Renew { nodes, lifetime } => {
             let (mut directory, survey) = refreshed(directory)?;
             if nodes.is_empty() && !survey.best().is_ok_and(|(_, it)| it.ready) {
@@ -285,6 +311,7 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
         }
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
+        Command::FinishUpgrade => upgrade::finish(&reconciled(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),
         Command::ConfirmTime => time::confirm(&reconciled(directory)?),
         Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),
@@ -299,6 +326,10 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
+        Command::DrainEdge { edge } => edge_orders::drain(&reconciled(directory)?, &edge),
+        Command::RevokeEdge { edge, unlisted } => {
+            edge_orders::revoke(&reconciled(directory)?, &edge, unlisted)
+        }
         Command::CallOff => call_off::run(console(directory)?),
         Command::AcknowledgeCallOff => call_off::acknowledge(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {

@@ -1,4 +1,4 @@
-//! A Hawser relay node, in five parts.
+//! A Hawser relay node, in six parts.
 //!
 //! | Part | What it does | I/O |
 //! |---|---|---|
@@ -6,9 +6,10 @@
 //! | [`node`] | Wires the cluster's logs, the sequencer and the archive together | none |
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
 //! | [`history`] | Reads sealed history for the gateways | none |
+//! | [`edge`] | Links gateways on other machines to a node | none |
 //! | [`Relay`] | Runs them all on threads, sockets and a disk | all |
 //!
-//! A node and its gateways speak only through [`link`]. The first four run unchanged in a simulator,
+//! A node and its gateways speak only through [`link`]. The first five run unchanged in a simulator,
 //! as does the [`round`] in which requests take turns at a node. [`flow`] is the
 //! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
@@ -18,11 +19,14 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 pub mod admin;
+mod archive_job;
+pub mod balance;
 mod clock;
 pub mod config;
 pub mod consensus;
 mod credentials;
 pub mod divergence;
+pub mod edge;
 pub mod federation;
 mod file;
 pub mod flow;
@@ -46,9 +50,10 @@ mod trusted_time;
 
 pub use hawser_net::quic::send_resets;
 
-pub use config::Config;
+pub use archive_job::ArchiveJob;
+pub use config::{Config, EdgeConfig};
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};
 pub use overload::Refusals;
 pub use queue_quota::Charge;
-pub use runtime::{Relay, RelayError, Remote, check};
+pub use runtime::{Edge, EdgeRemote, Relay, RelayError, Remote, check};

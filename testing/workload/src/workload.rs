@@ -39,6 +39,8 @@ pub struct Workload {
     pub traffic: Traffic,
     /// `[churn]`.
     pub churn: Churn,
+    /// `[night]`.
+    pub night: Option<Night>,
     /// Each `[[event]]`.
     pub events: Vec<EventEntry>,
     /// Each `[[fault]]`.
@@ -63,6 +65,8 @@ impl Workload {
 pub struct Cluster {
     /// Nodes in each region.
     pub nodes: [u32; 3],
+    /// Edges in each region.
+    pub edges: [u32; 3],
     /// Round trips between regions 0–1, 0–2 and 1–2.
     pub rtt_ms: [f64; 3],
     /// Round trip from a device to its own region.
@@ -172,6 +176,27 @@ pub struct Link {
     pub outage_every_s: f64,
     /// How long each lasts.
     pub outage_s: f64,
+}
+
+/// Devices that have been away, and what they missed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Night {
+    /// How many return.
+    pub devices: u32,
+    /// How many crews they form.
+    pub crews: u32,
+    /// The messages missed in each of a crew's groups. The first is the one that is opened.
+    pub missed: Vec<u32>,
+    /// The messages between two of the night's commits.
+    pub epoch_messages: u32,
+    /// The night's span.
+    pub hours: f64,
+    /// When the returns start.
+    pub at_s: f64,
+    /// The span over which they are spread.
+    pub over_s: f64,
+    /// The link that those devices are on, as an index into [`Workload::links`].
+    pub link: Option<usize>,
 }
 
 /// Who sends how much.
@@ -384,4 +409,17 @@ pub enum Target<G> {
     Region(Region),
     /// The node that orders a group's commits.
     Orderer(G),
+    /// Edges, and no node.
+    Edges(EdgeTarget),
+}
+
+/// The edges that a fault strikes, of those under no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EdgeTarget {
+    /// One.
+    Any,
+    /// Those of a region.
+    Region(Region),
+    /// All.
+    All,
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use hawser_protocol::limits::{NAME_BYTES, PAYLOAD_BYTES};
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{
-    Federation, Invitation, LabelDigests, LabelTexts, Lookup, PlaceCursor, Policy, Reason, Relay,
-    Who,
+    Federation, Invitation, LabelDigests, LabelTexts, Link, Lookup, PlaceCursor, Policy, Reason,
+    Relay, Who,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
@@ -286,9 +286,15 @@ impl Device {
     pub fn sponsor(&mut self, valid_for_ms: u64, now_ms: u64) -> Invitation {
         self.set_time(now_ms);
         let (federation, seen) = ((*self.federation).clone(), self.account.list().head());
-        let issued_ms = self.cx.log_ms();
-        let by_ms = issued_ms.saturating_add(valid_for_ms);
-        self.cx.identity.sponsor_at(issued_ms, federation, by_ms, seen, self.cx.rng.rng())
+        let (issued_ms, restart_nonce) = (self.cx.log_ms(), self.restart_nonce());
+        let enrol_by_ms = issued_ms.saturating_add(valid_for_ms);
+        let link = Link { issued_ms, enrol_by_ms, seen, restart_nonce, ..Link::default() };
+        self.cx.identity.sign_link(link, federation, self.cx.rng.rng())
+    }
+
+    /// What a new invitation [must bear](hawser_protocol::Terms::restart_nonce), as of the last connection.
+    pub fn restart_nonce(&self) -> u64 {
+        self.cx.link.restart_nonce
     }
 
     /// Its account's device list, as far as it has been told. That is empty until it first connects.
@@ -345,17 +351,23 @@ impl Device {
         &self.federation
     }
 
-    /// The relay that it is connected to, as an index into the federation's.
+    /// The relay that it is connected to, as an index into the federation's. On an [edge](Self::edge),
+    /// it is the relay that led there.
     pub fn relay(&self) -> Option<usize> {
         self.connection.relay()
     }
 
-    /// The relay to show the user: the one that it is connected to, unless that is out of touch
+    /// The edge that it is connected to, if it is on one.
+    pub fn edge(&self) -> Option<&Relay> {
+        self.connection.edge()
+    }
+
+    /// The relay or edge to show the user: the one that it is connected to, unless that is out of touch
     /// with the others or has long been silent, and so can save nothing.
     pub fn serving_relay(&self) -> Option<&Relay> {
         let relay =
             self.relay().filter(|_| !self.connection.is_stalled() && !self.cx.link.is_relay_silent);
-        relay.map(|index| &self.federation.relays[index])
+        relay.map(|index| self.edge().unwrap_or(&self.federation.relays[index]))
     }
 
     /// Whether it is connected and up to date, waits for nothing, and has nothing unsaved.

@@ -4,6 +4,7 @@
 //! certificates from the federation's root, and the caller's must be the operator's. Every order
 //! can be repeated safely, and none waits for its effect: the caller watches for that.
 
+mod edge_status;
 mod impairment;
 mod operator;
 pub(crate) mod pass;
@@ -18,6 +19,7 @@ pub use hawser_sequencer::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::edge_status::EdgeStatus;
 pub use self::impairment::Impairment;
 pub(crate) use self::impairment::is_indispensable;
 pub use self::operator::{Operator, OrderError};
@@ -105,6 +107,10 @@ pub enum Order {
     Retain(Retention),
     /// Revokes a clerk in the shards that the node leads. Answered with whether all shards have that.
     RevokeClerk(ClerkRevocation),
+    /// Finishes an upgrade, if the node leads shard 0, and every node is up and supports this version.
+    RaiseVersion(u32),
     /// Logs a decree, if the node leads shard 0. Answered with whether the node has applied it.
     Decree(Decree),
+    /// Asks the edge with this name in its certificate to drain, if the node feeds it.
+    DrainEdge(String),
 }

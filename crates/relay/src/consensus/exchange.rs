@@ -9,6 +9,7 @@ use bytes::Bytes;
 use hawser_cluster::{
     Cluster, Event, Lane, Node, NodeId, NodeState, SendQueue, ShardId, Stall, Urgency,
 };
+use hawser_protocol::Versions;
 use hawser_sequencer::Now;
 
 use hawser_sequencer::Fence;
@@ -68,6 +69,7 @@ pub(super) struct View {
     /// For how long the node may go without another.
     pub(super) hang_timeout: Duration,
     pub(super) wall_time: Duration,
+    pub(super) versions: Versions,
     pub(super) shards: Vec<ShardView>,
     /// In order of node, and by lane.
     pub(super) links: Vec<(NodeId, [LinkView; 2])>,
@@ -129,6 +131,8 @@ pub(super) struct Peers {
     /// By shard, as is the next.
     pub(super) leaders: Vec<Option<NodeId>>,
     pub(super) cold_starts: Vec<(Duration, Duration)>,
+    pub(super) restart_nonce: u64,
+    pub(super) list_term: Option<std::ops::Range<Duration>>,
     pub(super) round_trip: Duration,
     pub(super) commit_delay: Duration,
     pub(super) egress_delay: Duration,
@@ -160,6 +164,8 @@ impl Peers {
                 .shards()
                 .map(|it| (cluster.last_cold_start(it), cluster.cold_start_hold(it)))
                 .collect(),
+            restart_nonce: cluster.restart_nonce(),
+            list_term: cluster.list_term(),
             round_trip: cluster.round_trip(),
             commit_delay: cluster.commit_delay(),
             egress_delay: cluster.egress_delay(),

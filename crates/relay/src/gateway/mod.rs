@@ -9,11 +9,13 @@ mod frame;
 mod gathering;
 mod lanes;
 mod limits;
+mod opened;
 mod outbox;
 mod pages;
 mod pins;
 mod referrer;
 mod requests;
+mod restart;
 mod searches;
 mod seats;
 mod service;
@@ -30,7 +32,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{Notice, Reason, Referral, Refusal, Relays, Retention, Sleep, Subject};
-use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust, Versions, stand_in};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -40,6 +42,7 @@ pub use self::capacity::{Occupancy, Resource};
 use self::eviction::Evictor;
 use self::feed::Feed;
 pub(crate) use self::followed::FollowedGroups;
+pub(crate) use self::frame::next_request;
 use self::gathering::Gatherings;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
@@ -99,10 +102,13 @@ pub struct Settings {
 #[derive(Debug)]
 pub struct Gateway {
     settings: Settings,
+    versions: Versions,
     rng: ChaCha12Rng,
     service: Service,
     stale: StaleShards,
     congested: bool,
+    /// Whether an edge's uplink stands in for its node.
+    is_on_edge: bool,
     /// How much longer than usual devices should wait for anything.
     busy_ms: u32,
     /// What devices should know of the relays, and its digest.
@@ -148,10 +154,12 @@ impl Gateway {
         let mut rng = ChaCha12Rng::from_seed(seed);
         Self {
             referrer: Referrer::new(rng.random()),
+            versions: Versions::default(),
             rng,
             service: Service::Closed,
             stale: StaleShards::default(),
             congested: false,
+            is_on_edge: false,
             busy_ms: 0,
             relays: Default::default(),
             retention: None,
@@ -180,6 +188,11 @@ impl Gateway {
         }
     }
 
+    /// Has it stand for another release than this program's, in a simulator.
+    pub fn set_versions(&mut self, versions: Versions) {
+        self.versions = versions;
+    }
+
     /// Gives the VAPID public key and any allowed hosts, which devices are told as they are greeted.
     pub fn set_push(&mut self, key: Bytes, hosts: Vec<String>) {
         (self.push_key, self.push_hosts) = (key, hosts);
@@ -197,7 +210,7 @@ impl Gateway {
 
     /// The same for one that may share a socket.
     pub fn open_with(&mut self, now: Now, has_socket: bool) -> SessionId {
-        let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
+        let nonce = self.nonce();
         let session = self.sessions.insert(self.settings.index, now.instant, nonce.clone());
         session.has_socket = has_socket;
         let id = session.id;
@@ -205,7 +218,11 @@ impl Gateway {
         // A device gives up the link that it has at a Challenge, so it must not get one in vain.
         match self.objection(now, id) {
             Some((denial, referral)) => self.turn_away(now, id, denial, referral),
-            None => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
+            None => self.tell(
+                now,
+                id,
+                requests::challenge(&self.settings.node, self.versions, nonce).into(),
+            ),
         }
         id
     }
@@ -260,7 +277,9 @@ impl Gateway {
 
     /// The largest frame that a session may send at present.
     pub fn frame_limit(&mut self, id: SessionId) -> usize {
-        if self.is_open(id) { FRAME_BYTES } else { HELLO_BYTES }
+        let is_known =
+            self.sessions.get(id).is_some_and(|it| it.is_open() || it.is_between_greetings());
+        if is_known { FRAME_BYTES } else { HELLO_BYTES }
     }
 
     /// Says whether the node has fallen behind with its commands. If so, few more are sent to it.
@@ -332,7 +351,10 @@ impl Gateway {
 
     /// Appends at most [`FRAGMENT_BYTES`] of a lent session's frames to `out`.
     pub fn poll_fragment(&mut self, id: SessionId, out: &mut Vec<u8>) -> Option<Fragment> {
-        self.sessions.get(id)?.outbox.pop(out)
+        let (session, start) = (self.sessions.get(id)?, out.len());
+        let fragment = session.outbox.pop(out);
+        stand_in::encode_in_place(session.versions, &mut out[start..]);
+        fragment
     }
 
     /// Gives back a session whose socket can take more. Returns `false` if it has been refused and
@@ -391,6 +413,10 @@ impl Gateway {
         }
     }
 
+    fn nonce(&mut self) -> Bytes {
+        Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>())
+    }
+
     /// Holds a session to its time limits, and returns it if it should be closed.
     fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
         let session = self.sessions.at(slot)?;
@@ -401,7 +427,9 @@ impl Gateway {
         let denial = match session.phase {
             Phase::Closing(linger) => return (waited >= linger).then_some(id),
             // Strangers who say nothing must not keep devices out of a full node.
-            Phase::Challenged(_) if crowded && waited >= LINGER => return Some(id),
+            Phase::Challenged(_) if crowded && !session.is_restarted && waited >= LINGER => {
+                return Some(id);
+            }
             Phase::Challenged(_) if session.is_queued => return None,
             Phase::Challenged(_) | Phase::Greeting(_) if exceeds(handshake_s) => {
                 Reason::Unavailable.because(format!("not greeted within {handshake_s} s"))
@@ -417,6 +445,8 @@ impl Gateway {
             }
             Phase::Open => {
                 session.usage.sweep(now.instant);
+                session.opened.sweep(session.next_open().is_some());
+                session.schedule(&mut self.lanes);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);
                 return None;
@@ -526,6 +556,7 @@ impl Gateway {
             && let Some(sessions) = self.devices.get_mut(&device)
         {
             self.capacity.count(session.has_socket, |it| it.proven -= 1);
+            self.commands.extend(self.is_on_edge.then_some((Command::Closed(id), None)));
             sessions.retain(|other| *other != id);
             if sessions.is_empty() {
                 self.devices.remove(&device);

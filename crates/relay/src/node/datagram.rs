@@ -1,6 +1,6 @@
 //! What nodes send each other outside the logs. Losing any of it costs only a retry.
 //!
-//! Their version is in `formats.rs`, and peers compare it in their handshake.
+//! A new kind, or a new layout under a new tag, may be sent only once its [version](hawser_protocol::Versions) is in force.
 
 use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::DiskSpace;
@@ -9,8 +9,8 @@ use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::wire::{Message, Notice, Request, Retention, SignedCount, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
-use super::balance::Report;
 use crate::admin::Condition;
+use crate::balance::{EdgeReport, Report};
 use crate::link::{Caller, SessionId};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -31,6 +31,8 @@ pub(crate) enum Datagram {
     Archive(Bytes),
     /// To every node: the sender's load.
     Report(Report),
+    /// To the nodes of the sender's region: its edges' names and latest reports.
+    Edges(Vec<(String, EdgeReport)>),
     /// To every node: the sender's disk, and what else is wrong with it.
     Space(DiskSpace, Condition),
     /// To shard 0's leader: the operator's change.
@@ -39,6 +41,8 @@ pub(crate) enum Datagram {
     Count(SignedCount),
     /// To shard 0's leader: the change of the nodes is about to stop the sender's shards.
     ChangeBlocks,
+    /// To every node: a device's clock has borne out the nodes' after a cold start.
+    WitnessedTime(u64),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,9 +76,13 @@ impl Datagram {
                 out.put_slice(&group.to_bytes());
                 callers.iter().for_each(|caller| put_caller(caller, &mut out));
             }
-            Self::Report(Report { devices, delay_ms, room, intake }) => {
+            Self::Report(Report { devices, delay_ms, room, intake, .. }) => {
                 out.put_u8(7);
                 [devices, delay_ms, room, intake].into_iter().for_each(|it| out.put_u32(*it));
+            }
+            Self::Edges(reports) => {
+                out.put_u8(71);
+                postcard::to_io(reports, &mut out).expect("it is plain data");
             }
             Self::Space(space, condition) => {
                 out.put_u8(8);
@@ -97,6 +105,10 @@ impl Datagram {
                 count.encode_raw(&mut out);
             }
             Self::ChangeBlocks => out.put_u8(11),
+            Self::WitnessedTime(time_ms) => {
+                out.put_u8(70);
+                out.put_u64(*time_ms);
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload =
@@ -135,7 +147,9 @@ impl Datagram {
                 delay_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 room: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 intake: bytes.try_get_u32().map_err(|_| Unreadable)?,
+                is_edge: false,
             }),
+            71 => Self::Edges(postcard::from_bytes(&bytes).map_err(|_| Unreadable)?),
             8 => Self::Space(
                 DiskSpace {
                     capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
@@ -150,6 +164,7 @@ impl Datagram {
             9 => Self::Retain(get_message(&bytes)?),
             10 => Self::Count(get_message(&bytes)?),
             11 => Self::ChangeBlocks,
+            70 => Self::WitnessedTime(bytes.try_get_u64().map_err(|_| Unreadable)?),
             _ => return Err(Unreadable),
         })
     }
@@ -199,12 +214,15 @@ mod tests {
     fn every_kind_survives_the_trip_and_no_part_of_one_panics() {
         let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
         let caller = Caller { session: SessionId(7 << 56 | 5), device };
+        let load = Report { devices: 9, delay_ms: 4, room: 7, intake: 2, is_edge: false };
+        let edge = EdgeReport { region: 1, address: "pier:7".into(), load, is_draining: true };
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device, ..<_>::default() }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::SeatsDue(group, true),
-            Datagram::Report(Report { devices: 9, delay_ms: 4, room: 7, intake: 2 }),
+            Datagram::Report(load),
+            Datagram::Edges(vec![("pier".into(), edge)]),
             Datagram::Space(
                 DiskSpace {
                     capacity_bytes: 9,

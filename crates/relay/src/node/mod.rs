@@ -1,12 +1,13 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
 mod admission;
-mod balance;
 mod batch_timer;
+mod cold_starts;
 mod conditions;
 mod counting;
 pub(crate) mod datagram;
 mod deferred;
+mod edges;
 mod error;
 mod files;
 mod job;
@@ -30,6 +31,7 @@ mod snapshots;
 mod space;
 mod stats;
 mod time;
+mod version;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -37,13 +39,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Event, NodeId, ShardId};
+use hawser_protocol::Versions;
 use hawser_protocol::wire::Relay;
 pub use hawser_sequencer::DirectoryKeys;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
 use self::admission::BaseDelay;
-use self::balance::Balance;
-pub use self::balance::Load;
 use self::batch_timer::BatchTimer;
 pub use self::conditions::Faults;
 use self::datagram::Datagram;
@@ -62,6 +63,8 @@ pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
+use crate::balance::Balance;
+pub use crate::balance::Load;
 use crate::clock::LocalClock;
 use crate::consensus::Handle;
 use crate::latency::{RecentWorst, Stage};
@@ -110,6 +113,8 @@ pub struct Node {
     relays: Vec<Relay>,
     /// The serial of the retention that the gateways were last told of.
     retention_serial: u64,
+    /// The version that the gateways and the history's thread go by.
+    announced_version: u32,
     reads: Reads,
     files: Files,
     links: Links,
@@ -133,6 +138,7 @@ pub struct Node {
     base_delay: BaseDelay,
     gateway_lag: Duration,
     balance: Balance,
+    edges: edges::Edges,
     next_tick: Instant,
     updates: VecDeque<Update>,
     unpacked: UnpackedBatch,
@@ -161,6 +167,7 @@ impl Node {
             neighbours: Vec::new(),
             relays: Vec::new(),
             retention_serial: 0,
+            announced_version: Versions::up_to(cluster.versions().newest).in_force,
             reads: Reads::default(),
             files: Files::default(),
             links: Links::default(),
@@ -181,6 +188,7 @@ impl Node {
             base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
+            edges: edges::Edges::default(),
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpacked: <_>::default(),
@@ -196,6 +204,7 @@ impl Node {
         node.sequencer.set_stamp_key(node.settings.stamp_key);
         node.sequencer.set_quota(node.settings.daily_bytes);
         node.sequencer.set_group_rate(node.settings.group_bytes_per_s);
+        node.announce_version();
         node.list_nodes();
         node.limit_delivery();
         node.review_service();
@@ -269,12 +278,14 @@ impl Node {
             Command::Request(caller, request) => self.submit(caller, request),
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
+            Command::EdgeReport(name, report) => self.hear_edge(self.cluster.id(), name, *report),
             Command::Read { gateway, group, from, bytes, ahead_bytes } => {
                 self.read_page(gateway, group, from, bytes, ahead_bytes);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
+            Command::Closed(_) => {}
         }
     }
 
@@ -334,6 +345,7 @@ impl Node {
         self.cluster.set_logged_ms(self.sequencer.logged_ms());
         self.encode_next_snapshot();
         self.announce_retention();
+        self.announce_revoked_edges();
         self.review_service();
         Ok(())
     }
@@ -434,7 +446,10 @@ impl Node {
             }
             Event::SnapshotDamaged(ShardId(shard)) => self.replace_snapshot(shard),
             Event::SyncTimeChanged(time) => self.base_delay.set_sync_time(time),
-            Event::NodesChanged => self.list_nodes(),
+            Event::NodesChanged => {
+                self.announce_version();
+                self.list_nodes();
+            }
         }
         Ok(())
     }
@@ -495,10 +510,14 @@ impl Node {
                     callers.into_iter().map(|caller| self.origin(from, caller)).collect();
                 self.sequencer.handle_present(self.now, group, &origins);
             }
-            Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
+            Ok(Datagram::Report(report)) => self.hear_relay(from, report),
+            Ok(Datagram::Edges(reports)) => {
+                reports.into_iter().for_each(|(name, report)| self.hear_edge(from, name, report));
+            }
             Ok(Datagram::Retain(retention)) => self.log_retention(retention),
             Ok(Datagram::Count(count)) => self.log_peers_count(count),
             Ok(Datagram::ChangeBlocks) => self.abort_change(),
+            Ok(Datagram::WitnessedTime(time_ms)) => _ = self.catch_up_with(time_ms),
             Ok(Datagram::Space(space, condition)) => {
                 self.archive.set_disk_space(archive_id(from), space);
                 self.conditions.heard.insert(from, condition);

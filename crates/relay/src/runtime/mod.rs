@@ -4,6 +4,7 @@
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
 //!                       gateways ◀── history ◀─ node      history ◀──▶ peers, disk
+//!         edges ◀─────▶ edges ◀──as a gateway─▶ node
 //!  push services ◀───── push ◀──────pushes────▶ node
 //!                       admin ◀─────visits────▶ node ◀─reports─ consensus ◀──▶ peers
 //!                                              node ─commands▶ consensus ◀──▶ log
@@ -13,6 +14,9 @@ pub(crate) mod admin;
 mod check;
 mod consensus;
 pub(crate) mod devices;
+mod edge;
+mod edge_post;
+mod edge_state;
 mod error;
 mod handshake_limiter;
 mod history;
@@ -22,6 +26,7 @@ mod listener;
 mod mailbox;
 mod members;
 mod ordering;
+mod pipe;
 mod push;
 mod qdiscs;
 mod rest;
@@ -34,15 +39,17 @@ mod web_certificate;
 mod workers;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hawser_archive::FileDisk;
 use hawser_cluster::{DiskError, Driver, DriverError, Site};
-use hawser_net::quic::ResetTable;
 
 pub use self::check::check;
+use self::devices::{Front, RESETS};
+use self::edge::feeding;
+pub use self::edge::{Edge, EdgeRemote};
 pub use self::error::RelayError;
 use self::listener::Listener;
 use self::mailbox::{Mailbox, Sleeper};
@@ -67,9 +74,6 @@ pub struct Relay {
     certificate: Arc<Certificate>,
     restart_marker: Option<PathBuf>,
 }
-
-/// It is the process's, so that it can be handed over before any relay starts.
-static RESETS: LazyLock<Option<Arc<ResetTable>>> = LazyLock::new(devices::reset_table);
 
 /// Controls a [`Relay`] from any thread.
 #[derive(Clone)]
@@ -97,17 +101,13 @@ impl Relay {
     }
 
     fn open(config: Config) -> Result<Self, RelayError> {
-        let certificate = Certificate::load(&config)?;
+        let certificate = Certificate::load(config.identity())?;
         let directory_key = config.directory_key()?;
         let vapid_key = config.push_key()?;
         let push_key = vapid_key.as_ref().map(VapidKey::public_key).unwrap_or_default();
-        let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
-        let app = Arc::new(devices::Site::load(&config.file.web)?);
-        let places = Arc::new(devices::Places::new(&config.file.limits));
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
-        let devices = Listener::bind("devices", listen.devices)?;
-        let idle = Duration::from_secs(config.file.limits.idle_s.into());
-        devices.set_silence_limit(idle)?;
+        let (limits, web) = (&config.file.limits, &config.file.web);
+        let mut front = Front::open(listen.devices, limits, web, certificate.clone())?;
         let admin = Listener::bind("admin", listen.admin)?;
         let dial = config.file.dial.clone();
         let run_dir = Some(config.file.cluster.run_dir.clone());
@@ -117,8 +117,8 @@ impl Relay {
             vmclock: Some(VMCLOCK.into()),
             listen: listen.peers,
             dial,
-            tls: peers_tls,
-            formats: formats::for_peers(),
+            tls: certificate.for_peers(),
+            newest_version: hawser_protocol::Versions::default().newest,
         };
         check::check_folders(&config)?;
         formats::check(data_dir)
@@ -139,32 +139,19 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
-        let (mut servers, mut posts) = (Vec::new(), Vec::new());
-        for index in 0..config.gateways() {
-            let (poll, mailbox) = devices::poll()?;
+        let posts = (0..config.gateways()).map(|index| {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
             gateway.set_push(push_key.clone(), config.push_policy().hosts);
-            posts.push((mailbox, gateway.followed_groups()));
-            let (tls, app) = (devices_tls.clone(), app.clone());
-            let mut udp = certificate
-                .listen_for_quic(listen.devices)
-                .map_err(|error| RelayError::ListenForQuic(listen.devices, error))?;
-            udp.set_silence_limit(idle);
-            udp.set_reset_table(RESETS.clone());
-            servers.push(devices::Server::new(
-                index,
-                gateway,
-                poll,
-                tls,
-                app,
-                udp,
-                places.clone(),
-            )?);
-        }
+            front.add(gateway)
+        });
+        let posts = posts.collect::<Result<_, _>>()?;
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let (sleeper, node_mailbox) = Sleeper::new()?;
         let consensus_mailbox = Mailbox::new(move || waker.wake());
-        let mut threads = Threads::new(Shared::new(node_mailbox, consensus_mailbox, posts));
+        let mut shared = Shared::new(node_mailbox, consensus_mailbox, posts);
+        let (edges_poll, edges_mailbox) = mailbox::with_poll()?;
+        shared.edges = edge_post::Post::new(edges_mailbox);
+        let mut threads = Threads::new(shared);
 
         threads.shared.certificate_expires_s.store(certificate.expires_s(), Relaxed);
 
@@ -182,15 +169,16 @@ impl Relay {
         let orders = history::start(history, links, &disk, &mut threads)?;
         threads.spawn("space", move |shared| Ok(space::watch(&disk, shared)?))?;
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
-        let balanced = config.file.cluster.balance.then(|| places.clone());
+        let balanced = config.file.cluster.balance.then(|| front.places.clone());
         let permit = config.permit.clone();
         threads.spawn("consensus", |shared| consensus::run(consensus, driver, permit, shared))?;
         threads.spawn("node", move |shared| {
             ordering::run(node, sleeper, (workers, pushes, orders), rest, balanced, shared)
         })?;
-        for server in servers {
-            threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
-        }
+        front.start(&mut threads)?;
+        let push = (push_key.to_vec(), config.push_policy().hosts);
+        let feeding = feeding::Thread::new(edges_poll, config.federation.clone(), push);
+        threads.spawn("edges", |shared| Ok(feeding.run(shared)?))?;
         let learned = config.learned_nodes();
         threads.spawn("members", move |shared| {
             members::watch(&learned, shared);
@@ -198,10 +186,6 @@ impl Relay {
         })?;
         threads.spawn("undone", move |shared| {
             undone::watch(&data_dir, shared);
-            Ok(())
-        })?;
-        threads.spawn("acceptor", move |shared| {
-            devices::accept(devices, &places, shared);
             Ok(())
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());

@@ -4,10 +4,12 @@
 mod chunks;
 mod costs;
 mod delivery;
+mod edges;
 mod evictions;
 mod files;
 mod gathering;
 mod hoards;
+mod opened;
 mod referrals;
 mod rig;
 mod sessions;

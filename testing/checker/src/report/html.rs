@@ -158,7 +158,11 @@ fn waits(figures: &Figures) -> String {
     let changes = format!("From asking until committed. A rotation took {uploads:.2} uploads.");
     let catch_up = "From connecting until all that was owed is decrypted, or the opened group shows its newest message.";
     let offline = "Time for which all who could have acted were offline.";
+    let morning = "From a return until its reply is saved, and until its backlog is read. Then everyone else's waits, outside failovers.";
+    let morning = Some(card("The morning", morning, &spreads("Wait", &figures.morning)))
+        .filter(|_| figures.morning.iter().any(|(_, spread)| spread.n > 0));
     card("Waits by group", note, &table("", &head, rows))
+        + &morning.unwrap_or_default()
         + &pair(
             &(card("Key changes", &changes, &spreads("Kind", &figures.changes))
                 + &card("Catching up", catch_up, &spreads("Devices", &figures.catch_up))),
@@ -248,7 +252,8 @@ fn faults(figures: &Figures) -> String {
     let rows = figures.faults().map(|(fault, stall_ms)| {
         let lasted =
             fault.until.map(|until| format!("{:.1} s", until.since(fault.at).as_secs_f64()));
-        let (kind, nodes) = (fault.kind.name().replace('_', " "), escape(&fault.nodes.join(", ")));
+        let (kind, nodes) =
+            (fault.kind.name().replace('_', " "), escape(&fault.victims().join(", ")));
         vec![fault.at.to_string(), kind, nodes, lasted.unwrap_or("for good".into()), wait(stall_ms)]
     });
     let note = "A stall is the longest wait for an acknowledgement, up to the next fault.";
@@ -273,7 +278,12 @@ fn totals(figures: &Figures) -> String {
         ("Relay CPU", format!("{:.1} s", observed.relay.cpu_s)),
         ("Largest relay's memory", format!("{:.0} MB", observed.relay.peak_rss_mb)),
         ("Relay disks", bytes(observed.relay.disk_bytes)),
-        ("Unplanned relay exits", observed.relay.unplanned_exits.to_string()),
+        ("Unplanned exits", observed.unplanned_exits().to_string()),
+        ("Edge CPU", observed.edges.map_or("–".into(), |it| format!("{:.1} s", it.cpu_s))),
+        (
+            "Largest edge's memory",
+            observed.edges.map_or("–".into(), |it| format!("{:.0} MB", it.peak_rss_mb)),
+        ),
         ("Client CPU", format!("{:.1} s", observed.client_cpu_s)),
         ("Client lateness, p99", wait(figures.lateness_p99_ms)),
         ("Frames' wait for a CPU, p99", wait(observed.frame_lag_p99_ms)),

@@ -2,12 +2,15 @@
 
 mod balance;
 mod brief_connections;
+mod edges;
 mod hung_threads;
 mod roll;
 mod slow_disks;
 mod slow_history;
 mod slow_members;
 mod thin_links;
+#[cfg(feature = "planted-bugs")]
+mod upgrades;
 
 use std::ops::Range;
 

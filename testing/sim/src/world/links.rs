@@ -8,7 +8,7 @@ use hawser_client::{Action, LinkId};
 use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 
 use super::servers::End;
-use super::{PhoneStep, ServerStep, Step, World};
+use super::{EdgeStep, PhoneStep, ServerStep, Step, World};
 use crate::dice::ms;
 
 /// The device at one end of a link.
@@ -51,6 +51,17 @@ impl World {
         self.links_made
     }
 
+    /// The phones that have a link to an edge.
+    #[cfg(test)]
+    pub(crate) fn edge_phones(&self, edge: usize) -> Vec<usize> {
+        let hosted = self.links.values().filter(|it| self.edge_at(it.server) == Some(edge));
+        let phone = |link: &Link| match link.client {
+            Client::Phone(phone) => Some(phone),
+            Client::Hostile(..) => None,
+        };
+        hosted.filter_map(phone).collect()
+    }
+
     /// Whether a phone has yet to give up a link that a fault has broken without its knowing.
     pub(crate) fn has_dead_link(&self, phone: usize) -> bool {
         let is_dead = |it: &Link| it.client == Client::Phone(phone) && (it.silent || it.orphaned);
@@ -70,9 +81,7 @@ impl World {
         let find = |id| self.links_where(|link| (link.client, link.id) == (client, id)).pop();
         match action {
             Action::Dial { link: id, to, .. } => {
-                let server = self.federation.relays.iter().position(|it| it.name == to.name);
-                let server = server.expect("a device dials only relays that exist");
-                self.dial(client, id, server);
+                self.dial(client, id, self.host_named(&to.name));
             }
             Action::Send { link, frame } => {
                 find(link).into_iter().for_each(|link| self.send_frame(link, frame.clone()));
@@ -117,11 +126,12 @@ impl World {
     }
 
     /// What a machine with no process does with a step.
-    pub(super) fn refuse_dial(&mut self, server: usize, step: &ServerStep) {
-        if let ServerStep::Connects(link) | ServerStep::Frame(link, _) = step
-            && self.servers[server].powered
-        {
-            self.reset(*link);
+    pub(super) fn refuse_dial(&mut self, is_powered: bool, step: &ServerStep) {
+        match *step {
+            _ if !is_powered => {}
+            ServerStep::Connects(link) | ServerStep::Frame(link, _) => self.reset(link),
+            ServerStep::Edge(EdgeStep::Connects(wire)) => self.send_to_edge(wire, None),
+            _ => {}
         }
     }
 
@@ -182,7 +192,7 @@ impl World {
         let Client::Phone(phone) = client else { return ms(1) };
         let (shape, geography) = (&self.shape, self.shape.geography);
         ms(geography.client_rtt_ms.into()) / 2
-            + geography.distance(shape.phone_region(phone), shape.region(server))
+            + geography.distance(shape.phone_region(phone), self.host_region(server))
     }
 
     fn links_where(&self, test: impl Fn(&Link) -> bool) -> Vec<u64> {

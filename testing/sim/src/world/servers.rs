@@ -7,6 +7,7 @@ use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Cluster, Config, NodeId};
 use hawser_protocol::GroupId;
+use hawser_relay::Charge;
 use hawser_relay::consensus::{Commands, Consensus, Merge, Report};
 use hawser_relay::flow::Lag;
 use hawser_relay::gateway::{Gateway, Limits};
@@ -14,14 +15,14 @@ use hawser_relay::history;
 use hawser_relay::link::{Command, Publication, SessionId, Update};
 use hawser_relay::node::{Class, Node, NodeError, Settings};
 use hawser_relay::round::{Backpressure, GatewayLoad, Machine, NodeMail, Round};
-use hawser_relay::{Charge, Now};
 
+use super::feeders::FeederThread;
 use super::history::HistoryThread;
 use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
 use crate::shape::{Plant, Shape};
-use crate::violation::{Verdict, broken, ensure};
+use crate::violation::{Verdict, ensure};
 
 /// The gateway that [`World::read_history`] poses as.
 const AUDITOR: u8 = u8::MAX;
@@ -30,6 +31,8 @@ const AUDITOR: u8 = u8::MAX;
 const REQUEST_TIME: Duration = Duration::from_micros(5);
 
 pub(crate) struct Server {
+    /// The version of its program.
+    pub(crate) program: u32,
     pub(crate) files: SimDisk,
     pub(super) volume: Option<Volume>,
     /// How far its wall clock is ahead.
@@ -65,6 +68,7 @@ pub(super) struct Process {
     pub(super) node: Node,
     pub(super) history: HistoryThread,
     pub(super) porters: Vec<Porter>,
+    pub(super) feeder: Option<FeederThread>,
     pub(super) backpressure: Backpressure,
     round: Round,
     mail: Vec<NodeMail>,
@@ -151,6 +155,7 @@ pub(crate) fn peer(shape: &Shape, server: usize) -> hawser_cluster::Node {
 impl Server {
     pub(super) fn new(shape: &Shape, dice: &mut Dice) -> Self {
         Self {
+            program: hawser_protocol::VERSION,
             files: SimDisk::default(),
             volume: shape.volume_bytes.map(Volume::new),
             clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
@@ -244,6 +249,7 @@ impl World {
         };
         self.log_disk(server).skips_sync = self.shape.plant == Some(Plant::AckBeforeSync);
         let Ok(mut cluster) = self.hardware.boot(config) else { return };
+        cluster.set_newest_version(self.servers[server].program);
         self.narrate(format_args!("node {server} starts"));
         if let Some(former) = self.servers[server].former.take() {
             cluster.plant_old_ids(former.cluster());
@@ -255,7 +261,7 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let round = Round::default();
+        let feeder = (self.shape.edges > 0).then(|| FeederThread::new(self.clock(server)));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];
@@ -267,8 +273,9 @@ impl World {
             node,
             history,
             porters,
+            feeder,
             backpressure,
-            round,
+            round: Round::default(),
             mail,
             busy_until,
             hung_until: [busy_until; 2],
@@ -279,6 +286,7 @@ impl World {
     }
 
     pub(crate) fn stop(&mut self, server: usize, end: End) {
+        self.was_upgraded = self.is_upgraded();
         let now = self.now();
         let machine = &mut self.servers[server];
         let process = machine.process.take();
@@ -298,6 +306,11 @@ impl World {
         }
         self.count(&process);
         self.orphan_links(server, end);
+        process
+            .feeder
+            .into_iter()
+            .filter(|_| end == End::Killed)
+            .for_each(|it| self.close_wires(it));
         if self.shape.plant == Some(Plant::VoteUnderOldId) {
             self.servers[server].former = Some(process.consensus);
         }
@@ -373,16 +386,6 @@ impl World {
         );
     }
 
-    pub(super) fn clock(&self, server: usize) -> Now {
-        let wall_ms = self.true_ms().saturating_add_signed(self.servers[server].clock_ms);
-        Now { instant: self.hardware.clock(NodeId(server as u16)), wall_ms }
-    }
-
-    /// When a server's monotonic clock will show `deadline`.
-    pub(super) fn time_of(&self, server: usize, deadline: Instant) -> Instant {
-        self.hardware.time_of(NodeId(server as u16), deadline)
-    }
-
     pub(super) fn give(&mut self, server: usize, input: Input) {
         if let Some((from, bytes)) = input.direct() {
             return self.mail_history(server, history::Input::Datagram(from, bytes));
@@ -394,7 +397,7 @@ impl World {
 
     pub(super) fn step_server(&mut self, server: usize, step: ServerStep) -> Verdict {
         if self.servers[server].process.is_none() {
-            self.refuse_dial(server, &step);
+            self.refuse_dial(self.servers[server].powered, &step);
             return Ok(());
         }
         let (_span, now) = (self.span(server), self.now());
@@ -413,13 +416,10 @@ impl World {
             }
             ServerStep::JobReturns(done) => self.mail_node(server, NodeMail::Done(done)),
             ServerStep::PushReturns(push) => self.answer_push(server, *push),
-            ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
             ServerStep::Preempted(starvation) => self.preempt(server, starvation),
             ServerStep::History(step) => self.step_history(server, step),
-            ServerStep::Connects(link) => self.accept(server, link),
-            ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
-            ServerStep::Writable(link) => self.release(server, link),
-            ServerStep::HangsUp(link) => self.drop_session(server, link),
+            ServerStep::Edge(step) => self.step_feeder(server, step),
+            step => self.step_gateways(server, step),
         }
         Ok(())
     }
@@ -485,7 +485,7 @@ impl World {
         self.wake_consensus_at(server, self.time_of(server, deadline));
         if is_stuck {
             self.coverage.hit("recovery: a node whose thread is stuck gives up its devices");
-            self.mail_porters(server, Update::Stuck);
+            self.pass_update(server, Update::Stuck);
         }
         if is_urgent {
             self.wake_node(server);
@@ -530,7 +530,7 @@ impl World {
                 self.exit_for_clock(server);
                 return Ok(());
             }
-            Err(error) => broken!(OneLog, "node {server} stops: {error}"),
+            Err(error) => return self.exit_with(server, error),
         }
         let ahead_ms = node.time_ms().saturating_sub(latest_ms);
         ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");
@@ -580,7 +580,10 @@ impl World {
     pub(super) fn pass_update(&mut self, server: usize, update: Update) {
         match update {
             Update::Page(AUDITOR, page) => self.pages.push(page),
-            update => self.mail_porters(server, update),
+            update => {
+                self.mail_feeder(server, &update);
+                self.mail_porters(server, update);
+            }
         }
     }
 
