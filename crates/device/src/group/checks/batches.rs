@@ -3,7 +3,7 @@
 //! A batch only gives [verdicts](crate::trust::attested::Verdicts) ahead of the asking. Whoever it has
 //! not cleared is looked up alone, and so are those who are too few to fill one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::LOOKUP_NAMES;
@@ -21,8 +21,12 @@ const WINDOW: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Batches {
     asked: BTreeMap<LookupId, (Vec<DeviceId>, Vec<String>)>,
-    /// The members that have been put in a batch, each with whether that has been answered.
-    members: BTreeMap<DeviceId, bool>,
+    /// The members whose batch has been answered.
+    answered: BTreeSet<DeviceId>,
+    /// The unchecked members that are in no batch yet.
+    queue: VecDeque<DeviceId>,
+    /// The unchecked members that need wait for no batch.
+    pub(super) due: Vec<DeviceId>,
 }
 
 impl Batches {
@@ -30,40 +34,45 @@ impl Batches {
         self.asked.contains_key(&id)
     }
 
-    /// Gives up each batch that has a former member, whose list the nodes may never attest.
-    pub(super) fn note_epoch(&mut self, roster: &Roster) {
-        let is_outdated = |devices: &[DeviceId]| !devices.iter().all(|it| roster.contains(*it));
-        for (_, (devices, _)) in self.asked.extract_if(.., |_, it| is_outdated(&it.0)) {
-            devices.iter().for_each(|it| _ = self.members.remove(it));
-        }
+    /// Whether no member is left to check.
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.asked.is_empty() && self.due.is_empty()
     }
 
-    /// Asks about as many of these members as there is room for. Returns those who need wait for no batch.
-    pub(super) fn advance(
+    /// Takes the members that are unchecked in a new epoch. It gives up each batch that has a former
+    /// member, whose list the nodes may never attest.
+    pub(super) fn note_epoch(
         &mut self,
-        unchecked: &[DeviceId],
+        unchecked: impl Iterator<Item = DeviceId>,
         roster: &Roster,
-        cx: &mut Scope,
-    ) -> BTreeSet<DeviceId> {
-        let is_new = |it: &DeviceId| !self.members.contains_key(it);
-        let new = Vec::from_iter(unchecked.iter().copied().filter(is_new));
-        let (batches, rest) = new.as_chunks::<LOOKUP_NAMES>();
-        for devices in batches.iter().take(WINDOW - self.asked.len()) {
+    ) {
+        self.asked.retain(|_, (devices, _)| devices.iter().all(|it| roster.contains(*it)));
+        let asked = BTreeSet::from_iter(self.asked.values().flat_map(|(devices, _)| devices));
+        let (due, queue): (Vec<_>, _) =
+            unchecked.filter(|it| !asked.contains(it)).partition(|it| self.answered.contains(it));
+        (self.due, self.queue) = (due, queue.into());
+    }
+
+    /// Asks about as many members as there is room for.
+    pub(super) fn advance(&mut self, roster: &Roster, cx: &mut Scope) {
+        while self.queue.len() >= LOOKUP_NAMES && self.asked.len() < WINDOW {
+            let devices = Vec::from_iter(self.queue.drain(..LOOKUP_NAMES));
             let peers = devices.iter().filter_map(|it| roster.peer(*it));
             let names = Vec::from_iter(BTreeSet::from_iter(peers.map(|it| it.person)));
             // Any nonce asks for attestations. The true one is drawn as the Lookup is sent.
             let id = cx.inquire(Lookup { names: names.clone(), nonce: 1, ..Lookup::default() });
-            self.asked.insert(id, (devices.to_vec(), names));
-            self.members.extend(devices.iter().map(|it| (*it, false)));
+            self.asked.insert(id, (devices, names));
         }
-        let answered = unchecked.iter().filter(|it| self.members.get(it) == Some(&true));
-        answered.chain(rest).copied().collect()
+        if self.queue.len() < LOOKUP_NAMES {
+            self.due.extend(self.queue.drain(..));
+        }
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         if let Some((devices, names)) = self.asked.remove(&found.id) {
             read_batch(found, &names, cx.device);
-            self.members.extend(devices.into_iter().map(|it| (it, true)));
+            self.answered.extend(&devices);
+            self.due.extend(devices);
         }
     }
 }

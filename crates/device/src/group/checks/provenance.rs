@@ -54,7 +54,7 @@ pub(super) struct Provenance {
     #[serde(skip)]
     invalid: BTreeSet<DeviceId>,
     #[serde(skip)]
-    unchecked: Option<(u64, Vec<DeviceId>)>,
+    epoch: Option<u64>,
     #[serde(skip)]
     pub(super) batches: Batches,
 }
@@ -160,18 +160,14 @@ impl Provenance {
     }
 
     fn check_all(&mut self, roster: &Roster, cx: &mut Scope) -> bool {
-        self.unchecked.take_if(|(epoch, _)| *epoch != roster.epoch());
-        let (_, unchecked) = self.unchecked.get_or_insert_with(|| {
-            self.batches.note_epoch(roster);
+        if self.epoch.replace(roster.epoch()) != Some(roster.epoch()) {
             let members = roster.public().members().map(|it| DeviceId::from(it.id()));
             let others = members.filter(|it| *it != cx.device.id && !self.valid.contains(it));
-            (roster.epoch(), others.collect())
-        });
-        let (due, mut awaited) = (self.batches.advance(unchecked, roster, cx), 0);
-        unchecked.retain(|&device| {
-            if !due.contains(&device) {
-                return true;
-            }
+            self.batches.note_epoch(others, roster);
+        }
+        self.batches.advance(roster, cx);
+        let mut awaited = 0;
+        self.batches.due.retain(|&device| {
             let member = (awaited < VALIDATIONS).then(|| roster.peer(device)).flatten();
             match member.and_then(|it| cx.device.verdict(device, &it.person)) {
                 Some(true) => {
@@ -184,7 +180,7 @@ impl Provenance {
             }
             !self.valid.contains(&device)
         });
-        unchecked.is_empty()
+        self.batches.is_empty()
     }
 }
 
