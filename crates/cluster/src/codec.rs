@@ -24,6 +24,10 @@ pub(crate) struct Writer {
 impl Writer {
     const COPY_BELOW_BYTES: usize = 2048;
 
+    pub(crate) fn with_capacity(bytes: usize) -> Self {
+        Self { open: BytesMut::with_capacity(bytes), ..Self::default() }
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.sealed_len + self.open.len()
     }

@@ -21,6 +21,8 @@ use crate::wire::{Item, Route};
 pub const MAX_DATAGRAM_BYTES: usize = 64 << 20;
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const MIN_PIECE_BYTES: usize = 4 << 10;
+/// A batch begins with this much room, as growing from nothing would move it several times.
+const USUAL_BATCH_BYTES: usize = 1 << 10;
 const MAX_EXPRESS_BYTES: usize = 256 << 10;
 /// No frame is larger: a piece, the express items, and room for the one that overshot.
 pub(crate) const MAX_FRAME_BYTES: usize = 2 << 20;
@@ -187,7 +189,7 @@ impl Outbox {
         self.timeout = None;
         let sealed = usize::from(self.cut);
         if self.batches.len() == sealed || self.batches.back().is_some_and(is_full) {
-            self.batches.push_back(Writer::default());
+            self.batches.push_back(Writer::with_capacity(USUAL_BATCH_BYTES));
         }
         let batch = self.batches.back_mut().expect("one was just made");
         let before = batch.len();
@@ -243,6 +245,10 @@ impl Outbox {
     /// The same, for one that need not leave until `due`.
     pub(crate) fn want_by(&mut self, due: Instant) {
         self.wanted_by = Some(self.wanted_by.map_or(due, |earlier| earlier.min(due)));
+    }
+
+    pub(crate) fn has_output(&self) -> bool {
+        self.wanted || self.wanted_by.is_some() || self.queued_bytes > 0
     }
 
     /// When the next frame should go, if there is one and the link can take it.

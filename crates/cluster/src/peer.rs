@@ -126,6 +126,11 @@ impl Peer {
         self.outboxes[lane as usize].offered_bytes()
     }
 
+    /// Whether a frame is [due](Self::due) at any time. This is much quicker to tell.
+    pub(crate) fn has_output(&self) -> bool {
+        self.outboxes.iter().any(Outbox::has_output)
+    }
+
     pub(crate) fn due(&self, lane: Lane, now: Instant, timing: &Timing) -> Option<Instant> {
         self.outboxes[lane as usize].due(now, timing.tick)
     }

@@ -85,7 +85,7 @@ impl Cluster {
         self.context.regions.iter_mut().for_each(|it| it.set_leaders(&leaders, regions));
 
         self.forward_requests();
-        for shard in &mut self.shards {
+        for shard in self.shards.iter_mut() {
             if self.context.failure.is_none() {
                 shard.beat(&mut self.context);
             }

@@ -147,7 +147,7 @@ impl Cluster {
                 if std::mem::take(&mut context.disk_is_full) {
                     tracing::info!("the log has room again");
                 }
-                self.shards.iter_mut().for_each(|shard| shard.written(context));
+                self.shards.awake_mut().for_each(|(_, shard)| shard.written(context));
                 self.tenure.writes += 1;
                 self.may_fetch = true;
             }
@@ -189,14 +189,20 @@ impl Cluster {
         if let Some(error) = self.context.failure.clone() {
             return self.halt(error);
         }
-        for shard in &mut self.shards {
+        for (_, shard) in self.shards.awake_mut() {
             shard.request_overdue_payloads(&mut self.context);
             shard.ask_if_due(&mut self.context);
             shard.log_confirmed(&mut self.context);
             shard.bypass_stalled_collectors(&mut self.context);
             shard.resume();
         }
+        self.shards.rest_where(|it| it.is_idle(&self.context));
         if self.is_beat_due(now) {
+            debug_assert_eq!(
+                self.shards.iter().filter(|it| !it.is_idle(&self.context)).count(),
+                self.shards.awake().count(),
+                "a replica at rest has no work"
+            );
             self.adapt_timeout(now - self.next_beat);
             self.next_beat = now + self.context.config.timing.heartbeat;
             self.beat();
@@ -209,8 +215,8 @@ impl Cluster {
 
     /// The shards that are behind take turns at the peers that have room.
     fn fetch(&mut self) {
-        let mut turns =
-            Vec::from_iter(self.shards.iter_mut().filter_map(|it| Some((it.fetching_turn()?, it))));
+        let behind = self.shards.wake_where(|it| it.fetching_turn().is_some());
+        let mut turns = Vec::from_iter(behind.filter_map(|it| Some((it.fetching_turn()?, it))));
         turns.sort_by(|a, b| a.0.cmp(&b.0));
         turns.into_iter().for_each(|(_, shard)| shard.fetch(&mut self.context));
     }
@@ -221,21 +227,12 @@ impl Cluster {
         if self.context.failure.is_some() {
             return now + timing.heartbeat;
         }
-        if !self.context.events.is_empty() || self.shards.iter().any(Replica::has_backlog) {
+        if !self.context.events.is_empty() || self.shards.awake().any(Replica::has_backlog) {
             return now;
         }
-        let peers = self.context.peers.values();
+        let peers = self.context.peers.values().filter(|peer| peer.has_output());
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
-        let context = &self.context;
-        let timers = |it: &Replica| {
-            [
-                it.payload_due(context),
-                it.round_due(context),
-                it.reservation_due(context),
-                it.collector_due(),
-            ]
-        };
-        let shards = self.shards.iter().flat_map(timers);
+        let shards = self.shards.awake().map(|it| it.timer_due(&self.context));
         frames.chain(shards).chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
 
@@ -263,9 +260,11 @@ impl Cluster {
             return self.take_last_write().map(Job::Write);
         }
         if self.write_due().is_some_and(|due| due <= now) {
-            let shards = self.shards.iter_mut().zip((0..).map(ShardId));
-            let parts: Vec<_> =
-                shards.filter_map(|(it, id)| Some((id, it.take_write()?))).collect();
+            let parts: Vec<_> = self
+                .shards
+                .awake_mut()
+                .filter_map(|(id, it)| Some((id, it.take_write()?)))
+                .collect();
             if !parts.is_empty() {
                 self.writing_since = Some(self.context.awake);
                 if let Some((_, grown_bytes)) = &mut self.saving_since {
@@ -316,7 +315,7 @@ impl Cluster {
     }
 
     fn write_due(&self) -> Option<Instant> {
-        let due = self.shards.iter().filter_map(|shard| shard.write_due(&self.context)).min();
+        let due = self.shards.awake().filter_map(|shard| shard.write_due(&self.context)).min();
         Some(due.filter(|_| self.writing_since.is_none())?.max(self.next_write))
     }
 
@@ -327,7 +326,7 @@ impl Cluster {
         loop {
             if self.due.is_empty() {
                 let mut due = std::mem::take(&mut self.due);
-                for (node, peer) in &self.context.peers {
+                for (node, peer) in self.context.peers.iter().filter(|(_, it)| it.has_output()) {
                     let is_due =
                         |lane: &Lane| self.frame_due(peer, *lane, now).is_some_and(|t| t <= now);
                     due.extend(Lane::ALL.into_iter().filter(is_due).map(|lane| (*node, lane)));
@@ -352,7 +351,9 @@ impl Cluster {
     fn frame(&mut self, to: NodeId, lane: Lane, now: Instant) -> Option<Bytes> {
         let outbox = self.context.outbox(to, lane).filter(|it| it.state() == LinkState::Ready)?;
         if outbox.take_want() {
-            self.shards.iter_mut().for_each(|shard| shard.fill(to, &mut self.context));
+            self.shards
+                .wake_where(Replica::leads)
+                .for_each(|shard| shard.fill(to, &mut self.context));
         }
         self.context.outbox(to, lane)?.frame(now)
     }

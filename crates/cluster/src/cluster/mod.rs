@@ -7,6 +7,7 @@ mod beat;
 mod introductions;
 mod io;
 mod resuming;
+mod shards;
 mod stall;
 mod upgrade;
 
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use self::introductions::Introductions;
+use self::shards::Shards;
 pub use self::stall::Stall;
 pub(crate) use self::upgrade::{Incompatible, check_reads};
 use crate::adaptive_timeout::AdaptiveTimeout;
@@ -51,7 +53,7 @@ const DATAGRAM_GAP: Duration = Duration::from_millis(10);
 /// if there is no such shard.
 pub struct Cluster {
     context: Context,
-    shards: Vec<Replica>,
+    shards: Shards,
     /// Whether this node would be serving, if it were meant to.
     current: bool,
     /// When it last ceased to be so, unless it is again.
@@ -202,7 +204,7 @@ impl Cluster {
     /// earlier figure. At first there is no limit. The rest wait in the log, and the node goes on
     /// voting, but falls behind as far as serving goes.
     pub fn set_delivery_credit(&mut self, shard: ShardId, bytes: usize) {
-        self.shards[usize::from(shard.0)].delivery_credit = bytes;
+        self.shards.set_delivery_credit(shard.0.into(), bytes);
     }
 
     /// The size of this node's proposals that have not been applied yet, for backpressure.
@@ -542,12 +544,15 @@ impl Cluster {
     /// replica ids of its former self.
     #[cfg(feature = "sim")]
     pub fn plant_old_ids(&mut self, former: &Self) {
-        self.shards.iter_mut().zip(&former.shards).for_each(|(new, old)| new.impersonate(old));
+        self.shards
+            .iter_mut()
+            .zip(former.shards.iter())
+            .for_each(|(new, old)| new.impersonate(old));
     }
 
     /// Turns whatever input the shards have had into events, writes and messages.
     fn advance(&mut self) {
-        for shard in &mut self.shards {
+        for (_, shard) in self.shards.awake_mut() {
             if self.context.failure.is_none() {
                 shard.advance(&mut self.context);
             }

@@ -52,6 +52,7 @@ mod snapshot_transfer;
 mod tests;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -185,6 +186,26 @@ impl Replica {
 
     pub(crate) fn leader(&self) -> Option<NodeId> {
         self.leader
+    }
+
+    pub(crate) fn leads(&self) -> bool {
+        self.leadership.is_some()
+    }
+
+    /// The earliest of its timers, apart from that for a write.
+    pub(crate) fn timer_due(&self, context: &Context) -> Option<Instant> {
+        let timers = [
+            self.payload_due(context),
+            self.round_due(context),
+            self.reservation_due(context),
+            self.collector_due(),
+        ];
+        timers.into_iter().flatten().min()
+    }
+
+    /// Whether it has nothing to do before its next input or heartbeat.
+    pub(crate) fn is_idle(&self, context: &Context) -> bool {
+        self.writes.is_idle() && !self.has_backlog() && self.timer_due(context).is_none()
     }
 
     pub(crate) fn handle(&mut self, from: NodeId, item: ShardItem, context: &mut Context) {

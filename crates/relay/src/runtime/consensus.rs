@@ -36,8 +36,11 @@ pub(super) fn run(
     while !shared.is_stopped()
         && !leaving_since.is_some_and(|since| has_left(consensus.cluster(), shared, since))
     {
-        driver.flush(consensus.cluster_mut());
-        std::thread::sleep(shared.rest().saturating_sub(began.elapsed()));
+        // A turn begins with a flush anyway.
+        if began.elapsed() < shared.rest() || shared.is_starting.load(Relaxed) {
+            driver.flush(consensus.cluster_mut());
+            std::thread::sleep(shared.rest().saturating_sub(began.elapsed()));
+        }
         let deadline = if shared.consensus.may_sleep() { consensus.deadline() } else { began };
         match shared.is_starting.load(Relaxed) {
             // The logs would be replayed into memory while their snapshots were being decoded.
