@@ -235,6 +235,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
 - [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
 - [Relays refer devices to edges, and devices keep no list of them](decisions/relays-refer-devices-to-edges.md)
+- [An edge's process is a relay's without its node](decisions/an-edge-is-a-relay-without-its-node.md)
 - [A queued dial is silent, and TLS is not resumed](decisions/a-queued-dial-is-silent.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
