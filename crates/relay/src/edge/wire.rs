@@ -77,6 +77,7 @@ mod kind {
     pub(super) const RETENTION: u8 = 44;
     pub(super) const STALE: u8 = 45;
     pub(super) const DISMISS: u8 = 46;
+    pub(super) const VERSION: u8 = 47;
     pub(super) const ROSTER: u8 = 64;
 }
 
@@ -219,6 +220,7 @@ impl Down {
             kind::RETENTION => Update::Retention(it.last()?),
             kind::STALE => Update::Stale(it.layout()?, it.all(Reader::u16)?.into()),
             kind::ROSTER => Update::Roster(Arc::new(it.plain()?)),
+            kind::VERSION => Update::Version(it.u32()?),
             kind::DISMISS => Update::Dismiss(it.caller()?),
             _ => return Err(Fault::Unreadable),
         }))
@@ -302,6 +304,10 @@ fn put_update(update: &Update, out: &mut Vec<u8>) {
             out.put_slice(&[kind::STALE, layout.regions]);
             out.put_u16(layout.shards_per_region);
             shards.iter().for_each(|shard| out.put_u16(*shard));
+        }
+        Update::Version(version) => {
+            out.put_u8(kind::VERSION);
+            out.put_u32(*version);
         }
         Update::Dismiss(caller) => {
             out.put_u8(kind::DISMISS);

@@ -4,8 +4,7 @@ use hawser_archive::{DiskSpace, SpaceLevel};
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
-use super::edge::EdgeReport;
-use super::report::Report;
+use super::report::{EdgeReport, Report};
 use crate::admin::{NodeState, NodeStatus, ShardStatus};
 use crate::flow::Class;
 use crate::latency::{BOUNDS_US, Latencies, Stage};
@@ -28,6 +27,9 @@ const NODE: &[Metric<Report>] = &[
     ("edges", "Edges that this node feeds.", |it| it.status.edges.len() as u64),
     ("edge_connections", "Devices' connections to them.", |it| it.status.edges.iter().map(|edge| edge.connections).sum()),
     ("edge_unsent_bytes", "What waits here to be sent to them.", |it| it.status.edges.iter().map(|edge| edge.unsent_bytes).sum()),
+    ("cluster_version", "The version whose formats the cluster writes.", |it| it.status.cluster_version.into()),
+    ("newest_version", "The highest version that this node's release supports.",
+        |_| hawser_protocol::Versions::default().newest.into()),
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("awaiting_resume", "Whether a cold start lacks only `hawser admin resume`.", |it| it.status.list_expired.into()),
     ("invitations_held", "Whether invitations from before a cold start wait for `hawser admin resume`.",
