@@ -6,7 +6,7 @@ use std::sync::PoisonError;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hawser_protocol::VERSION;
+use hawser_protocol::Versions;
 use mio::{Events, Poll, Token};
 
 use super::control::{FromEdge, FromRelay, Hello, Member, Report};
@@ -26,6 +26,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 pub(in crate::runtime) struct Thread {
     poll: Poll,
     feeder: Feeder,
+    versions: Versions,
     federation: Federation,
     push: (Vec<u8>, Vec<String>),
     members: Vec<Member>,
@@ -61,7 +62,17 @@ impl Thread {
     ) -> Self {
         let (now, (members, links)) = (Instant::now(), Default::default());
         let feeder = Feeder::new(now);
-        Self { poll, feeder, federation, push, members, links, next_token: 0, next_review: now }
+        Self {
+            poll,
+            feeder,
+            versions: Versions::default(),
+            federation,
+            push,
+            members,
+            links,
+            next_token: 0,
+            next_review: now,
+        }
     }
 
     pub(in crate::runtime) fn run(mut self, shared: &Shared) -> io::Result<()> {
@@ -127,7 +138,12 @@ impl Thread {
 
     fn open(&mut self, now: Instant, mail: Mail) {
         match mail {
-            Mail::Update(update) => self.feeder.handle_update(now, &update),
+            Mail::Update(update) => {
+                if let Update::Version(version) = update {
+                    self.versions = self.versions.following(version);
+                }
+                self.feeder.handle_update(now, &update);
+            }
             Mail::Link(mut pipe, credential) => {
                 // So one certificate never holds more than one link's worth of memory.
                 self.for_each_link(|_, link| match link.credential.name == credential.name {
@@ -181,12 +197,11 @@ impl Thread {
 
     fn greet(&mut self, now: Instant, link: &mut Link, hello: Hello) -> io::Result<()> {
         let edge = &link.credential.name;
-        if let Err(why) = judge(&self.federation, edge, &hello) {
-            tracing::debug!(edge, why, "refused an edge");
-            return Err(link.refuse(why));
-        }
+        let protocol = judge(&self.federation, self.versions, edge, &hello)
+            .inspect_err(|why| tracing::debug!(edge, why, "refused an edge"))
+            .map_err(|why| link.refuse(why))?;
         let (push_key, push_hosts) = self.push.clone();
-        link.pipe.say(&FromRelay::Welcome { protocol: VERSION, push_key, push_hosts });
+        link.pipe.say(&FromRelay::Welcome { protocol, push_key, push_hosts });
         if !self.members.is_empty() {
             link.pipe.say(&FromRelay::Members(self.members.clone()));
         }
@@ -227,22 +242,27 @@ impl Thread {
     }
 }
 
-/// Says why an edge may not be linked, if it may not.
-fn judge(federation: &Federation, edge: &str, hello: &Hello) -> Result<(), String> {
+/// The version for an edge's link, or why it may not have one.
+fn judge(
+    federation: &Federation,
+    versions: Versions,
+    edge: &str,
+    hello: &Hello,
+) -> Result<u32, String> {
     // These reach the operator's terminal.
     let is_plain =
         |text: &&String| text.len() <= 300 && text.bytes().all(|it| it.is_ascii_graphic());
-    if hello.protocol < VERSION {
-        Err(format!("upgrade the edge, as this relay runs {}", env!("CARGO_PKG_VERSION")))
-    } else if ![&hello.version, &hello.address].iter().all(is_plain) {
-        Err("its `address` and its version must be plain ASCII".into())
-    } else {
-        check_edge(federation, edge, &hello.region, &hello.address)
+    let link = versions.accept(hello.protocol.min(versions.in_force)).map_err(|it| it.detail)?;
+    if ![&hello.version, &hello.address].iter().all(is_plain) {
+        return Err("its `address` and its version must be plain ASCII".into());
     }
+    check_edge(federation, edge, &hello.region, &hello.address).map(|()| link.in_force)
 }
 
 #[cfg(test)]
 mod tests {
+    use hawser_protocol::VERSION;
+
     use super::*;
     use crate::federation::{NodePlan, Plan, found};
 
@@ -255,7 +275,13 @@ mod tests {
         let federation = found(dir.unwrap().path(), &plan).unwrap().federation;
         let is_taken = |protocol, texts: [&str; 3]| {
             let [version, region, address] = texts.map(String::from);
-            judge(&federation, "quay", &Hello { protocol, version, region, address }).is_ok()
+            judge(
+                &federation,
+                Versions::up_to(VERSION),
+                "quay",
+                &Hello { protocol, version, region, address },
+            )
+            .is_ok()
         };
         let sound = ["0.2.0", "east", "quay.example:7400"];
         assert_eq!(

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use hawser_protocol::VERSION;
+use hawser_protocol::Versions;
 use mio::{Events, Poll, Token};
 
 use super::control::{FromEdge, FromRelay, Hello, Member, Report};
@@ -176,7 +176,7 @@ impl Thread {
         let (mut pipe, file) = (outcome?, &self.state.config.file);
         pipe.register(self.poll.registry(), Token(0))?;
         pipe.say(&FromEdge::Hello(Hello {
-            protocol: VERSION,
+            protocol: Versions::default().newest,
             version: env!("CARGO_PKG_VERSION").into(),
             region: file.region.clone(),
             address: file.address.clone(),
@@ -213,8 +213,10 @@ impl Thread {
                     bytes += frame.len() as u64;
                     self.uplink.handle_frame(now, &frame);
                 }
-                Frame::Control(FromRelay::Welcome { protocol: ..VERSION, .. }) => {
-                    return Err(io::Error::other("it runs an earlier release"));
+                Frame::Control(FromRelay::Welcome { protocol, .. })
+                    if Versions::default().following(protocol).in_force != protocol =>
+                {
+                    return Err(io::Error::other("the relays must be upgraded"));
                 }
                 Frame::Control(FromRelay::Welcome { push_key, push_hosts, .. }) => {
                     for gateway in &self.shared.gateways {
