@@ -13,6 +13,7 @@ use super::control::{FromEdge, FromRelay, Hello, Member, Report};
 use crate::admin::EdgeStatus;
 use crate::edge::{EdgeId, Feeder};
 use crate::federation::{Federation, check_edge, edge_name};
+use crate::link::Update;
 use crate::runtime::edge_post::{Credential, Mail, Post};
 use crate::runtime::mailbox;
 use crate::runtime::pipe::{Frame, Pipe};
@@ -196,7 +197,7 @@ impl Thread {
     }
 
     fn greet(&mut self, now: Instant, link: &mut Link, hello: Hello) -> io::Result<()> {
-        let edge = &link.credential.name;
+        let edge = &link.credential.name.clone();
         let protocol = judge(&self.federation, self.versions, edge, &hello)
             .inspect_err(|why| tracing::debug!(edge, why, "refused an edge"))
             .map_err(|why| link.refuse(why))?;
