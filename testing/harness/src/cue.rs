@@ -112,6 +112,7 @@ pub(crate) struct Findings {
     pub(crate) independent_devices: u64,
     pub(crate) lag_p99: Duration,
     pub(crate) down_bytes: BTreeMap<String, u64>,
+    pub(crate) decrypted_by_tier: [u64; 2],
     pub(crate) attacks: Vec<Attack>,
     pub(crate) besieged: Option<Besieged>,
     pub(crate) secrets: Vec<Vec<u8>>,
@@ -123,6 +124,8 @@ impl Findings {
     pub(crate) fn merge(&mut self, other: Self) {
         self.independent_devices += other.independent_devices;
         self.lag_p99 = self.lag_p99.max(other.lag_p99);
+        self.decrypted_by_tier =
+            [0, 1].map(|it| self.decrypted_by_tier[it] + other.decrypted_by_tier[it]);
         for (link, bytes) in other.down_bytes {
             *self.down_bytes.entry(link).or_default() += bytes;
         }
@@ -136,6 +139,7 @@ impl Findings {
         Observations {
             name,
             client_cpu_s: cpu.as_secs_f64(),
+            decrypted_by_tier: self.decrypted_by_tier,
             down_bytes: self.down_bytes.clone(),
             frame_lag_p99_ms: self.lag_p99.as_secs_f64() * 1e3,
             independent_devices: self.independent_devices,

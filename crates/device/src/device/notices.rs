@@ -32,11 +32,14 @@ impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
-        let bytes = frame.len();
+        let mut bytes = frame.len();
         let frame = hawser_protocol::stand_in::decode(self.cx.config.versions, frame);
         for notice in notices(&frame) {
             match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
-                Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
+                Ok(notice) => notice.kind.into_iter().for_each(|it| {
+                    bytes = bytes.saturating_sub(hawser_protocol::chunks::uncharged_bytes(&it));
+                    self.handle_notice(link, it);
+                }),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
                     self.set_aside_unusable(id, denial);
                 }
@@ -47,7 +50,9 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
+            // Credit takes a round trip to be of use, and whatever a busy relay adds to that.
+            let lag_ms = self.connection.unloaded_round_trip_ms() + self.cx.link.busy_ms;
+            self.window.charge(bytes, lag_ms, self.cx.now_ms);
             self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.presence.note_frame(self.cx.connected);

@@ -10,6 +10,7 @@ use hawser_protocol::{DeviceId, GroupId, MessageView, chunks};
 
 use super::lanes::{Lane, Lanes};
 use super::limits::RequestLimiter;
+use super::opened::Opened;
 use super::outbox::Outbox;
 use super::referrer::Candidate;
 use super::seats::SeatLimit;
@@ -134,8 +135,7 @@ pub(super) struct Session {
     /// Its next write must not be held. That may have a Turn, whose lease is running, and whose group
     /// may be halted until it is used.
     is_urgent: bool,
-    /// Whether the device has said that a message waits for its backlog.
-    pub(super) is_awaited: bool,
+    pub(super) opened: Opened,
     /// Whether the device has said that nobody is looking at it.
     is_unwatched: bool,
     /// Set while the outbox has only messages that [may wait](super::gathering).
@@ -180,7 +180,7 @@ impl Session {
             fresh: false,
             gathered: 0,
             is_urgent: false,
-            is_awaited: false,
+            opened: Opened::default(),
             is_unwatched: false,
             gathers_until: None,
             new: true,
@@ -274,15 +274,29 @@ impl Session {
     }
 
     pub(super) fn wants_history(&self) -> bool {
+        self.next_behind().is_some()
+    }
+
+    /// The group whose turn at history it is, if the session can take any.
+    pub(super) fn next_behind(&self) -> Option<GroupId> {
+        let first = *self.behind.front().filter(|_| self.takes_history())?;
         let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
-        !self.behind.is_empty() && self.reading < most && self.takes_history()
+        let has_room = self.reading < most && !self.opened.is_awaited();
+        self.next_open().or(has_room.then_some(first))
+    }
+
+    /// The next open group that wants history.
+    pub(super) fn next_open(&self) -> Option<GroupId> {
+        let is_behind = |at: usize| self.subscriptions[at].progress == Progress::Behind;
+        self.opened.groups().find(|group| self.find(*group).is_ok_and(is_behind))
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
         (self.fresh, self.gathers_until) = (true, None);
         let notice = notice.into();
         self.is_urgent |= matches!(notice.kind, Some(notice::Kind::Turn(_)));
-        self.credit -= self.outbox.push_notice(notice) as i64;
+        let uncharged = notice.kind.as_ref().map_or(0, chunks::uncharged_bytes);
+        self.credit -= (self.outbox.push_notice(notice) - uncharged) as i64;
     }
 
     /// Queues an answer from the node, or begins to send it in chunks. Returns `false` if it needs a
@@ -427,7 +441,7 @@ impl Session {
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
         if let Some(lane) = self.lane() {
-            lanes.push(lane, self.is_awaited, self.id.slot());
+            lanes.push(lane, self.opened.is_awaited(), self.id.slot());
         }
     }
 }

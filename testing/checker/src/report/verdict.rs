@@ -32,6 +32,7 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     row("excess,", "unwatched", figures.unwatched)?;
     figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
     figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
+    figures.morning.iter().try_for_each(|&(what, spread)| row("morning,", what, spread))?;
     figures.push.iter().try_for_each(|push| row("push", "wait", push.wait_ms))?;
     for link in &figures.links {
         let on = format!("on {},", link.name);
@@ -57,9 +58,9 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "relay       {:.1} CPU-s, {rate} deliveries a CPU-s, ", relay.cpu_s)?;
         writeln!(f, "{:.0} MB at most, {disk} on disk", relay.peak_rss_mb)?;
     }
-    let by_edges = observed.edge_metrics.deliveries();
+    let [by_relays, by_edges] = observed.decrypted_by_tier;
     if by_edges > 0 || observed.edges.is_some() {
-        let share = 100 * by_edges / (by_edges + observed.relay_metrics.deliveries()).max(1);
+        let share = 100 * by_edges / (by_edges + by_relays).max(1);
         let rate = grouped((by_edges as f64 / figures.run.duration_s) as u64);
         write!(f, "edges       {rate} deliveries a second, {share}% of all")?;
         if let Some(edges) = observed.edges {

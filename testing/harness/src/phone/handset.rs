@@ -152,6 +152,9 @@ impl Phone {
         match (std::mem::replace(&mut self.online, online), online) {
             (false, true) => {
                 let now = self.around.clock.now_ms();
+                let kept_back = self.around.plan.devices()[self.number.index()].kept_back;
+                let opened = kept_back.map(|it| self.around.names.group_id(it.group));
+                self.device.set_open_group(opened, now);
                 self.device.go_online(now);
                 if self.around.plan.is_unwatched(self.number) {
                     self.device.set_awake(false, now);
@@ -202,6 +205,9 @@ impl Phone {
                 Event::Group(id, event) => {
                     let group = self.around.names.group(id);
                     follow_habits(&event, (self.number, group), &mut self.device, &self.around);
+                    if matches!(event, GroupEvent::Received(_)) {
+                        self.around.count_decryption(self.device.edge().is_some());
+                    }
                     let entered = matches!(event, GroupEvent::Entered(_));
                     let saved = matches!(event, GroupEvent::Saved { .. });
                     let seat = seat_in(&mut self.seats, group, &self.around);
