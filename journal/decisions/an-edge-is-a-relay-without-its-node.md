@@ -20,11 +20,11 @@ A fault of edges is recorded apart from one of nodes, so the checker excuses not
 
 ## Figures
 
-These are single runs of a development build, on one 32-core machine that was busy with other work, so they say nothing of waits.
+These are runs of a development build, on one 32-core machine that was busy with other work, so they say nothing of waits.
 
 - **Memory.** `workloads/one-edge.toml` moved 9,998 of 10,000 QUIC devices to one edge with two gateways. It peaked at **325 MB** with an empty cache, against a goal of 500. It gave some devices back under load, and made 85% of the deliveries, 43,000 a second, with 0.43 of a core. An edge with about a hundred devices peaked at 70 MB.
 - **Faults.** `workloads/edges.toml` at a quarter of its size held every promise. Sends stalled for 1.1 s when all edges were killed, 2.2 s when one was paused, and 2.4 s when a region's were cut off.
-- **Scaling out.** With `scripts/edge-scale-out`, each link to devices carried 6 Mbit/s, and three relays served beside the edges. Devices on 3 edges decrypted 6,040 messages a second, and on 12 they decrypted 23,700: **3.93 times**, against a goal of 3.8. With the relays' share it is 3.13 times, on 2.5 times the links. An earlier pair of runs gave 4.15 by the edges' own counters, with a quarter from history. Every promise held in each.
+- **Scaling out.** With `scripts/edge-scale-out`, each link to devices carried 6 Mbit/s, and three relays served beside the edges. Devices on 3 edges decrypted 6,040 messages a second, and on 12 they decrypted 23,700: **3.93 times**, against a goal of 3.8. A second pair gave 6,140 and 23,800, or 3.88 times. With the relays' share it is 3.13 and 3.04 times, on 2.5 times the links. An earlier pair of runs gave 4.15 by the edges' own counters, with a quarter from history. Every promise held in each.
 
 ## Wrong guesses
 
