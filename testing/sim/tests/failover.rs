@@ -24,9 +24,12 @@ fn a_new_leader_does_not_wait_for_a_slow_disk_before_feeding_its_devices() {
     play(choose(9, Failure::Kill, Target::Leader, Condition::SlowDisks), 0);
 }
 
+/// Bug EL1, which the last three seeds showed.
 #[test]
 fn deaf_nodes_do_not_hurry_an_election_that_needs_a_slow_disk() {
-    play(choose(5, Failure::Deaf, Target::Minority, Condition::SlowDisks), 0);
+    for seed in [0, 4, 9, 23] {
+        play(choose(5, Failure::Deaf, Target::Minority, Condition::SlowDisks), seed);
+    }
 }
 
 #[test]

@@ -331,16 +331,20 @@ impl Replica {
     /// Whether a quorum is known to be leaderless, with logs no better than `end`. Slow disks'
     /// votes are counted on only if no quorum can do without them.
     fn would_win(&self, end: Position, context: &Context) -> bool {
-        let is_prompt =
-            |id| self.end_of(id, context).is_some() && !context.has_slow_disk(id.node());
+        // One that has gone deaf still reports. Its log may be the shortest, and it will never vote.
+        let is_deaf = |node| {
+            let unechoed = context.peers.get(&node).map(|it| it.unechoed_for(context.awake));
+            (!context.is_live(node) || unechoed >= Some(context.config.timing.election_timeout))
+                && self.election.report(node, context).is_some_and(|it| !it.eager)
+        };
+        let is_prompt = |id: ReplicaId| {
+            self.end_of(id, context).is_some()
+                && !is_deaf(id.node())
+                && !context.has_slow_disk(id.node())
+        };
         // The last prompt replicas' reports may still be on their way.
         let needs_slow_disks = !self.membership.has_quorum(is_prompt)
             && self.election.leaderless_for(context) >= context.config.timing.election_timeout / 2;
-        // One that has gone deaf still reports. Its log may be the shortest, and it will never vote.
-        let is_deaf = |node| {
-            !context.is_live(node)
-                && self.election.report(node, context).is_some_and(|it| !it.eager)
-        };
         self.membership.has_quorum(|id| {
             self.end_of(id, context).is_some_and(|other| other <= end)
                 && !is_deaf(id.node())
