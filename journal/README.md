@@ -340,7 +340,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
 - [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (tried)
 - [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
-- [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
+- [EL1: Deaf relays delayed an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)

@@ -275,9 +275,7 @@ impl Replica {
         if self.waits_for_disks(context) {
             self.election.postpone(context);
         }
-        let has_applied_all = self.node.applied() == self.node.committed();
-        let ready = !self.dirty && self.writes.is_idle() && has_applied_all;
-        if !ready || !self.node.is_promotable() {
+        if !self.node.is_promotable() {
             return;
         }
         let (now, timeout) = (context.awake, context.config.timing.election_timeout);
@@ -290,6 +288,11 @@ impl Replica {
             self.election.turns_from = self.election.turns_from.max(from);
         }
         self.election.hopeful = hopeful;
+        // Only now, so that its wait for a turn runs while a slow disk finishes.
+        let has_applied_all = self.node.applied() == self.node.committed();
+        if self.dirty || !self.writes.is_idle() || !has_applied_all {
+            return;
+        }
         if hopeful && now >= self.election.turns_from + timeout / 2 * self.turn(context) as u32 {
             self.election.back_off(context);
         } else if hopeful || now < self.election.stood + HOPELESS_TIMEOUTS * timeout {
