@@ -49,6 +49,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A majority of the nodes attests each device list](decisions/a-majority-attests-device-lists.md)
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
+- [A large group's members are checked in pages that are named by range](decisions/members-are-checked-by-range.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
 - [Lookups write nothing, and a join is a Claim and a commit](decisions/lookups-write-nothing.md)
@@ -196,6 +197,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Answers belong to the person, and only proof leaves a group](decisions/answers-belong-to-the-person.md)
 - [The relays refuse a blocked person, and no device leaves unasked](decisions/blocks-refuse-at-the-relay.md)
 - [A direct conversation's id is a hash of its two people](decisions/direct-conversations.md)
+- [Every app plans actions, and shows notices, through the same code](decisions/one-set-of-actions-and-views.md)
 - [Each cold start marks the log, so that a lost period's disks are known](decisions/cold-starts-mark-the-log.md)
 - [A majority confirms the leader before each batch of messages](decisions/a-majority-confirms-each-batch.md)
 - [On an even list, a quorum confirms every entry before it is logged](decisions/a-quorum-confirms-every-entry.md)
@@ -257,6 +259,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Find flaky tests by starving them, and run the suites side by side](decisions/starve-the-tests.md)
 - [A gap excuses nothing by itself](decisions/a-gap-excuses-nothing-by-itself.md)
 - [What a release stored opens in every later one](decisions/stored-formats.md)
+- [Relays are upgraded one at a time](decisions/rolling-upgrades.md)
 - [The code uses the field's terms, and published names stay](decisions/the-fields-terms.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
@@ -342,7 +345,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
 - [EL1: Deaf relays delayed an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
+- [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
 - [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
+- [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
@@ -430,8 +435,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
 - [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
 - [CO1: A follower that heard only its collector was elected by former voters](bugs/co1-a-follower-was-elected-by-former-voters.md)
+- [UW1: An unwatched phone could miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md)
 - [CS1: `hawser start` lagged after a night](bugs/cs1-hawser-start-lagged-after-a-night.md)
 - [CS2: Nobody could be revoked while only a rebuilding node served](bugs/cs2-no-revocation-while-a-rebuilding-node-served.md)
+- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md)
+- [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md)
 - [DC1: An addition by id is refused after a removal and an addition](bugs/dc1-an-addition-by-id-is-still-refused.md)
 - [DC2: `notify` drops a mention that an edit adds](bugs/dc2-notify-drops-a-mention.md)
 - [DC3: A stranger's request got a message that was meant for its namesake](bugs/dc3-a-namesake-gets-the-message.md)
@@ -462,6 +470,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
 - [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
 - [DM2: A block left the direct conversation open](bugs/dm2-a-block-left-the-conversation-open.md)
+- [DM3: A leave before the seat did not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)

@@ -33,6 +33,7 @@ impl Device {
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
         let bytes = frame.len();
+        let frame = hawser_protocol::stand_in::decode(self.cx.config.versions, frame);
         for notice in notices(&frame) {
             match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
                 Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
@@ -248,7 +249,9 @@ impl Device {
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
+        self.connection.versions = self.cx.config.versions.following(challenge.version);
         let hello = Hello {
+            version: self.connection.versions.in_force,
             slow: self.cx.link.has_slow_link,
             cursors: followed,
             accepted,
@@ -261,6 +264,7 @@ impl Device {
                 .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
             node_count: Some(self.cx.node_count.clone().into()),
             block_version: self.blocks.list().version,
+            clock_ms: self.cx.now_ms.saturating_add_signed(self.cx.link.vouched_skew_ms),
             ..self.cx.identity.hello(challenge)
         };
         self.connection.send([self.account.greet(hello, &self.cx).into()]);
@@ -272,9 +276,12 @@ impl Device {
         }
         self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
-        self.cx.link.ready_ms = ready.time_ms;
+        (self.cx.link.ready_ms, self.cx.link.restart_nonce) = (ready.time_ms, ready.restart_nonce);
         self.connection.set_idle_limit(ready.idle_s);
         self.cx.skew.note_greeting(ready.time_ms, self.cx.now_ms);
+        if ready.restart_nonce == 0 {
+            self.cx.link.vouched_skew_ms = self.cx.skew.ms();
+        }
         if let Some(relay) = self.connection.relay() {
             self.cx.output.event(Event::Connected { relay });
         }

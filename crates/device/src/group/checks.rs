@@ -2,6 +2,7 @@
 
 pub(super) mod blame;
 pub(super) mod ousted;
+mod pages;
 mod provenance;
 mod recheck;
 pub(super) mod revoked;
@@ -75,9 +76,14 @@ impl MemberChecks {
         }
     }
 
+    #[cfg(feature = "dealer")]
+    pub(super) fn make_due(&mut self) {
+        self.recheck.make_due();
+    }
+
     /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
     pub(super) fn is_inquiring(&self, id: u64) -> bool {
-        self.recheck.lookup() == Some(id)
+        self.recheck.is_inquiring(id)
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {

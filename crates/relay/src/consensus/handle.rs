@@ -8,6 +8,7 @@ use hawser_cluster::{
     Event, Lane, MAX_ENTRY_BYTES, Node, NodeId, NodeState, ProposeError, SendError, SendQueue,
     ShardId, Stall, Urgency,
 };
+use hawser_protocol::Versions;
 use hawser_sequencer::Now;
 
 use super::exchange::{
@@ -274,6 +275,11 @@ impl Handle {
         self.commands.push(Command::AbortChanges(self.node_lists));
     }
 
+    /// What this program can read, and the cluster's version, which decides what it may write.
+    pub fn versions(&self) -> Versions {
+        self.view.versions
+    }
+
     /// What the other half has counted.
     pub fn figures(&self) -> Figures {
         self.view.figures
@@ -319,6 +325,14 @@ impl Handle {
     /// Its time, and its [hold](hawser_cluster::Cluster::cold_start_hold).
     pub fn last_cold_start(&self, shard: ShardId) -> (Duration, Duration) {
         self.view.peers.cold_starts[usize::from(shard.0)]
+    }
+
+    pub fn restart_nonce(&self) -> u64 {
+        self.view.peers.restart_nonce
+    }
+
+    pub fn list_term(&self) -> Option<std::ops::Range<Duration>> {
+        self.view.peers.list_term.clone()
     }
 
     pub fn round_trip(&self) -> Duration {

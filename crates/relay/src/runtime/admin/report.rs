@@ -125,6 +125,7 @@ impl Report {
             uid: config.member().uid,
             federation: config.federation.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            cluster_version: inside.cluster.cluster_version,
             listening: vec![listen.devices, listen.peers, listen.admin],
             time_ms: inside.time_ms,
             clocks_disagree: !inside.clocks_agree,
@@ -168,6 +169,7 @@ impl Report {
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired)
                 && (inside.list_term_ms(config).is_none() || inside.knows_when_it_ran()),
             invitations_held: inside.cluster.has_hold,
+            restart_nonce: inside.cluster.restart_nonce,
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
             nodes: inside.nodes.clone(),
             shards: inside.shards(config),
@@ -355,6 +357,7 @@ pub(in crate::runtime) fn nodes(node: &Node, cluster: &hawser_cluster::Status) -
         serving: it.serving,
         current: it.current,
         slow_disk: it.slow_disk,
+        newest_version: it.newest_version,
         votes: it.votes,
         disk: node.disk_space(it.node.id),
         condition: node.condition(it.node.id),
