@@ -79,6 +79,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [All damage to a log is found when the node starts, and costs it only that log](decisions/damage-is-found-at-the-start.md)
 - [Replicas compare logs before anyone stands](decisions/candidates-stand-in-turn.md)
 - [Where a stall's time goes, and an oracle for it](decisions/where-a-stalls-time-goes.md)
+- [An edge holds nothing, and a new relay means a new greeting](decisions/edges.md)
 - [Devices move sooner, on the same timers](decisions/devices-move-sooner.md)
 - [Election timers stand still while votes wait for a disk](decisions/elections-wait-for-disks.md)
 - [`raft` is pinned at 0.7.0, and three of its later fixes are made outside it](decisions/raft-is-pinned.md)
@@ -106,6 +107,9 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A stream's runs are indexed by a tree stored in the archive itself](decisions/streams-are-trees-in-the-archive.md)
 - [A keeper holds whole segments as plain files, not runs in fjall](decisions/keepers-are-plain-files.md)
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
+- [The group that the user has opened is served first](decisions/an-open-group-goes-first.md)
+- [The worst morning is played by crews, who share a night](decisions/the-worst-morning-is-played-by-crews.md)
+- [A file's parts overlap, and QUIC ignores a radio's losses](decisions/files-fill-the-link.md)
 - [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
 - [Small codes evaluate the erasure locator directly](decisions/small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](decisions/thirty-days-from-the-acknowledgement.md)
@@ -233,6 +237,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Greetings are kept out of the write limit](decisions/greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](decisions/slow-relays-refer-devices.md)
 - [Relays compare delays, and hand devices to those that are clearly better](decisions/relays-compare-delays.md)
+- [Relays refer devices to edges, and devices keep no list of them](decisions/relays-refer-devices-to-edges.md)
 - [A queued dial is silent, and TLS is not resumed](decisions/a-queued-dial-is-silent.md)
 - [A node judges overload by how long its rounds take](decisions/overload-is-judged-by-time.md), replaced by the next
 - [Each scarce resource has one limiter, and a message waits rather than being refused](decisions/one-limiter-for-each-resource.md)
@@ -346,11 +351,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EL1: Deaf relays delayed an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
-- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
+- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (tried)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
+- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (tried)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
-- [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md) (not reached)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
@@ -363,10 +368,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N148: A stranger's backlog delays the first change after accepting](bugs/n148-a-backlog-delays-the-first-change.md) (not reached)
 - [N230: One late heartbeat throttled a shard for as long as its disk was slow](bugs/n230-a-late-heartbeat-throttled-a-slow-disk.md) (not reached)
 - [N231: Forty relays fall behind at the peak](bugs/n231-forty-relays-fall-behind-at-the-peak.md) (not reached)
-- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md) (tried)
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
-- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
@@ -435,6 +438,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [CD5, VD8: `mark_read` took a position beyond the newest](bugs/cd5-mark-read-takes-a-position-beyond-the-newest.md)
 - [CD6: `remove --from` ignored a column headed `Handle B`](bugs/cd6-a-qualified-column-of-handles-was-ignored.md)
 - [CO1: A follower that heard only its collector was elected by former voters](bugs/co1-a-follower-was-elected-by-former-voters.md)
+- [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md)
+- [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
+- [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
 - [UW1: An unwatched phone could miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md)
 - [CS1: `hawser start` lagged after a night](bugs/cs1-hawser-start-lagged-after-a-night.md)
 - [CS2: Nobody could be revoked while only a rebuilding node served](bugs/cs2-no-revocation-while-a-rebuilding-node-served.md)
@@ -470,7 +476,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
 - [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
 - [DM2: A block left the direct conversation open](bugs/dm2-a-block-left-the-conversation-open.md)
-- [DM3: A leave before the seat did not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)

@@ -4,7 +4,7 @@
 //! [`Position`] is true at its place among the [`Publication`]s, so every record from its `head`
 //! on is still to come. Only pages and ranges of [history](crate::history) may come late.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,11 +12,16 @@ use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, S
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
+pub use crate::balance::{Advice, Destination};
+use crate::balance::{EdgeReport, Roster};
+
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 
 /// What devices are told by a relay with a stuck thread. As they leave it may recover, and keep the rest.
 pub(crate) const STUCK: Stalled = Stalled { dial_every_ms: 2000 };
+/// The briskest pace at which devices look elsewhere.
+pub(crate) const CUT_OFF: Stalled = Stalled { dial_every_ms: 250 };
 /// What they are told when no other node seems to be better off. They look in case that is wrong.
 pub(crate) const ALL_STALLED: Stalled = Stalled { dial_every_ms: 60_000 };
 
@@ -93,6 +98,10 @@ pub enum Command {
         /// Members that are connected and up to date.
         callers: Vec<Caller>,
     },
+    /// What an edge says of itself. Its relay fills in its name, from its certificate.
+    EdgeReport(String, Box<EdgeReport>),
+    /// A session that had sent a Hello has ended. Only an [edge](crate::edge)'s gateway says so.
+    Closed(SessionId),
 }
 
 /// From a node to its gateways.
@@ -134,6 +143,10 @@ pub enum Update {
     Version(u32),
     /// Where devices should go, until the next such update.
     Advice(Arc<Advice>),
+    /// For the node's edges: the load of those that they may send devices to.
+    Roster(Arc<Roster>),
+    /// The edges that must be cut off, now that these have changed.
+    RevokedEdges(Arc<BTreeSet<String>>),
     /// The node takes no more devices, but keeps those that it has while they find another.
     Parting,
     /// The node is out of touch. It takes no more devices, and gives those that it has only new
@@ -149,15 +162,19 @@ pub enum Update {
     Stale(Layout, Arc<[u16]>),
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
+    /// An [edge](crate::edge) has a new relay, which is serving, and knows nothing of its sessions.
+    NewRelay,
+    /// An edge's relay has ended a session.
+    Dismiss(Caller),
 }
 
 impl Update {
     /// The one gateway that this is for, or `None` if it is for all.
     pub fn gateway(&self) -> Option<u8> {
         match self {
-            Self::Notify(Caller { session, .. }, _) | Self::Position(session, _) => {
-                Some(session.gateway())
-            }
+            Self::Notify(Caller { session, .. }, _)
+            | Self::Dismiss(Caller { session, .. })
+            | Self::Position(session, _) => Some(session.gateway()),
             Self::Page(gateway, _) => Some(*gateway),
             Self::Publish(_)
             | Self::Messages(_)
@@ -168,49 +185,18 @@ impl Update {
             | Self::Relays(_)
             | Self::Retention(_)
             | Self::Advice(_)
+            | Self::Roster(_)
+            | Self::RevokedEdges(_)
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed
             | Self::Stale(..)
             | Self::Stuck
+            | Self::NewRelay
             | Self::Version(_)
             | Self::Serving(_) => None,
         }
     }
-}
-
-/// Where a node's devices would be better off.
-#[derive(Debug, Clone, Default, PartialEq)]
-pub struct Advice {
-    /// The delay that they get here.
-    pub delay_ms: u32,
-    /// Whether that is clearly worse than at other relays.
-    pub is_slow: bool,
-    /// Whether it is so much worse that the node should take next to no newcomers.
-    pub is_late: bool,
-    /// Whether another relay that is not slow has room beyond its reserve.
-    pub has_room_elsewhere: bool,
-    /// Whether this one has.
-    pub has_room: bool,
-    /// The other relays.
-    pub destinations: Vec<Destination>,
-}
-
-/// Another relay, and how many devices each gateway should send it. A fraction is a probability.
-#[derive(Debug, Clone, Default, PartialEq)]
-pub struct Destination {
-    /// Its name.
-    pub relay: String,
-    /// Its region, as devices number them.
-    pub region: u32,
-    /// How much sooner it would deliver a record.
-    pub gain_ms: u32,
-    /// Its share of the devices that cannot be served here, in proportion to the others'.
-    pub weight: f64,
-    /// How many devices to refer to it.
-    pub referrals: f64,
-    /// How many besides, of those whose home is its region.
-    pub returns: f64,
 }
 
 /// A committed record.

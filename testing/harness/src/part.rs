@@ -102,7 +102,10 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         eprintln!("A part leaves the relays alone: faults and past_days are up to you.");
     }
     let rounds = past::rounds(&plan);
-    ensure!(rounds.is_empty() || options.shift.is_none(), "a past cannot be played in shifts");
+    ensure!(
+        past::allows_shifts(&plan) || options.shift.is_none(),
+        "a named group's past cannot be played in shifts"
+    );
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let start = Instant::from(Moment(SystemTime::UNIX_EPOCH + Duration::from_secs(options.start)));
     let zero = Zero(start + Time::ZERO.since(plan.start()));
@@ -184,13 +187,13 @@ fn stand_in(plan: &Plan, own: &Casting) -> anyhow::Result<()> {
 /// Someone else strikes it, so a part knows only when that was meant to be.
 fn as_planned(fault: &Fault) -> Struck {
     let until = fault.lasts.map(|lasts| fault.at + lasts);
-    Struck { at: fault.at, until, kind: fault.kind, nodes: Vec::new() }
+    Struck { at: fault.at, until, kind: fault.kind, edges: Vec::new(), nodes: Vec::new() }
 }
 
 pub(crate) fn merge(
     summaries: &[PathBuf],
     partial: bool,
-    relay_metrics: Option<&Path>,
+    [relay_metrics, edge_metrics]: [Option<&Path>; 2],
     out: &Path,
 ) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Summary::load(path).with_context(|| path.display().to_string());
@@ -208,6 +211,9 @@ pub(crate) fn merge(
     if let Some(dir) = relay_metrics {
         summary.set_relay_metrics(read_metrics(dir).with_context(|| dir.display().to_string())?);
     }
+    if let Some(dir) = edge_metrics {
+        summary.set_edge_metrics(read_metrics(dir).with_context(|| dir.display().to_string())?);
+    }
     let report = Report::new(&summary);
     fs::create_dir_all(out)?;
     report.write(out)?;
@@ -220,7 +226,7 @@ fn read_metrics(dir: &Path) -> anyhow::Result<RelayMetrics> {
     for entry in fs::read_dir(dir)? {
         nodes.extend(Some(entry?.path()).filter(|path| path.is_dir()));
     }
-    ensure!(!nodes.is_empty(), "it needs a folder for each relay");
+    ensure!(!nodes.is_empty(), "it needs a folder for each relay or edge");
     nodes.sort();
     let mut metrics = RelayMetrics::default();
     for node in nodes {

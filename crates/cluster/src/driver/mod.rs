@@ -31,7 +31,7 @@ pub use self::direct::{DirectLinks, DirectSender};
 use self::disk::Disk;
 use self::generation::Generation;
 use self::network::Network;
-pub use self::tls::{OPERATOR_NAME, Tls};
+pub use self::tls::{OPERATOR_NAME, Tls, is_reserved_name};
 use self::version_marker::VersionMarker;
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};

@@ -32,11 +32,14 @@ impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
-        let bytes = frame.len();
+        let mut bytes = frame.len();
         let frame = hawser_protocol::stand_in::decode(self.cx.config.versions, frame);
         for notice in notices(&frame) {
             match notice.and_then(|it| self.unpack(link, self.cx.link.ready_ms, it)) {
-                Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
+                Ok(notice) => notice.kind.into_iter().for_each(|it| {
+                    bytes = bytes.saturating_sub(hawser_protocol::chunks::uncharged_bytes(&it));
+                    self.handle_notice(link, it);
+                }),
                 Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
                     self.set_aside_unusable(id, denial);
                 }
@@ -47,7 +50,9 @@ impl Device {
             }
         }
         if self.connection.is_current(link) {
-            self.window.charge(bytes, self.connection.unloaded_round_trip_ms(), self.cx.now_ms);
+            // Credit takes a round trip to be of use, and whatever a busy relay adds to that.
+            let lag_ms = self.connection.unloaded_round_trip_ms() + self.cx.link.busy_ms;
+            self.window.charge(bytes, lag_ms, self.cx.now_ms);
             self.size_pages();
             self.connection.heard(self.cx.now_ms);
             self.presence.note_frame(self.cx.connected);
@@ -75,7 +80,7 @@ impl Device {
                 self.connection
                     .send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
             }
-            Kind::Referral(referral) => self.connection.referred(link, &referral, self.cx.now_ms),
+            Kind::Referral(referral) => self.connection.referred(link, referral, self.cx.now_ms),
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
             kind if current && self.cx.connected => {
                 self.chunks.charge(&kind, self.cx.now_ms);
@@ -224,15 +229,21 @@ impl Device {
     }
 
     pub(super) fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
-        let Some(relay) = self.connection.dialling(link) else { return };
-        // A proof for another node's name would let this one pose as the device there.
-        if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
-            return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
-        }
-        if self.connection.stand_by(link, challenge, self.cx.now_ms) {
+        let again = self.connection.relay_on(link);
+        if again.or(self.connection.dialling(link)).is_none() {
             return;
         }
-        self.connection.challenged(link, self.cx.now_ms);
+        // A proof for another node's name would let this one pose as the device there.
+        if !self.connection.may_answer(link, &challenge.node, self.cx.config.any_relay) {
+            return self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
+        }
+        if again.is_some() {
+            self.connection.challenged_again(self.cx.now_ms);
+        } else if self.connection.stand_by(link, challenge, self.cx.now_ms) {
+            return;
+        } else {
+            self.connection.challenged(link, self.cx.now_ms);
+        }
         self.notice_disconnection();
         self.set_busy_ms(0);
         self.cx.link.hello_ms = self.cx.now_ms;
@@ -253,6 +264,7 @@ impl Device {
         let hello = Hello {
             version: self.connection.versions.in_force,
             slow: self.cx.link.has_slow_link,
+            affinity: self.affinity(&followed),
             cursors: followed,
             accepted,
             unfollowed,

@@ -74,6 +74,10 @@ impl Gateway {
                 }
                 self.enforce_budgets(now, id);
             }
+            // The device will repeat it.
+            _ if session.is_between_greetings() => {
+                session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+            }
             (
                 Some(Kind::Hello(Hello { recovery: Some(signed), .. })),
                 Phase::Greeting(_),
@@ -100,7 +104,7 @@ impl Gateway {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 match kind {
                     Kind::Credit(credit) => {
-                        session.is_awaited = credit.is_awaited;
+                        session.opened.set(&credit.open);
                         session.set_unwatched(credit.is_unwatched);
                         session.grant(credit.bytes);
                     }
@@ -216,7 +220,7 @@ impl Gateway {
         session.is_slow = hello.slow;
         session.outbox.chunker = Chunker::new(hello.chunk_credit);
         session.device = Some(device);
-        session.candidate.home = hello.home;
+        (session.candidate.home, session.candidate.affinity) = (hello.home, hello.affinity);
         session.seats = SeatLimit::new(certificate.account());
         session.holder = Holder::Claimant(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello.clone()));
@@ -256,7 +260,7 @@ impl Gateway {
             Command::Locate { cursors, .. } | Command::Offers(_, Offers { cursors, .. }) => {
                 size_of_val(&cursors[..])
             }
-            Command::Read { .. } | Command::Present { .. } => 0,
+            _ => 0,
         };
         self.commands.push_back((command, Some(self.queue_quota.charge(payer, bytes))));
     }

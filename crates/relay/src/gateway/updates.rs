@@ -82,6 +82,7 @@ impl Gateway {
             }
             Update::Version(version) => self.versions = self.versions.following(version),
             Update::Advice(advice) => self.referrer.follow(advice),
+            Update::Roster(_) | Update::RevokedEdges(_) => {}
             Update::Stuck if self.service == Service::Closed => {}
             Update::Stuck => {
                 // The advice is as old as the hang, and may name relays that have hung too.
@@ -94,6 +95,8 @@ impl Gateway {
             Update::Stale(layout, shards) => self.set_stale(now, layout, shards),
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
+            Update::NewRelay => self.restart_sessions(now),
+            Update::Dismiss(caller) => self.dismiss_for_relay(now, caller),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use super::{FEW, NEGLIGIBLE_MS, Report};
+use super::{FEW, NEGLIGIBLE_MS, Report, Usual};
 
 const REVIEWS_A_MINUTE: f64 = 240.0;
 /// The delay is the median of the worst in each of this many reviews, so one pause does not count.
@@ -15,10 +15,14 @@ const NEWS_REVIEWS: usize = 3;
 /// The share of the mean number of devices that a relay takes in the span of its own delay. A full
 /// link writes to each device once in that time, so handshakes then have about 4% of it.
 const INTAKE: f64 = 0.005;
-/// That is multiplied by how many times this many milliseconds a move gains, up to the second figure.
+/// An edge takes devices as if the mean were at least this, which is 100 a second while it is quick.
+const LEAST_EDGE_MEAN: f64 = 600.0;
+/// The intake is multiplied by how many times this many milliseconds a move gains, up to the second figure.
 const URGENCY: (f64, f64) = (300.0, 4.0);
 /// However quick it is, it takes no more a second than this. Its link may be just short of full.
 const MOST_INTAKE: f64 = 1000.0;
+/// The same for an edge, which may have one core for its handshakes and all else.
+const MOST_EDGE_INTAKE: f64 = 400.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
 /// recovered, so each relapse doubles this and halves the pace at which it then begins.
 const BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(32);
@@ -36,7 +40,7 @@ pub struct Load {
     pub delay: Duration,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Gauge {
     /// The latest, with the worst delay since the last review.
     load: Option<Load>,
@@ -53,7 +57,13 @@ impl Gauge {
     }
 
     /// Takes the relays' mean number of devices, and their usual delay.
-    pub(super) fn review(&mut self, now: Instant, mean: f64, usual_ms: u32) -> Option<Report> {
+    pub(super) fn review(
+        &mut self,
+        now: Instant,
+        is_edge: bool,
+        mean: f64,
+        usual: Usual,
+    ) -> Option<Report> {
         let Load { devices, limit, delay } = self.load.take()?;
         self.delays.truncate(REVIEWS - 1);
         self.delays.push_front(delay);
@@ -63,13 +73,14 @@ impl Gauge {
         let mut delays = Vec::from(self.delays.clone());
         let delay_ms = delays.select_nth_unstable(REVIEWS / 2).1.as_millis() as u32;
         let room = u32::try_from(limit.saturating_sub(devices)).unwrap_or(u32::MAX);
-        let report = Report { devices: devices as u32, delay_ms, room, intake: 0 };
+        let report = Report { devices: devices as u32, delay_ms, room, intake: 0, is_edge };
 
         self.reported_ms.rotate_right(1);
         self.reported_ms[0] = delay_ms;
-        let is_slow = devices > 0 && self.as_judged(report).is_slow(usual_ms);
+        let is_slow = devices > 0 && self.as_judged(report).is_slow(usual);
         let confidence = self.confidence(now, is_slow);
-        let per_s = confidence * INTAKE * mean.max(FEW.into()) * 1000.0 / f64::from(report.delay());
+        let mean = mean.max(if is_edge { LEAST_EDGE_MEAN } else { FEW.into() });
+        let per_s = confidence * INTAKE * mean * 1000.0 / f64::from(report.delay());
         Some(Report { intake: (60.0 * per_s.min(most_per_s(report))) as u32, ..report })
     }
 
@@ -114,5 +125,6 @@ pub(super) fn hurried(taker: Report, gain_ms: u32) -> f64 {
 
 /// A relay stops well short of being nearly full, and devices take a while to show in its count.
 fn most_per_s(report: Report) -> f64 {
-    MOST_INTAKE.min(f64::from(report.room.saturating_sub(2 * report.reserve())) / 3.0)
+    let most = if report.is_edge { MOST_EDGE_INTAKE } else { MOST_INTAKE };
+    most.min(f64::from(report.room.saturating_sub(2 * report.reserve())) / 3.0)
 }
