@@ -56,4 +56,5 @@ When edges level their load, they move devices without regard to groups. That we
 
 A revocation is a decree in shard 0 that names the certificate. It needs only an operator's word, as it grants nothing. A node applies it before it serves, and then refuses that edge's links and reports.
 An honest edge is left with no relay, and tells its devices to go. A captured one has nothing more to give them, but can answer their pings. Devices do not learn of revocations, so each goes back to a relay after 22 to 38 minutes on edges, whatever edges say. That is 330 moves a second at the peak.
+At first a device believed an edge's list of relays, so a captured edge could have named only itself. Now it can only add relays of last resort.
 Leases signed by relays would be quicker, but need a clock on the device, and a write to each idle one.

@@ -42,6 +42,18 @@ impl Connection {
         })
     }
 
+    /// What to make of a list of relays from the current link. An edge can only add last resorts, or it
+    /// could choose the relay to which the device returns.
+    pub(crate) fn believed(&self, listed: &[Relay]) -> Vec<Relay> {
+        if self.edge().is_none() {
+            return listed.into();
+        }
+        let kept = Vec::from_iter(self.federation.relays.iter().filter(|it| !it.retired).cloned());
+        let is_new = |new: &&Relay| kept.iter().all(|it| it.address != new.address);
+        let added = listed.iter().filter(is_new).map(|it| Relay { retired: true, ..it.clone() });
+        kept.iter().cloned().chain(added).collect()
+    }
+
     /// A link's relay names a better one. A device that is looking for a relay dials that one next.
     /// Any other dials it now, unless its user is waiting and would lose by the move.
     pub(crate) fn referred(&mut self, link: LinkId, referral: Referral, now_ms: u64) {

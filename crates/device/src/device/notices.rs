@@ -304,7 +304,8 @@ impl Device {
 
     fn learn_relays(&mut self, listed: &[Relay]) {
         if relays_digest(listed) != relays_digest(&self.federation.relays) {
-            Arc::make_mut(&mut self.federation).learn_relays(listed);
+            let listed = self.connection.believed(listed);
+            Arc::make_mut(&mut self.federation).learn_relays(&listed);
             self.use_relays();
             self.cx.output.touch(Key::Identity);
         }

@@ -44,6 +44,18 @@ fn a_device_talks_through_the_edge_that_it_is_referred_to_and_lists_it_nowhere()
 }
 
 #[test]
+fn an_edge_can_add_relays_only_as_a_last_resort_and_retire_none() {
+    let (mut world, _) = pair(1);
+    let mut expected = world.phones[0].device.federation().relays.clone();
+    move_to_edge(&mut world, 2);
+    let new = Relay { name: "new".into(), address: "new:7400".into(), ..Relay::default() };
+    world.tell(0, Relays { relays: vec![new.clone()] });
+    world.run(1000);
+    expected.push(Relay { retired: true, ..new });
+    assert_eq!(world.phones[0].device.federation().relays, expected);
+}
+
+#[test]
 fn a_dead_edge_costs_one_dial_to_a_relay_however_many_edges_the_device_has_been_on() {
     for (seed, health) in (0..8).zip([Health::Dead, Health::Silent].into_iter().cycle()) {
         let (mut world, group) = pair(seed);
