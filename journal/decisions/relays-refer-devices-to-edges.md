@@ -18,7 +18,8 @@ None but the last was built. The figures are computed, for 600,000 connections a
 So every search begins among the relays, and its code is as it was. The relay serves the device, and within a sweep of one second refers it. The device keeps its link until the edge's Challenge, and goes on from its cursors.
 Losing any number of edges costs a device one dial. A released device finds no name that it knows in such a Referral, and stays on its relay.
 
-The price falls on the worst morning. A returning device reads from a relay for about a second before it moves: up to a tenth of a backlog of 50,000. If that binds, refer at the Hello instead of in the sweep.
+The price falls on the worst morning. A returning device reads from a relay until it has moved. I guessed that this was a tenth of a backlog at most, but in one run with 12 edges on links of 6 Mbit/s, relays sent 47% of all history.
+So a device with a backlog is now referred within a tick of 125 ms, and sent no more history for a second or two. The share has not been measured since.
 
 ## One balance
 

@@ -325,7 +325,9 @@ impl Gateway {
             if lane == Lane::Backlog
                 && !self.service.is_stalled()
                 && !session.device.is_some_and(|device| self.stale.holds(device))
+                && !session.candidate.is_paused()
             {
+                self.referrer.note_reader(session.id, &session.candidate);
                 self.feed.refill(session, &mut self.stats);
             }
             self.feed.queue_chunks(session);
@@ -370,6 +372,7 @@ impl Gateway {
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
         self.refer_stranded(now);
+        self.referrer.take_readers().into_iter().for_each(|id| self.consider_referring(now, id));
         self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.queue_quota.forget_idle();
@@ -429,6 +432,9 @@ impl Gateway {
                 Reason::Unavailable.because(format!("idle for {idle_s} s; send a Ping sooner"))
             }
             Phase::Open => {
+                if session.candidate.sweep() {
+                    session.schedule(&mut self.lanes);
+                }
                 session.usage.sweep(now.instant);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);

@@ -10,7 +10,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use crate::link::{Advice, Destination};
+use crate::link::{Advice, Destination, SessionId};
 
 /// A device that has stayed is asked again after this long, doubled each time up to so many times.
 const ASK_AGAIN: (Duration, u8) = (Duration::from_secs(2), 7);
@@ -29,6 +29,8 @@ const SHARING_ASKS: u8 = 2;
 /// A device that is catching up is told that an edge gains this much, so that it goes although its user
 /// is waiting. Its backlog would otherwise be the relay's to send.
 const BACKLOG_GAIN_MS: u32 = 1000;
+/// It is then sent no more history for so many sweeps, in which it should have moved. That happens once.
+const PAUSE_SWEEPS: u8 = 2;
 
 /// What is known of a session's device, for referring it.
 #[derive(Debug, Clone, Copy)]
@@ -39,11 +41,24 @@ pub(super) struct Candidate {
     pub(super) affinity: u32,
     askable_at: Instant,
     times_asked: u8,
+    paused_sweeps: u8,
 }
 
 impl Candidate {
     pub(super) fn new(now: Instant) -> Self {
-        Self { home: None, affinity: 0, askable_at: now, times_asked: 0 }
+        Self { home: None, affinity: 0, askable_at: now, times_asked: 0, paused_sweeps: 0 }
+    }
+
+    /// Whether its history is left to the edge that it has been referred to.
+    pub(super) fn is_paused(&self) -> bool {
+        self.paused_sweeps > 0
+    }
+
+    /// Returns whether a pause has ended.
+    pub(super) fn sweep(&mut self) -> bool {
+        let was_paused = self.is_paused();
+        self.paused_sweeps -= u8::from(was_paused);
+        was_paused && !self.is_paused()
     }
 
     fn note_asked(&mut self, now: Instant) {
@@ -61,6 +76,8 @@ pub(super) struct Referrer {
     returns: Vec<Returns>,
     /// The edges at which groups may gather, each with a hash of its name.
     open_edges: Vec<(usize, u64)>,
+    /// Newcomers that have been sent history since the last tick, and should not wait for a sweep.
+    readers: BTreeSet<SessionId>,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
     /// Whether a late relay has let a newcomer in since that advice.
@@ -88,6 +105,7 @@ impl Referrer {
             returns,
             redirects,
             open_edges: Vec::new(),
+            readers: BTreeSet::new(),
             has_admitted: false,
             full_between: None,
         }
@@ -144,6 +162,9 @@ impl Referrer {
         }
         if !(is_settled || self.advice.is_slow) {
             let index = self.advice.unloads.then(|| self.take_quota(device))??;
+            if device.times_asked == 0 {
+                device.paused_sweeps = PAUSE_SWEEPS;
+            }
             device.note_asked(now);
             let referral = referral(&self.advice.destinations[index]);
             return Some(Referral { gain_ms: referral.gain_ms.max(BACKLOG_GAIN_MS), ..referral });
@@ -156,6 +177,17 @@ impl Referrer {
         let index = homeward.or_else(|| self.take_quota(device))?;
         device.note_asked(now);
         Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// A session is being sent history.
+    pub(super) fn note_reader(&mut self, id: SessionId, device: &Candidate) {
+        if self.advice.unloads && device.times_asked == 0 {
+            self.readers.insert(id);
+        }
+    }
+
+    pub(super) fn take_readers(&mut self) -> BTreeSet<SessionId> {
+        std::mem::take(&mut self.readers)
     }
 
     /// Rendezvous hashing (Thaler and Ravishankar) gives a group the same edge at every gateway. Its

@@ -73,3 +73,25 @@ fn a_device_whose_history_cannot_be_read_here_is_sent_elsewhere() {
     });
     assert_eq!(referred_s, Some(6));
 }
+
+#[test]
+fn a_relay_with_edges_refers_a_backlog_at_once_and_sends_the_rest_only_if_the_device_stays() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    rig.publish(GROUP, 10, &[ana.device()], &[]);
+    rig.chatter(100, 1000);
+    let edge = Destination { edge: Some("quay:7400".into()), referrals: 1.0, ..<_>::default() };
+    let advice = Advice { unloads: true, destinations: vec![edge], ..Advice::default() };
+    rig.gateway.handle_update(rig.now, Update::Advice(advice.into()));
+    let id = rig.follow(&ana, 0, 10_000);
+    rig.wait(Duration::from_millis(125));
+    rig.settle();
+    assert!(is_referred(&mut rig, id));
+
+    rig.send(id, Credit { bytes: PLENTY, ..Credit::default() });
+    rig.settle();
+    assert!(rig.numbers(id).is_empty());
+    rig.wait(Duration::from_secs(2));
+    rig.settle();
+    assert_eq!(rig.numbers(id).last(), Some(&100));
+}
