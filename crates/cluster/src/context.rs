@@ -24,6 +24,7 @@ use crate::request::{Action, Request};
 use crate::slowness::Slowness;
 use crate::storage::{DiskError, Job};
 use crate::sync_times::SyncTimes;
+use crate::version::{FIRST_VERSION, Greeting};
 use crate::wire::{Item, NodeHeartbeat, ShardItem};
 
 pub(crate) struct Context {
@@ -54,6 +55,9 @@ pub(crate) struct Context {
     /// When each node was last learned to have a new standing or new addresses, since the start.
     pub(crate) changed_at: BTreeMap<NodeId, Instant>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
+    /// The highest version that this program supports, and what each peer last said of its own.
+    pub(crate) newest_version: u32,
+    pub(crate) greetings: BTreeMap<NodeId, Greeting>,
     pub(crate) fetch_windows: FetchWindows,
     pub(crate) egress: Egress,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
@@ -125,6 +129,8 @@ impl Context {
             withdrawn: Vec::new(),
             changed_at: BTreeMap::new(),
             peers: BTreeMap::new(),
+            newest_version: FIRST_VERSION,
+            greetings: BTreeMap::new(),
             egress: Egress::default(),
             has_new_promise: false,
             fetch_windows: FetchWindows::default(),
@@ -209,6 +215,19 @@ impl Context {
 
     pub(crate) fn is_live(&self, node: NodeId) -> bool {
         node == self.config.id || self.peers.get(&node).is_some_and(|peer| peer.live)
+    }
+
+    /// What a live node's program supports. One that is down may have been rolled back.
+    pub(crate) fn newest_version(&self, node: NodeId) -> Option<u32> {
+        let greeted = self.greetings.get(&node).filter(|_| self.is_live(node));
+        (node == self.config.id).then_some(self.newest_version).or(greeted.map(|it| it.newest))
+    }
+
+    /// A new cluster has the highest version that all its founders support.
+    pub(crate) fn founding_version(&self) -> u32 {
+        let own = self.newest_version;
+        let newest = |node| self.newest_version(node).unwrap_or(own - 1);
+        self.node_list.members().map(|it| newest(it.id)).fold(own, Ord::min).max(FIRST_VERSION)
     }
 
     /// A quicker and less sure sign of life than `is_live`.

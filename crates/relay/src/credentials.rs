@@ -13,7 +13,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore};
 
-use crate::config::Web;
 use crate::federation::{Federation, OPERATOR, named_generation, short_edge_name};
 use crate::file::{self, FileError};
 
@@ -23,7 +22,8 @@ pub(crate) struct Identity {
     pub(crate) name: String,
     pub(crate) certificate: PathBuf,
     pub(crate) key: PathBuf,
-    pub(crate) web: Web,
+    /// The certificate and key for browsers.
+    pub(crate) web: Option<(PathBuf, PathBuf)>,
 }
 
 pub(crate) struct Credentials {
@@ -172,6 +172,7 @@ mod tests {
             assert_eq!(certified_edge(&ours, other), None);
             assert!(verify(&ours, "quay.edge.invalid", other, UnixTime::now()).is_err());
         }
+        assert!(hawser_cluster::is_reserved_name(&crate::federation::edge_name("quay")));
         assert_eq!(operator_generation(&ours, &edge), None);
         assert!(verify(&ours, "quay", &edge, UnixTime::now()).is_err());
         assert!(!dirs[0].path().join("edges/quay/directory.key").exists());

@@ -1,5 +1,7 @@
 //! `hawser admin status` and `hawser admin wait`.
 
+mod edge_table;
+
 use std::fmt::Write;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,7 +12,7 @@ use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey, joiners};
 use super::nodes::describe_delay;
-use super::{call_off, edge_table, rollback, warnings};
+use super::{call_off, rollback, warnings};
 use crate::exit::Stop;
 
 const HEADINGS: [&str; 10] = [
@@ -207,7 +209,7 @@ fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 10] {
         figure(&|own| own.shards.iter().map(|shard| shard.lag).sum::<u64>().to_string()),
         figure(&|own| own.connections.to_string()),
         figure(&|own| days_left(own.certificate_expires_s)),
-        figure(&|own| own.version.clone()),
+        figure(&super::upgrade::release),
         state.into(),
     ]
 }
@@ -242,6 +244,7 @@ fn verdict(view: &Status, unreadable: bool) -> String {
         (None, 0) => "Writes   will stop if one more node is lost.\n".into(),
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
+    text += &super::upgrade::describe(view);
     text += &super::disks::describe(view);
     text += &format!("Messages are kept for {}.\n", super::retention::describe(view));
     text += &match view.history() {

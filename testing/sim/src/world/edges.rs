@@ -1,17 +1,17 @@
-//! Edges' machines, the feeders at their relays, and the connections between the two.
+//! Edges' machines, and their connections to relays.
 //!
 //! An edge is a host like a server, numbered after them, and runs the same [gateways](super::gateways).
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_relay::Now;
-use hawser_relay::edge::{Action, EdgeId, Feeder, GATEWAY, Identity, Uplink};
+use hawser_protocol::EDGE_SUFFIX;
+use hawser_relay::edge::{Action, Identity, Uplink};
 use hawser_relay::link::Update;
+use hawser_relay::node::Load;
 
 use super::servers::{End, Porter, peer};
-use super::{Alarm, ServerStep, World};
+use super::{Alarm, EdgeStep, ServerStep, World};
 use crate::dice::ms;
 use crate::shape::Plant;
 
@@ -37,30 +37,15 @@ pub(super) struct EdgeProcess {
     alarm: Alarm,
 }
 
-/// A relay's thread for its edges.
-pub(super) struct FeederThread {
-    core: Feeder,
-    mail: Vec<Update>,
-    wires: BTreeMap<u64, EdgeId>,
-    alarm: Alarm,
-}
-
 /// A connection from an edge to a relay. Like TCP, it keeps order and loses only its end.
 pub(super) struct Wire {
-    edge: usize,
+    pub(super) edge: usize,
     server: usize,
     /// When the last thing sent each way arrives.
     up: Instant,
     down: Instant,
     /// When the edge's link will have taken all that the relay has sent.
-    busy_until: Instant,
-}
-
-/// What an edge's uplink or a relay's feeder does next. `None` for a frame ends the connection.
-pub(super) enum EdgeStep {
-    Wakes,
-    Connects(u64),
-    Frame(u64, Option<Bytes>),
+    pub(super) busy_until: Instant,
 }
 
 impl Edge {
@@ -76,13 +61,6 @@ impl Edge {
     }
 }
 
-impl FeederThread {
-    pub(super) fn new(now: Now) -> Self {
-        let (mail, wires, alarm) = Default::default();
-        Self { core: Feeder::new(now.instant), mail, wires, alarm }
-    }
-}
-
 impl World {
     /// Which edge a host is, if it is not a server.
     pub(super) fn edge_at(&self, host: usize) -> Option<usize> {
@@ -91,9 +69,15 @@ impl World {
 
     pub(super) fn host_name(&self, host: usize) -> String {
         match self.edge_at(host) {
-            Some(edge) => format!("edge{edge}.edge.invalid"),
+            Some(edge) => format!("edge{edge}{EDGE_SUFFIX}"),
             None => peer(&self.shape, host).name,
         }
+    }
+
+    pub(super) fn host_named(&self, name: &str) -> usize {
+        let host =
+            (0..self.servers.len() + self.edges.len()).find(|it| self.host_name(*it) == name);
+        host.expect("only hosts that exist are dialled")
     }
 
     pub(super) fn host_region(&self, host: usize) -> usize {
@@ -101,7 +85,7 @@ impl World {
         self.edge_at(host).map_or_else(|| self.shape.region(host), |edge| edge % regions)
     }
 
-    /// Who answers a dial to a server: mostly an edge of its region, if there are any.
+    /// What an attacker dials in place of a server: mostly an edge of its region, if there are any.
     pub(super) fn front(&mut self, server: usize) -> usize {
         let hosts = (0..self.edges.len()).map(|edge| self.servers.len() + edge);
         let near =
@@ -147,6 +131,12 @@ impl World {
         }
     }
 
+    /// Has an edge send its devices away and exit, whereupon it is started again.
+    pub(crate) fn drain_edge(&mut self, edge: usize) {
+        let now = self.now();
+        self.edges[edge].process.iter_mut().for_each(|it| it.uplink.drain(now));
+    }
+
     /// Stops all of an edge's threads for a while.
     pub(crate) fn freeze_edge(&mut self, edge: usize, time: Duration) {
         self.edges[edge].thaws = self.edges[edge].thaws.max(self.now() + time);
@@ -165,7 +155,16 @@ impl World {
         let _span = tracing::info_span!("edge", id = edge, at = ?(now - self.began)).entered();
         match step {
             ServerStep::Edge(EdgeStep::Wakes) if process.alarm.rings(now) => {
+                let devices = process.porters.iter().map(|it| it.sockets.len()).sum();
+                let lags = process.porters.iter_mut().map(|it| std::mem::take(&mut it.worst_lag));
+                let (delay, limit) = (lags.max().unwrap_or_default(), self.shape.connections);
+                process.uplink.handle_load(Load { devices, limit, delay });
                 process.uplink.handle_timeout(now);
+                if process.uplink.is_drained() {
+                    self.coverage.hit("edge: is drained, and starts again");
+                    self.stop_edge(edge, End::Killed);
+                    return self.start_edge(edge);
+                }
             }
             ServerStep::Edge(EdgeStep::Frame(wire, frame)) if process.wire == Some(wire) => {
                 match frame {
@@ -186,9 +185,7 @@ impl World {
                 self.send_to_relay(wire, EdgeStep::Frame(wire, None));
             }
             if let Action::Dial(name) = action {
-                let server = (0..self.servers.len()).find(|it| self.host_name(*it) == name);
-                let (server, wire) =
-                    (server.expect("it was given that name"), self.wires.len() as u64);
+                let (server, wire) = (self.host_named(&name), self.wires.len() as u64);
                 self.wires.push(Wire {
                     edge,
                     server,
@@ -229,86 +226,6 @@ impl World {
 
     pub(super) fn edge_process(&mut self, edge: usize) -> &mut EdgeProcess {
         self.edges[edge].process.as_mut().expect("only a running edge takes steps")
-    }
-
-    pub(super) fn mail_feeder(&mut self, server: usize, update: &Update) {
-        if let Some(feeder) = &mut self.process(server).feeder
-            && update.gateway().is_none_or(|it| it == GATEWAY)
-        {
-            feeder.mail.push(update.clone());
-            let at = self.soon(self.shape.lag);
-            self.wake_feeder_at(server, at);
-        }
-    }
-
-    pub(super) fn step_feeder(&mut self, server: usize, step: EdgeStep) {
-        let (now, true_now) = (self.clock(server).instant, self.now());
-        let name = |world: &Self, wire: u64| {
-            world.host_name(world.servers.len() + world.wires[wire as usize].edge)
-        };
-        match step {
-            EdgeStep::Wakes => {
-                let FeederThread { core, mail, alarm, .. } = self.feeder(server);
-                if !alarm.rings(true_now) {
-                    return;
-                }
-                mail.drain(..).for_each(|update| core.handle_update(now, &update));
-                core.handle_timeout(now);
-            }
-            EdgeStep::Connects(wire) => {
-                let (name, feeder) = (name(self, wire), self.feeder(server));
-                feeder.wires.insert(wire, feeder.core.open(now, &name));
-            }
-            EdgeStep::Frame(wire, frame) => {
-                let FeederThread { core, wires, .. } = self.feeder(server);
-                match (wires.get(&wire), frame) {
-                    (Some(edge), Some(frame)) => core.handle_frame(now, *edge, &frame),
-                    (None, Some(_)) => self.send_to_edge(wire, None),
-                    (_, None) => wires.remove(&wire).into_iter().for_each(|edge| core.close(edge)),
-                }
-            }
-        }
-        self.turn_feeder(server);
-    }
-
-    fn turn_feeder(&mut self, server: usize) {
-        while let Some(command) = self.feeder(server).core.poll_command() {
-            self.command(server, command);
-        }
-        let process = self.process(server);
-        process.feeder.iter_mut().for_each(|it| it.core.set_pressure(&process.backpressure));
-        while let Some((edge, fault)) = self.feeder(server).core.poll_cut_off() {
-            self.coverage.hit(&format!("edge: is cut off as {fault:?}"));
-            let ended = self.feeder(server).wires.extract_if(.., |_, it| *it == edge).next();
-            ended.into_iter().for_each(|(wire, _)| self.send_to_edge(wire, None));
-        }
-        let deadline = self.feeder(server).core.deadline();
-        let mut wakes = self.time_of(server, deadline);
-        for (wire, edge) in self.feeder(server).wires.clone() {
-            while self.wires[wire as usize].busy_until <= self.now()
-                && let Some(frame) = self.feeder(server).core.poll_frame(edge)
-            {
-                self.send_to_edge(wire, Some(frame));
-            }
-            let busy_until = self.wires[wire as usize].busy_until;
-            wakes = if busy_until > self.now() { wakes.min(busy_until) } else { wakes };
-        }
-        self.wake_feeder_at(server, wakes);
-    }
-
-    fn feeder(&mut self, server: usize) -> &mut FeederThread {
-        self.process(server).feeder.as_mut().expect("in a run with edges, every relay has one")
-    }
-
-    fn wake_feeder_at(&mut self, server: usize, at: Instant) {
-        if self.feeder(server).alarm.set(at) {
-            self.on_server(at, server, ServerStep::Edge(EdgeStep::Wakes));
-        }
-    }
-
-    /// A relay's process has been killed, which closes its connections.
-    pub(super) fn close_wires(&mut self, feeder: FeederThread) {
-        feeder.wires.into_keys().for_each(|wire| self.send_to_edge(wire, None));
     }
 
     fn send_to_relay(&mut self, wire: u64, step: EdgeStep) {

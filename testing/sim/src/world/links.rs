@@ -7,9 +7,8 @@ use bytes::Bytes;
 use hawser_client::{Action, LinkId};
 use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 
-use super::edges::EdgeStep;
 use super::servers::End;
-use super::{PhoneStep, ServerStep, Step, World};
+use super::{EdgeStep, PhoneStep, ServerStep, Step, World};
 use crate::dice::ms;
 
 /// The device at one end of a link.
@@ -82,10 +81,7 @@ impl World {
         let find = |id| self.links_where(|link| (link.client, link.id) == (client, id)).pop();
         match action {
             Action::Dial { link: id, to, .. } => {
-                let server = self.federation.relays.iter().position(|it| it.name == to.name);
-                let server = server.expect("a device dials only relays that exist");
-                let host = self.front(server);
-                self.dial(client, id, host);
+                self.dial(client, id, self.host_named(&to.name));
             }
             Action::Send { link, frame } => {
                 find(link).into_iter().for_each(|link| self.send_frame(link, frame.clone()));

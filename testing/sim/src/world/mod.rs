@@ -5,11 +5,13 @@
 
 mod attackers;
 mod edges;
+mod feeders;
 mod gateways;
 mod history;
 mod links;
 mod phones;
 mod pushes;
+mod releases;
 mod servers;
 mod starvation;
 mod tripwire;
@@ -30,9 +32,10 @@ use hawser_relay::node::{DirectoryKeys, Done, Job, Push};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::attackers::Hostile;
-use self::edges::{Edge, EdgeStep, Wire};
+use self::edges::{Edge, Wire};
 use self::links::Link;
 pub(crate) use self::phones::Phone;
+pub(crate) use self::releases::NEXT;
 pub(crate) use self::servers::{End, Image, Server, Thread, peer};
 use self::tripwire::Tripwire;
 pub(crate) use self::tripwire::{MOMENTS, Moment};
@@ -70,6 +73,13 @@ enum ServerStep {
     HangsUp(u64),
 }
 
+/// What an edge's uplink or a relay's feeder does next. `None` for a frame ends the connection.
+enum EdgeStep {
+    Wakes,
+    Connects(u64),
+    Frame(u64, Option<Bytes>),
+}
+
 enum PhoneStep {
     Wakes,
     /// The batch reaches the disk, and a little later the device is told so.
@@ -97,6 +107,8 @@ pub(crate) struct World {
     pub(crate) pages: Vec<Page>,
     /// The devices that a push service has taken a push for, each with its group.
     pub(crate) pushes: BTreeSet<(DeviceId, GroupId)>,
+    /// Whether a node that has since stopped went by the next release's version.
+    was_upgraded: bool,
     tripwire: Option<Tripwire>,
     pub(crate) authority: Authority,
     federation: Federation,
@@ -136,6 +148,7 @@ impl World {
             coverage: Coverage::default(),
             pages: Vec::new(),
             pushes: BTreeSet::new(),
+            was_upgraded: false,
             tripwire: None,
             authority,
             federation: Federation {

@@ -2,72 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::AtomicBool;
+use std::sync::PoisonError;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use hawser_protocol::VERSION;
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report, VERSION};
-use super::pipe::{Frame, Pipe};
+use super::control::{FromEdge, FromRelay, Hello, Member, Report};
 use crate::admin::EdgeStatus;
 use crate::edge::{EdgeId, Feeder};
-use crate::federation::{self, Federation, check_edge, edge_name};
-use crate::link::Update;
-use crate::runtime::mailbox::{self, Mailbox};
+use crate::federation::{Federation, check_edge, edge_name};
+use crate::runtime::edge_post::{Credential, Mail, Post};
+use crate::runtime::mailbox;
+use crate::runtime::pipe::{Frame, Pipe};
 use crate::runtime::shared::Shared;
 
 /// How often the edges' figures are published.
 const REVIEW: Duration = Duration::from_millis(100);
 /// An edge reports ten times a second, so one that is silent for this long is gone.
 const SILENCE: Duration = Duration::from_secs(3);
-
-pub(in crate::runtime) enum Mail {
-    Update(Update),
-    /// The edge of this name has finished its handshake.
-    Link(Box<Pipe>, Credential),
-    Members(Vec<federation::Member>),
-}
-
-/// What an edge's certificate says.
-pub(in crate::runtime) struct Credential {
-    /// Without the suffix.
-    pub(in crate::runtime) name: String,
-    pub(in crate::runtime) expires_s: u64,
-}
-
-/// How to reach the thread, and what it says of itself.
-pub(in crate::runtime) struct Post {
-    pub(in crate::runtime) mailbox: Mailbox<Mail>,
-    /// Set before any edge's command reaches the node.
-    has_edges: AtomicBool,
-    edges: Mutex<Vec<EdgeStatus>>,
-}
-
-impl Post {
-    pub(in crate::runtime) fn new(mailbox: Mailbox<Mail>) -> Self {
-        Self { mailbox, has_edges: false.into(), edges: Mutex::default() }
-    }
-
-    /// With no edge, nobody follows any record, and the rest can wait until the thread next wakes.
-    pub(in crate::runtime) fn update(&self, updates: impl IntoIterator<Item = Update>) {
-        let has_edges = self.has_edges.load(Relaxed);
-        let is_wanted =
-            |it: &_| has_edges || !matches!(it, Update::Messages(_) | Update::Publish(_));
-        let mut updates = updates.into_iter().filter(is_wanted).peekable();
-        if updates.peek().is_some() {
-            self.mailbox.post_with(|mail| {
-                mail.extend(updates.map(Mail::Update));
-                has_edges
-            });
-        }
-    }
-
-    pub(in crate::runtime) fn edges(&self) -> Vec<EdgeStatus> {
-        self.edges.lock().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-}
 
 pub(in crate::runtime) struct Thread {
     poll: Poll,
@@ -227,26 +181,17 @@ impl Thread {
 
     fn greet(&mut self, now: Instant, link: &mut Link, hello: Hello) -> io::Result<()> {
         let edge = &link.credential.name;
-        if let Err(why) = self.judge(edge, &hello) {
+        if let Err(why) = judge(&self.federation, edge, &hello) {
             tracing::debug!(edge, why, "refused an edge");
             return Err(link.refuse(why));
         }
         let (push_key, push_hosts) = self.push.clone();
-        link.pipe.say(&FromRelay::Welcome { push_key, push_hosts });
+        link.pipe.say(&FromRelay::Welcome { protocol: VERSION, push_key, push_hosts });
         if !self.members.is_empty() {
             link.pipe.say(&FromRelay::Members(self.members.clone()));
         }
         link.greeted = Some((self.feeder.open(now, &edge_name(edge)), hello));
         Ok(())
-    }
-
-    /// Says why an edge may not be linked, if it may not.
-    fn judge(&self, edge: &str, hello: &Hello) -> Result<(), String> {
-        if hello.protocol != VERSION {
-            let ours = env!("CARGO_PKG_VERSION");
-            return Err(format!("this relay runs {ours}, whose protocol for edges is another"));
-        }
-        check_edge(&self.federation, edge, &hello.region, &hello.address)
     }
 
     fn review(&mut self, now: Instant, post: &Post) {
@@ -267,7 +212,7 @@ impl Thread {
                 region: hello.region.clone(),
                 address: hello.address.clone(),
                 version: hello.version.clone(),
-                certificate_expires_s: credential.expires_s,
+                certificate_expires_s: report.certificate_expires_s,
                 serving: report.is_serving,
                 draining: report.is_draining,
                 connections: report.connections.into(),
@@ -279,5 +224,48 @@ impl Thread {
         };
         let edges = Vec::from_iter(self.links.values().filter_map(status));
         *post.edges.lock().unwrap_or_else(PoisonError::into_inner) = edges;
+    }
+}
+
+/// Says why an edge may not be linked, if it may not.
+fn judge(federation: &Federation, edge: &str, hello: &Hello) -> Result<(), String> {
+    // These reach the operator's terminal.
+    let is_plain =
+        |text: &&String| text.len() <= 300 && text.bytes().all(|it| it.is_ascii_graphic());
+    if hello.protocol < VERSION {
+        Err(format!("upgrade the edge, as this relay runs {}", env!("CARGO_PKG_VERSION")))
+    } else if ![&hello.version, &hello.address].iter().all(is_plain) {
+        Err("its `address` and its version must be plain ASCII".into())
+    } else {
+        check_edge(federation, edge, &hello.region, &hello.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::federation::{NodePlan, Plan, found};
+
+    #[test]
+    fn an_edge_is_refused_if_it_is_too_old_or_what_it_says_of_itself_is_unsound() {
+        let nodes = vec![NodePlan::new("n0", "east", "127.0.0.1", [1, 2, 3])];
+        let (name, regions) = ("harbor".into(), vec!["east".into()]);
+        let (plan, dir) =
+            (Plan { name, regions, shards_per_region: None, nodes }, tempfile::tempdir());
+        let federation = found(dir.unwrap().path(), &plan).unwrap().federation;
+        let is_taken = |protocol, texts: [&str; 3]| {
+            let [version, region, address] = texts.map(String::from);
+            judge(&federation, "quay", &Hello { protocol, version, region, address }).is_ok()
+        };
+        let sound = ["0.2.0", "east", "quay.example:7400"];
+        assert_eq!(
+            [VERSION - 1, VERSION, VERSION + 1].map(|it| is_taken(it, sound)),
+            [false, true, true]
+        );
+        for (place, text) in [(0, "\x1b[2J"), (1, "west"), (2, "quay.example"), (2, "a\nb:7400")] {
+            let mut texts = sound;
+            texts[place] = text;
+            assert!(!is_taken(VERSION, texts), "{text:?}");
+        }
     }
 }
