@@ -351,9 +351,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EL1: Deaf relays delayed an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
-- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (tried)
+- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
 - [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
-- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (tried)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
@@ -476,6 +475,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BK5: A decline missed a device that was being seated](bugs/bk5-a-decline-misses-a-device-that-is-due.md)
 - [DM1: A linked device took a recovered phone's seat](bugs/dm1-a-linked-device-took-a-recovered-phones-seat.md)
 - [DM2: A block left the direct conversation open](bugs/dm2-a-block-left-the-conversation-open.md)
+- [DM3: A leave before the seat did not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md)
 - [EE1: `chat` and `accept` took a stranger's group by its name](bugs/ee1-chat-and-accept-took-the-strangers-group.md)
 - [EE2: Revoking a phone lets a blocked person in](bugs/ee2-a-revoked-phone-lets-a-blocked-person-in.md)
 - [EE4: A blocked person's addition swallows a contact's](bugs/ee4-a-blocked-person-gets-there-before-a-contact.md)

@@ -17,7 +17,7 @@ use crate::store::Key;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Declines {
-    /// The requests whose seats the relays have yet to show as ended.
+    /// The requests, and the conversations left before they were entered, whose seats the relays have yet to show as ended.
     open: BTreeMap<GroupId, Place>,
     /// The Removals that wait for the user's answers to be read again, each with its seat's epoch.
     #[serde(skip)]
@@ -105,7 +105,9 @@ impl Device {
     pub(super) fn withdraw_from(&mut self, id: GroupId) {
         let me = self.account();
         let Some((group, mut cx)) = self.stir(id) else { return };
-        let since = group.consent.request().map(|_| group.place_since(me));
+        // One who waits for a seat signs a Removal that counts only once that has come.
+        let unseated = group.awaits_direct_seat().then_some(0);
+        let since = group.consent.request().map(|_| group.place_since(me)).or(unseated);
         if let Some(epoch) = group.withdraw_consent(&mut cx) {
             self.set_open(id, since.map(|since| Place { since, epoch }));
             self.queue_removal(id, epoch);
@@ -131,6 +133,12 @@ impl Device {
         if had_one || place.is_some() {
             self.cx.output.touch(Key::Declines);
         }
+    }
+
+    /// Whether this is a direct conversation that the user has ended, though its log has yet to show that.
+    /// Nobody is added to one twice, so any seat that comes in it is one that she has left.
+    pub(super) fn is_ending_direct(&self, id: GroupId) -> bool {
+        id.is_direct() && self.declines.open.contains_key(&id)
     }
 
     /// Takes an offer of a seat that the user has declined.

@@ -125,8 +125,9 @@ impl Device {
             self.inbox.backlog.note_exists();
             return self.inbox.backlog.note_room();
         }
+        let is_left = self.is_ending_direct(id);
         let group = self.groups.entry(id).or_default();
-        if group.handle_declined_seat(&seat, &mut self.cx.scope(id)) {
+        if group.handle_declined_seat(&seat, is_left, &mut self.cx.scope(id)) {
             if seat.ended {
                 self.inbox.backlog.note_room();
             } else {

@@ -304,9 +304,7 @@ fn a_conversation_that_waits_for_another_device_can_be_left() {
     }
 }
 
-/// Bug DM3.
 #[test]
-#[should_panic(expected = "it has come back")]
 fn a_leave_on_a_new_phone_that_has_yet_to_be_seated_ends_it() {
     let mut world = scene(1);
     let id = say(&mut world, BO, "ana", "one");
@@ -314,9 +312,14 @@ fn a_leave_on_a_new_phone_that_has_yet_to_be_seated_ends_it() {
     let new = recover(&mut world, "bo");
     assert_eq!(say(&mut world, new, "ana", "held"), id);
     assert!(matches!(world.grant(new, id, Intent::Leave), Outcome::Done { .. }));
+    world.crash(new);
     world.go_online(ANA);
     world.run(30_000);
     assert!(open_ones(&world, new).is_empty(), "it has come back");
+    assert!(open_ones(&world, ANA).is_empty(), "it has not ended for the other person");
+    let next = say(&mut world, ANA, "bo", "two");
+    assert_ne!(next, id);
+    assert_eq!(world.phones[new].heard(next), ["two"]);
 }
 
 #[test]

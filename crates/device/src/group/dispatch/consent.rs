@@ -274,10 +274,20 @@ impl Group {
     }
 
     /// Takes an offer of a membership that the user has declined. Returns whether it was one.
-    pub(crate) fn handle_declined_seat(&mut self, seat: &Seat, cx: &mut Scope) -> bool {
+    /// If the group `is_left` for good, even a later seat is.
+    pub(crate) fn handle_declined_seat(
+        &mut self,
+        seat: &Seat,
+        is_left: bool,
+        cx: &mut Scope,
+    ) -> bool {
         let Consent::Withdrawn { confirmed, .. } = &mut self.consent else { return false };
         if seat.record >= self.feed.cursor() {
-            return false;
+            if !is_left {
+                return false;
+            }
+            self.feed.abandon(seat.record, cx);
+            cx.touch(Part::Header);
         }
         if seat.ended {
             *confirmed = true;

@@ -47,7 +47,7 @@ impl Group {
     }
 
     /// Whether the relay has said that another device's Create came first.
-    pub(in crate::group) fn awaits_direct_seat(&self) -> bool {
+    pub(crate) fn awaits_direct_seat(&self) -> bool {
         self.direct_founder().is_some_and(|it| it.is_outrun)
     }
 
@@ -112,7 +112,8 @@ impl Group {
 
     /// Whether the device is to walk out of a conversation. If the other person has left it, or could not
     /// be added, this fails what is queued. A request stays, so that it still counts against its sender's
-    /// quota. A device that waits for a seat has none to leave, so its leave ends at once.
+    /// quota. A device that waits for a seat has none to leave, so its leave ends at once,
+    /// and is signed when the seat comes.
     pub(crate) fn review_direct(&mut self, cx: &mut Scope) -> bool {
         let Some(roster) = self.roster().filter(|it| it.is_direct()) else { return false };
         // It is for the founder to add her, for as long as that is there.
