@@ -18,7 +18,8 @@ None but the last was built. The figures are computed, for 600,000 connections a
 So every search begins among the relays, and its code is as it was. The relay serves the device, and within a sweep of one second refers it. The device keeps its link until the edge's Challenge, and goes on from its cursors.
 Losing any number of edges costs a device one dial. A released device finds no name that it knows in such a Referral, and stays on its relay.
 
-The price falls on the worst morning. A returning device reads from a relay for about a second before it moves: up to a tenth of a backlog of 50,000. If that binds, refer at the Hello instead of in the sweep.
+The price falls on the worst morning. A returning device reads from a relay until it has moved. I guessed that this was a tenth of a backlog at most, but in one run with 12 edges on links of 6 Mbit/s, relays sent 47% of all history.
+So a device with a backlog is now referred within a tick of 125 ms, and sent no more history for a second or two. The share has not been measured since.
 
 ## One balance
 
@@ -56,4 +57,5 @@ When edges level their load, they move devices without regard to groups. That we
 
 A revocation is a decree in shard 0 that names the certificate. It needs only an operator's word, as it grants nothing. A node applies it before it serves, and then refuses that edge's links and reports.
 An honest edge is left with no relay, and tells its devices to go. A captured one has nothing more to give them, but can answer their pings. Devices do not learn of revocations, so each goes back to a relay after 22 to 38 minutes on edges, whatever edges say. That is 330 moves a second at the peak.
+At first a device believed an edge's list of relays, so a captured edge could have named only itself. Now it can only add relays of last resort.
 Leases signed by relays would be quicker, but need a clock on the device, and a write to each idle one.
