@@ -34,6 +34,8 @@ pub struct Observations {
     pub frame_lag_p99_ms: f64,
     /// By the name of each `[[link]]`, what it carried to its devices from warm-up on.
     pub down_bytes: BTreeMap<String, u64>,
+    /// Messages decrypted from time 0 to the end of traffic: by devices on relays, and on edges.
+    pub decrypted_by_tier: [u64; 2],
     /// How many devices shared nothing with any other.
     pub independent_devices: u64,
     /// How many were still connecting, catching up or waiting for an answer at the very end.
@@ -64,6 +66,8 @@ impl Observations {
         }
         self.client_cpu_s += other.client_cpu_s;
         self.frame_lag_p99_ms = self.frame_lag_p99_ms.max(other.frame_lag_p99_ms);
+        self.decrypted_by_tier =
+            [0, 1].map(|it| self.decrypted_by_tier[it] + other.decrypted_by_tier[it]);
         for (link, bytes) in other.down_bytes {
             *self.down_bytes.entry(link).or_default() += bytes;
         }

@@ -154,6 +154,7 @@ impl Crowd {
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
             measured: OnceLock::new(),
             lag: Lag::new(),
+            decrypted_by_tier: Default::default(),
             down_bytes: plan.workload().links.iter().map(|_| 0.into()).collect(),
             news: News::new(),
             stand_in: casting.stand_in,
@@ -391,6 +392,7 @@ impl Crowd {
         Findings {
             independent_devices: self.independent_devices,
             lag_p99: self.around.lag.p99(),
+            decrypted_by_tier: self.around.decrypted_by_tier.each_ref().map(|it| it.load(Relaxed)),
             down_bytes: self.around.down_bytes_by_link(),
             besieged: self.around.siege.as_ref().and_then(Siege::report),
             secrets: secrets.into_iter().collect(),

@@ -36,6 +36,7 @@ fn scene() -> (Device, Surroundings) {
         shift: None,
         measured: Default::default(),
         lag: Lag::new(),
+        decrypted_by_tier: Default::default(),
         down_bytes: Vec::new(),
         news: News::new(),
         stand_in: false,
