@@ -27,7 +27,7 @@
 | The day's first send at `f1688e7b`, likewise | 0.35 s | 177 kB | 138 kB | 5.6 s |
 | The day's first send, three times | 0.20 to 0.22 s | 8.1 to 8.4 kB | 125 kB | 3.1 to 4.8 s |
 
-With no voucher the processor alone misses the 3 s that was asked for. It verifies 8,000 lists and 5,250 attestations on one thread, and goes over the unchecked members again at each answer. That was not profiled.
+With no voucher the processor alone misses the 3 s that was asked for. It verifies 8,000 lists and 5,250 attestations on one thread. That run also went over all the unchecked members at each answer, which a queue has since ended. It was not profiled, or measured again.
 
 **A trap.** Nodes ignore `devices` and `handle` beside `names`. Under one label, a relay could add a name to the daily check and have them sign that nobody is revoked. So a batch's statement has its own.
 
