@@ -334,6 +334,7 @@ Measurements, soaks and independent checks.
 - [One round trip, power cuts and the package, and what is left](runs/one-round-trip-power-cuts-and-the-package.md)
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
 - [Checking the promises with collectors, and the checks that were changed](runs/checking-collectors-and-the-changed-checks.md)
+- [Checking the promises with edges](runs/checking-the-promises-with-edges.md)
 
 ## Bugs
 
@@ -468,6 +469,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ED1: A contact's namesake got a message that was meant for a renamed group](bugs/ed1-an-unaccepted-namesake-got-the-message.md)
 - [ED4: One cut link can stop a cold start](bugs/ed4-one-cut-link-stops-a-cold-start.md)
 - [EE5: A name picked a stranger's group](bugs/ee5-a-stranger-stands-in-if-both-groups-are-new.md)
+- [EG1: A second Challenge could bear any name](bugs/eg1-a-second-challenge-could-bear-any-name.md)
+- [EG2: A lying edge could keep its devices for good](bugs/eg2-a-lying-edge-could-keep-its-devices.md)
+- [EG3: Orders to edges reported false success](bugs/eg3-orders-to-edges-reported-false-success.md)
 - [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
 - [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)

@@ -392,6 +392,7 @@ impl Connection {
         let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
         [self.keepalive_ms(), self.hedge_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
+            .chain([self.edge_dropped_ms()])
             .flatten()
             .min()
     }

@@ -377,6 +377,7 @@ impl Device {
         if let Some((link, challenge)) = self.connection.take_standby(self.cx.now_ms) {
             self.handle_challenge(link, &challenge);
         }
+        self.connection.drop_outstayed_edge(&mut self.cx.rng, self.cx.now_ms);
         self.notice_disconnection();
         self.notice_silence();
         for (device, denial) in self.account.take_refused() {

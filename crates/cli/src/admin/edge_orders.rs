@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use hawser_relay::admin::{Decree, Order};
-use hawser_relay::federation::edge_name;
+use hawser_relay::federation::{edge_name, is_edge_name};
 use serde_json::json;
 
 use super::console::{Console, Survey};
@@ -11,13 +11,14 @@ use crate::exit::usage;
 /// Waits until the edge has stopped. One that is started again meanwhile is left alone.
 pub(super) fn drain(console: &Console, name: &str) -> Result<()> {
     check_known(console, &console.survey(&[]), name)?;
-    let mut has_begun = false;
+    let (mut was_fed, mut has_begun) = (false, false);
     loop {
         let survey = console.survey(&[]);
         survey.best()?;
         let mut is_over = true;
         for (node, status) in &survey.0 {
             for edge in status.iter().flat_map(|it| &it.edges).filter(|it| it.name == name) {
+                was_fed = true;
                 is_over &= has_begun && !edge.draining;
                 has_begun |= edge.draining;
                 if !has_begun {
@@ -27,6 +28,12 @@ pub(super) fn drain(console: &Console, name: &str) -> Result<()> {
             }
         }
         if is_over {
+            // It may only be between relays.
+            ensure!(
+                was_fed,
+                "no relay feeds edge {name} now, so it has not been told to drain. \
+                 If it is running, repeat this or send it SIGTERM"
+            );
             let text = format!("No relay feeds edge {name} now. Start it again to bring it back.");
             return console.say(json!({ "edge": name, "state": "drained" }), text);
         }
@@ -38,7 +45,8 @@ pub(super) fn revoke(console: &Console, name: &str, is_unlisted: bool) -> Result
     if !is_unlisted {
         check_known(console, &console.survey(&[]), name)?;
     }
-    ensure!(name.len() <= 253, usage("no edge can have so long a name"));
+    let why = "give the edge's name as it was certified: in lower case, and without .edge.invalid";
+    ensure!(is_edge_name(name), usage(why));
     console.decree(Decree::RevokeEdge(edge_name(name)))?;
     let text = format!("Edge {name} is revoked for good. Give its replacement another name.");
     console.say(json!({ "edge": name, "state": "revoked" }), text)

@@ -52,6 +52,16 @@ fn a_revocation_outlasts_a_restart_of_the_relay_and_of_the_edge() {
 }
 
 #[test]
+fn an_order_that_reaches_no_edge_is_not_reported_as_done() {
+    let fleet = Fleet::init_in(1, 1, "").launched();
+    fleet.admin(&["certify-edge", &format!("pier,r0,{}", fleet.address(9))]);
+    fleet.admin_refuses(&["drain-edge", "pier"], "it has not been told");
+    for name in ["pier.edge.invalid", "Pier", "pier."] {
+        fleet.admin_refuses(&["revoke-edge", "--unlisted", name], "as it was certified");
+    }
+}
+
+#[test]
 fn edges_spread_over_their_regions_relays() {
     let fleet = Fleet::init_in(3, 1, "").launched();
     let edges = [("quay", 7), ("pier", 8), ("mole", 9)].map(|(it, at)| Edge::start(&fleet, it, at));

@@ -183,7 +183,7 @@ struct Inbound<'a> {
 
 impl Inbound<'_> {
     async fn take(&mut self, frame: Bytes, from: &CertificateDer<'_>) -> Result<(), Broken> {
-        // The device answers only the first Challenge.
+        // The device answers a later Challenge only in the first one's name.
         self.challenged = self.challenged || tls::check_challenges(&frame, from)?;
         self.dial.succeeded();
         let cost = u32::try_from(frame.len() + FRAME_OVERHEAD)?;

@@ -18,6 +18,8 @@ const REFERRAL_MS: u64 = 10_000;
 const MOVE_COST_MS: u32 = 400;
 /// The mean time that a device stays on edges before it goes back to a relay.
 const EDGE_STAY_MS: u64 = 1_800_000;
+/// If it has not moved this long after that, it drops the edge, which may be calling off its dials.
+const LEAVING_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Referrals {
@@ -34,11 +36,13 @@ impl Connection {
     }
 
     /// Whether a Challenge in this name is the link's own. Where any relay may answer, still no edge
-    /// may pass for one.
+    /// may pass for one. Drivers check only the first against the link's certificate, so a later one
+    /// must have the same name: only edges send those, and an edge has the name that was dialled.
     pub(crate) fn may_answer(&self, link: LinkId, name: &str, any_relay: bool) -> bool {
-        self.link(link).is_some_and(|Link { to, .. }| {
-            (any_relay || name == to.server(&self.federation.relays).name)
-                && (to.edge.is_some() || !name.ends_with(EDGE_SUFFIX))
+        self.link(link).is_some_and(|Link { to, .. }| match &to.edge {
+            Some(edge) => name == edge.name,
+            None if self.is_current(link) || name.ends_with(EDGE_SUFFIX) => false,
+            None => any_relay || name == self.federation.relays[to.via].name,
         })
     }
 
@@ -60,6 +64,9 @@ impl Connection {
         let is_worthwhile = !self.keepalive.is_urgent() || referral.gain_ms >= MOVE_COST_MS;
         let Some(to) = self.target(link, referral, now_ms) else { return };
         if let Some(search) = &mut self.search {
+            // A relay that turns the device away to an edge has vouched for that one afresh.
+            let is_from_relay = self.dials.iter().any(|it| it.id == link && it.to.edge.is_none());
+            self.referrals.leaves_edges_ms.take_if(|_| is_from_relay && self.current.is_none());
             return search.suggest(to);
         }
         let is_free = self.dials.is_empty() && self.referrals.staying_until_ms <= now_ms;
@@ -78,6 +85,7 @@ impl Connection {
         };
         let from = &self.link(link)?.to;
         let is_welcome = edge.is_sound(self.federation.regions.len())
+            && edge.name.ends_with(EDGE_SUFFIX)
             && !self.routes.is_edge_shunned(&edge.name, now_ms)
             && !(from.edge.is_some() && self.has_outstayed(now_ms));
         is_welcome.then(|| Target { via: from.via, edge: Some(edge.into()) })
@@ -94,6 +102,20 @@ impl Connection {
         let leaves_ms = || earlier.unwrap_or_else(|| now_ms + rng.around(EDGE_STAY_MS));
         self.referrals.leaves_edges_ms = self.edge().is_some().then(leaves_ms);
         self.homing_ms = self.homing_ms.into_iter().chain(self.referrals.leaves_edges_ms).min();
+    }
+
+    /// When the current link is dropped, if it leads to an edge.
+    pub(super) fn edge_dropped_ms(&self) -> Option<u64> {
+        self.current.as_ref()?.to.edge.as_ref()?;
+        Some(self.referrals.leaves_edges_ms? + LEAVING_MS)
+    }
+
+    /// Does that, if it is due.
+    pub(crate) fn drop_outstayed_edge(&mut self, rng: &mut DeviceRng, now_ms: u64) {
+        let is_due = self.edge_dropped_ms().is_some_and(|at_ms| at_ms <= now_ms);
+        if let Some(link) = self.current.as_ref().filter(|_| is_due) {
+            self.abandon(link.id, 0, rng, now_ms);
+        }
     }
 
     pub(super) fn has_outstayed(&self, now_ms: u64) -> bool {

@@ -1,6 +1,8 @@
 //! A device goes to an edge when it is referred, and never depends on one.
 
-use hawser_protocol::wire::{Policy, Referral, Relay, Relays, notice, request};
+use hawser_protocol::wire::{
+    Challenge, Policy, Referral, Relay, Relays, Resumed, Stalled, notice, request,
+};
 use hawser_protocol::{EDGE_SUFFIX, GroupId};
 
 use crate::connection::wait_ms;
@@ -102,6 +104,54 @@ fn edges_cannot_keep_a_device_from_the_relays_for_forty_minutes() {
 }
 
 #[test]
+fn an_edge_that_keeps_calling_off_a_devices_dials_loses_it_all_the_same() {
+    let (mut world, group) = pair(1);
+    move_to_edge(&mut world, 1);
+    world.run(22 * MINUTE_MS);
+    let has_left = (0..17 * MINUTE_MS / 50).any(|_| {
+        world.tell(0, Stalled { dial_every_ms: 60_000 });
+        world.tell(0, Resumed {});
+        world.run(50);
+        edge(&world).is_none()
+    });
+    assert!(has_left);
+    assert!(wait_ms(&mut world, group) < 2000);
+    assert_eq!(edge(&world), None);
+}
+
+/// A driver checks only a link's first Challenge against its certificate.
+#[test]
+fn a_second_challenge_gets_no_proof_in_anothers_name() {
+    for (is_on_edge, suffix) in [(true, ""), (true, EDGE_SUFFIX), (false, "")] {
+        let mut world = World::new(1);
+        world.config.any_relay = true;
+        world.federation.regions = ["east", "west", "south"].map(String::from).into();
+        let group = world.form_group(2, Policy::open());
+        if is_on_edge {
+            move_to_edge(&mut world, 1);
+        }
+        let challenge =
+            Challenge { version: 1, node: format!("other{suffix}"), nonce: vec![7; 32].into() };
+        world.requests.clear();
+        world.tell(0, challenge.clone());
+        world.run(2000);
+        let certificate = world.phones[0].device.identity().certificate();
+        assert!(!world.requests.iter().any(|(_, it)| matches!(&it.kind,
+            Some(request::Kind::Hello(it)) if certificate.is_proved_by(&challenge, &it.proof))));
+        assert!(wait_ms(&mut world, group) < 100);
+    }
+}
+
+#[test]
+fn a_referral_cannot_pass_an_edge_off_as_a_relay() {
+    let (mut world, _) = pair(1);
+    let (edge, dials) = (world.federation.relays.last().cloned(), world.phones[0].dials);
+    world.tell(0, Referral { edge, ..<_>::default() });
+    world.run(1000);
+    assert_eq!(world.phones[0].dials, dials);
+}
+
+#[test]
 fn an_edge_at_a_relays_address_is_sent_no_hello() {
     let mut world = World::new(1);
     world.config.any_relay = true;
@@ -122,7 +172,7 @@ fn an_edge_at_a_relays_address_is_sent_no_hello() {
 #[test]
 fn an_edge_of_no_known_region_is_not_dialled() {
     let (mut world, _) = pair(1);
-    let edge = Some(Relay { region: 9, ..Relay::default() });
+    let edge = Some(Relay { name: format!("e{EDGE_SUFFIX}"), region: 9, ..Relay::default() });
     let dials = world.phones[0].dials;
     world.tell(0, Referral { edge, ..<_>::default() });
     world.run(1000);

@@ -54,6 +54,13 @@ pub fn short_edge_name(name: &str) -> Option<&str> {
     name.strip_suffix(EDGE_SUFFIX)
 }
 
+/// Whether an operator may give an edge this name.
+pub fn is_edge_name(short: &str) -> bool {
+    DnsName::try_from(edge_name(short)).is_ok()
+        && short == short.to_lowercase()
+        && short_edge_name(short).is_none()
+}
+
 /// Says what is wrong with an edge's description, naming the key.
 pub(crate) fn check_edge(
     federation: &Federation,
@@ -61,7 +68,7 @@ pub(crate) fn check_edge(
     region: &str,
     address: &str,
 ) -> Result<(), String> {
-    if DnsName::try_from(edge_name(name)).is_err() || name != name.to_lowercase() {
+    if !is_edge_name(name) {
         Err(format!("the `name` \"{name}\" must have the form of a DNS name, in lower case"))
     } else if !federation.regions.iter().any(|it| it == region) {
         Err(format!("the `region` of edge {name} is not one of {}", federation.regions.join(", ")))
