@@ -97,6 +97,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "relay": Relay { used: observed.relay, replication: observed.relay_metrics.replication() },
         "stage_wait_ms": object(observed.relay_metrics.stages()),
         "relay_counters": object(observed.relay_metrics.totals()),
+        "decrypted_on": {"relays": observed.decrypted_by_tier[0], "edges": observed.decrypted_by_tier[1]},
         "edges": observed.edges,
         "edge_stage_wait_ms": object(observed.edge_metrics.stages()),
         "edge_counters": object(observed.edge_metrics.totals()),

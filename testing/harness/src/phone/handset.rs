@@ -205,6 +205,9 @@ impl Phone {
                 Event::Group(id, event) => {
                     let group = self.around.names.group(id);
                     follow_habits(&event, (self.number, group), &mut self.device, &self.around);
+                    if matches!(event, GroupEvent::Received(_)) {
+                        self.around.count_decryption(self.device.edge().is_some());
+                    }
                     let entered = matches!(event, GroupEvent::Entered(_));
                     let saved = matches!(event, GroupEvent::Saved { .. });
                     let seat = seat_in(&mut self.seats, group, &self.around);

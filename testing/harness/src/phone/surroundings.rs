@@ -35,6 +35,8 @@ pub(crate) struct Surroundings {
     pub(crate) lag: Lag,
     /// What each `[[link]]` has carried to its phones.
     pub(crate) down_bytes: Vec<AtomicU64>,
+    /// The messages decrypted while measuring: by phones on relays, and by those on edges.
+    pub(crate) decrypted_by_tier: [AtomicU64; 2],
     pub(crate) news: News,
     /// Whether its phones only enrol, for another part's.
     pub(crate) stand_in: bool,
@@ -49,6 +51,12 @@ pub(crate) struct Surroundings {
 }
 
 impl Surroundings {
+    pub(super) fn count_decryption(&self, is_on_edge: bool) {
+        if self.measured.get().is_some_and(|span| span.contains(&Instant::now())) {
+            self.decrypted_by_tier[usize::from(is_on_edge)].fetch_add(1, Relaxed);
+        }
+    }
+
     pub(crate) fn down_bytes_by_link(&self) -> BTreeMap<String, u64> {
         let links = self.plan.workload().links.iter().zip(&self.down_bytes);
         links.map(|(link, bytes)| (link.name.clone(), bytes.load(Relaxed))).collect()
