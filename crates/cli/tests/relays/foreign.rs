@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use hawser_protocol::wire::{
     Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, Hello, Invitation, LabelTexts,
-    Message, Need, Payload, Post, RollNote, Stock, Text, Turn, notice::Kind, payload, record::Body,
+    Message, Need, Payload, Post, Reason, Refusal, RollNote, Stock, Subject, Text, Turn,
+    notice::Kind, payload, record::Body,
 };
 use mls_rs::client_builder::MlsConfig;
 use mls_rs::crypto::SignatureSecretKey;
@@ -157,8 +158,13 @@ fn enrol(
 
 /// No relay fails in this test, so nothing should be refused or need repeating.
 fn hear(line: &mut Line) -> Kind {
+    hear_past(line, |_| false)
+}
+
+fn hear_past(line: &mut Line, is_expected: impl Fn(&Refusal) -> bool) -> Kind {
     loop {
         match line.wait().expect("the line stays open") {
+            Kind::Refusal(refusal) if is_expected(&refusal) => {}
             Kind::Refusal(refusal) => panic!("{refusal:?}"),
             Kind::Retry(_) | Kind::Busy(_) => {}
             notice => return notice,
@@ -204,6 +210,8 @@ struct Foreigner<C: MlsConfig> {
     turn: Option<Turn>,
     /// Its latest commit, which it offers again if its turn ran out and it is given another.
     offered: Commit,
+    /// The epoch of the last commit that it has offered again.
+    repeated: Option<u64>,
     /// The epoch in which each member joined. Others add and remove nobody after this one has joined.
     since: BTreeMap<DeviceId, u64>,
     entries: Entries,
@@ -238,6 +246,7 @@ impl<C: MlsConfig> Foreigner<C> {
             saved: 0,
             turn: None,
             offered: Commit::default(),
+            repeated: None,
             since,
             entries,
         };
@@ -287,7 +296,13 @@ impl<C: MlsConfig> Foreigner<C> {
 
     /// Handles one notice, and returns it if it was another's message.
     fn step(&mut self) -> Option<String> {
-        match hear(&mut self.line) {
+        // A turn can run out while the test runs a command. The commit must then wait for the next
+        // turn, or else its repeat comes after it. Its callers still wait for it to be logged.
+        let is_late = |it: &Refusal| {
+            let is_repeat = it.reason() == Reason::WrongEpoch && self.repeated == Some(it.number);
+            it.subject() == Subject::Commit && (it.reason() == Reason::Queued || is_repeat)
+        };
+        match hear_past(&mut self.line, is_late) {
             Kind::Turn(turn) => self.turn = Some(turn),
             Kind::PackedMessage(packed) => {
                 let (ciphertext, sequence) = unpack(self.group, packed);
@@ -328,6 +343,7 @@ impl<C: MlsConfig> Foreigner<C> {
 
     fn commit(&mut self, turn: &Turn) {
         if self.keys.has_pending_commit() {
+            self.repeated = Some(self.offered.epoch);
             return self.line.send(vec![self.offered.clone().into()]);
         }
         turn.proposals.iter().for_each(|proposal| drop(self.take(proposal)));
