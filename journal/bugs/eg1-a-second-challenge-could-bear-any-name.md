@@ -4,7 +4,7 @@ Bug: EG1
 
 Found by: [the independent check of edges](../runs/checking-the-promises-with-edges.md).
 
-**How it shows.** A captured edge greets a device, and then passes it a relay's Challenge on the same connection. The device signs it, so the edge can pose as that device at the relay, even after the edge is revoked. A captured relay could do the same at another. No release had this.
+**How it shows.** A captured edge greets a device, and then passes it a relay's Challenge on the same connection. The device signs it, so the edge can pose as that device at the relay, even after the edge is revoked. A captured relay could do the same at another. A stand-in with an edge's key got such a Hello from the real command line, and after the fix did not. No release had this.
 
 **Cause.** Real clients [accept any name](m9-a-device-could-be-stranded-for-good.md), and their driver checks it against the link's certificate. It checked only the first Challenge, as the device answered no other. Edges then made the device answer more. The simulator's devices accept only the name that they dialled, so it could not see this.
 

@@ -3,7 +3,7 @@
 Somebody who wrote none of the edges listed the promises, recorded real clients under faults, and read the code for its likeliest breaks.
 **No run lost, repeated, reordered, forked or leaked a message.** Reading found two ways for a captured edge to outlast its revocation, [EG1](../bugs/eg1-a-second-challenge-could-bear-any-name.md) and [EG2](../bugs/eg2-a-lying-edge-could-keep-its-devices.md). Two orders reported false success, which is [EG3](../bugs/eg3-orders-to-edges-reported-false-success.md).
 
-The runs used a dev build of about `80d30ad7`, before those fixes, on a shared 32-core machine at a load of 60 to 90. So no time is judged.
+Unless it says otherwise, a run used a dev build of about `80d30ad7`, before those fixes, on a shared 32-core machine at a load of 60 to 90. So no time is judged.
 
 ## The promises
 
@@ -30,6 +30,8 @@ In 180 s with seed 7101, 22 faults struck edges and 15 struck relays. At the end
 The record has 8,949 acknowledgements, 90,316 deliveries, 231 epochs and 8 files, and broke no promise. Edges held 65% of the connections in 35 counts, two thirds of them over QUIC. They linked to a relay 66 times, and made 37,644 live deliveries.
 The checker noticed each of seven forgeries of that record: a drop, a repeat, a swap, a vanished message, an outsider's read, a fork and a changed file.
 
+After the fixes, three relays took 18 faults, some overlapping, in 70 s with seed 7102. Its 4,692 acknowledgements and 61,144 deliveries broke no promise either.
+
 ## Where two features meet
 
 | Case | Result |
@@ -45,7 +47,10 @@ The checker noticed each of seven forgeries of that record: a drop, a repeat, a 
 | 600 phones with push, while edges are killed, paused and cut off (`5b4e1d03`, seed 71903) | None of 4,449 pushes was stray, and none was missed. The edges' share is unknown, as the last kill reset their counters. |
 | Two browsers, one served by the edge, as it changes relay, dies and is revoked | Both read all 33 messages. |
 
-**Not shown:** a file in flight through a second Challenge. Two of 20 MiB arrived whole, but the edge carried under 1 MiB, as a device whose user is waiting ignores a Referral. Nor were browsers tried with public certificates.
+**Files.** A first try did not reach the edge, as a device whose user is waiting ignores a Referral. A backlog takes it there. After the fixes, 6 MiB went up and came down whole, each through three changes of relay, at a round trip of 300 ms.
+With a change every 4 s without end, that upload had not finished in 60 s, at 33 requests a session. That was not traced.
+
+**Not tried:** browsers with public certificates.
 
 **Small faults.** `admin certify` lets a node take an edge's name, after which `renew` of that name renews only the edge. `status` shows a revoked edge as "not linked", and `renew` gives it a new key.
 
