@@ -60,6 +60,8 @@ test("a saved key change opens the messages after it once the relays' copy has e
   await ada.visit(GROUP);
   await ada.tap("Accept");
   await expect(ada.page.getByRole("region", { name: "Request" })).toHaveCount(0);
+  // The group that she is looking at would be read at once, with no commits saved first.
+  await ada.visit();
   const worker = () => deviceWorker(ada.page);
   await ada.offline(async () => {
     await eve(["send", GROUP], "Old\n".repeat(600));
@@ -74,6 +76,7 @@ test("a saved key change opens the messages after it once the relays' copy has e
 
   await ada.offline(async () => {
     await eve(["send", GROUP, "Young"]);
+    await ada.visit(GROUP);
     await ada.page.reload();
     await ada.sees(/You were added/);
     await worker().evaluate(withholdBacklog, head);

@@ -155,7 +155,7 @@ function outdate() {
     while (at < frame.length) {
       const tag = varint();
       if (tag >> 3 === 1) frame[at] = 1;
-      const length = tag % 8 === 1 ? 8 : varint();
+      const length = { 1: 8, 5: 4 }[tag % 8] ?? varint();
       if (tag % 8 !== 0) at += length;
     }
     send.call(this, frame);
