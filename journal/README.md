@@ -50,6 +50,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The nodes sign their own number](decisions/the-nodes-count-themselves.md)
 - [A sender asks the nodes about its group's members once a day](decisions/senders-recheck-members-daily.md)
 - [A large group's members are checked in pages that are named by range](decisions/members-are-checked-by-range.md)
+- [A newcomer takes any checked member's word, or else checks all in batches](decisions/a-newcomer-takes-a-vouchers-word.md)
 - [A group's roll is its leaves' owners, and entries for what the leaves do not show](decisions/the-roll.md)
 - [The timeline names who asked, not who committed](decisions/the-timeline-names-who-asked.md)
 - [Lookups write nothing, and a join is a Claim and a commit](decisions/lookups-write-nothing.md)
@@ -135,6 +136,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [One frame a peer a tick, on two connections](decisions/one-frame-a-tick.md)
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
+- [One leader a region would halve the frames at light load, and a turn visits only what has work](decisions/one-leader-a-region-at-light-load.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [Only busy relays rest, and fewer wake-ups save less than we thought](decisions/only-busy-relays-rest.md)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::KEY_HISTORY_MS;
+use hawser_protocol::limits::{KEY_HISTORY_MS, LASTING_TREE_MS};
 use hawser_protocol::wire::{
     BlockList, Hold, ListEntry, Lookup, Message, Reason, Record, record::Body,
 };
@@ -60,6 +60,8 @@ struct Effects<'a> {
     time_ms: u64,
     /// An older entry must give the archive just what it gave under the release that logged it.
     keeps_key_history: bool,
+    /// Entries of earlier releases put every checkpoint there.
+    thins_trees: bool,
     out: &'a mut VecDeque<Output>,
     push: &'a mut PushState,
 }
@@ -89,7 +91,9 @@ impl StateMachine {
         let previous_ms = state.time_ms;
         let time_ms = state.advance_time(entry.time_ms, entry.delayed_ms);
         let keeps_key_history = version > format::V10;
-        let mut effects = Effects { shard, time_ms, keeps_key_history, out, push: &mut self.push };
+        let thins_trees = version > format::V14;
+        let mut effects =
+            Effects { shard, time_ms, keeps_key_history, thins_trees, out, push: &mut self.push };
         match entry.action {
             Action::Record(bytes, transition) => {
                 return state.apply_record(bytes, transition.as_deref(), None, effects);
@@ -207,10 +211,11 @@ impl StateMachine {
                     .iter()
                     .filter(is_disbanded)
                     .for_each(|id| effects.push.forget_group(*id));
+                let slack_ms = if thins_trees { LASTING_TREE_MS } else { 0 };
                 let expire = |before_ms: u64| Output::Expire {
                     shard,
                     before_ms,
-                    key_history_before_ms: before_ms.saturating_sub(KEY_HISTORY_MS),
+                    key_history_before_ms: before_ms.saturating_sub(KEY_HISTORY_MS + slack_ms),
                 };
                 effects.out.extend(swept.expire_before_ms.map(expire));
                 return Ok(Applied::Swept(swept));
@@ -288,7 +293,10 @@ impl Shard {
             (Some(group), _) => {
                 let group = Arc::make_mut(group);
                 let ending = seats_ended_by(&record, group);
-                has_tree = group.checkpoints.has_tree_after(group.epoch());
+                has_tree = transition.is_some()
+                    && (group.checkpoints.has_tree_after(group.epoch())
+                        || (effects.thins_trees
+                            && group.checkpoints.has_recent_tree(record.time_ms)));
                 group.apply(&record, transition)?;
                 if transition.is_some() && !effects.keeps_key_history {
                     group.checkpoints.note_passing();
