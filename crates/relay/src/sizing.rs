@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, fragments_needed, space_to_fit};
 use hawser_cluster::forwarding_pays;
-use hawser_protocol::limits::KEY_HISTORY_MS;
+use hawser_protocol::limits::{KEY_HISTORY_MS, LASTING_TREE_MS};
 use hawser_protocol::wire::Retention;
 use serde::Serialize;
 
@@ -26,12 +26,12 @@ const EDGE_BYTES: f64 = 70e6;
 const EDGE_CONNECTION_BYTES: f64 = 26e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
-/// What a device adds to key history each day: 8.3 KB of commits, as much in trees for those, and its
-/// leaves in two more trees. This one is by Harborline's load model, and is not measured.
-const DEVICE_DAY_KEY_BYTES: f64 = 20e3;
+/// What a device adds to key history each day: 8.3 KB of commits, an eighth as much in trees for those, and its
+/// leaves in 0.4 more trees. This one is by Harborline's load model, and is not measured.
+const DEVICE_DAY_KEY_BYTES: f64 = 10e3;
 /// What loading the web app adds to key history: a commit, and its share of trees, in each group that
 /// is then written to. This too is by the load model, in which that is two groups.
-const PAGE_LOAD_KEY_BYTES: f64 = 5.4e3;
+const PAGE_LOAD_KEY_BYTES: f64 = 3e3;
 /// The archive's index, for each byte of history.
 const INDEX_RATIO: f64 = 140e6 / 39e12;
 /// Processor time to apply one message, which every node does, and to deliver it to one device.
@@ -134,7 +134,7 @@ impl Demand {
 
         let record = self.message_bytes + RECORD_OVERHEAD_BYTES;
         let kept_s = self.kept_s();
-        let key_days = (kept_s + KEY_HISTORY_MS as f64 / 1000.0) / DAY_S;
+        let key_days = (kept_s + (KEY_HISTORY_MS + LASTING_TREE_MS) as f64 / 1000.0) / DAY_S;
         let daily_keys = DEVICE_DAY_KEY_BYTES + self.page_loads * PAGE_LOAD_KEY_BYTES;
         let keys = self.devices * daily_keys * key_days;
         let history = self.mean_sends * record * kept_s + keys + self.file_bytes;
@@ -287,8 +287,8 @@ mod tests {
             demand.sizes().history
         };
         assert_eq!((history(1.0, 0.0) - history(0.0, 0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
-        assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 778.0);
-        assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 778.0);
+        assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 785.0);
+        assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 785.0);
     }
 
     #[test]
