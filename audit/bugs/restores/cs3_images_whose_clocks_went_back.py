@@ -15,13 +15,15 @@ def founders(make, are_replaced):
     lists = {node: (node.folder / "federation.toml").read_text() for node in old}
     new = world.grow()
     names = [it.name for it in new]
-    change = ["replace", *(it for pair in zip(old, names) for it in (pair[0].name, pair[1]))] if are_replaced else ["add", *names]
-    expect("P3", "the change waits", world.admin("--timeout=8s", *change).code != 0)
-    world.skip_to(1.05)
-    if not are_replaced:
-        expect("D125", "growth waits for a promise", world.admin("--timeout=8s", *change).code != 0)
-        change.append("--skip-wait")
-    world.order(*change)
+    if are_replaced:
+        first, second, third = (["replace", node.name, name] for node, name in zip(old, names))
+        world.order(*first)
+        expect("D125", "a new majority waits", world.admin("--timeout=8s", *second).code == 5)
+        world.skip_to(1.05), world.order(*second), ada.must("status"), world.order(*third)
+    else:
+        world.admin("--timeout=8s", "add", *names), world.skip_to(1.05)
+        expect("D125", "growth waits for a promise", world.admin("--timeout=8s", "add", *names).code != 0)
+        world.order("add", "--skip-wait", *names)
     ada.must("rotate", group)
 
     for node in old:
@@ -37,7 +39,7 @@ def founders(make, are_replaced):
     start(*old)
     again = bob.run("rotate", group, timeout=25)
     expect("P3", "the epoch gets no second commit", again.code != 0, again)
-    expect("P3", "the device says why", "old copies" in again.err, again)
+    expect("P3", "the device says why", "old copies" in again.error, again)
     net.split(), only()
 
 
