@@ -3,6 +3,7 @@
 Why Hawser is as it is: each problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
 It has [decisions](#decisions), [runs](#runs) and [bugs](#bugs). Each entry was written at the time, so where one differs from `docs/`,
 believe `docs/`. Many use [names that the code has since dropped](decisions/the-fields-terms.md).
+- [A restart waits for whoever could have removed somebody](decisions/a-restart-waits-for-its-witnesses.md)
 - [The package is made by debhelper, and never restarts a relay](decisions/the-debian-package.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)

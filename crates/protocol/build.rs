@@ -2,8 +2,10 @@
 
 use prost_types::field_descriptor_proto::Label;
 
-const FILES: [&str; 8] =
-    ["identity", "block", "group", "policy", "push", "request", "notice", "payload"];
+const FILES: [&str; 10] = [
+    "identity", "block", "group", "policy", "push", "restart", "request", "notice", "payload",
+    "backup",
+];
 const IDS: [&str; 3] = [".hawser.v1.AccountId", ".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
 const NEVER_OPTIONAL: &[&str] = &[
@@ -77,6 +79,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config.boxed(".hawser.v1.Lookup.administered").boxed(".hawser.v1.Found.next_place");
     config.boxed(".hawser.v1.Hello.node_count").boxed(".hawser.v1.Lookup.node_count");
     config.boxed(".hawser.v1.Claim.node_count").boxed(".hawser.v1.Lookup.range");
+    config.boxed(".hawser.v1.LastKnown.roll");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

@@ -135,6 +135,7 @@ export interface Commands {
   block(_: { account: string; person: string }): void;
   unblock(_: { account: string }): void;
   retry(_: In): void;
+  restart(_: In): void;
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;

@@ -148,6 +148,18 @@ request: GroupRequest | null,
  */
 trouble: string | null,
 /**
+ * Whether it is frozen, and the user may restart it.
+ */
+mayRestart: boolean,
+/**
+ * How its restart stands.
+ */
+restart: string | null,
+/**
+ * The group that continues it.
+ */
+successor: string | null,
+/**
  * How many messages wait for keys that another member must give.
  */
 delayed: number, muted: boolean, unread: number, mentioned: boolean,
@@ -222,6 +234,18 @@ request: GroupRequest | null,
  * Why this group alone is making no progress.
  */
 trouble: string | null,
+/**
+ * Whether it is frozen, and the user may restart it.
+ */
+mayRestart: boolean,
+/**
+ * How its restart stands.
+ */
+restart: string | null,
+/**
+ * The group that continues it.
+ */
+successor: string | null,
 /**
  * How many messages wait for keys that another member must give.
  */

@@ -98,6 +98,20 @@ export class Harbor {
     }
   }
 
+  /** Makes a backup, loses every disk, and restores it. */
+  async restore() {
+    await this.run(["admin", "backup", `${this.dir}/backup`]);
+    for (const name of RELAYS) await this.kill(name);
+    for (const name of RELAYS) {
+      const folder = `${this.dir}/harbor/nodes/${name}`;
+      rmSync(`${folder}/data`, { recursive: true });
+      for (const file of ["may-found", "await-restore"]) writeFileSync(`${folder}/${file}`, "");
+      this.launch(name);
+    }
+    for (const name of RELAYS) await this.ready(name);
+    await this.run(["admin", "restore", `${this.dir}/backup`]);
+  }
+
   async stop() {
     await Promise.all(RELAYS.map((name) => this.kill(name)));
     this.holder?.kill();

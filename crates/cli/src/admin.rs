@@ -2,6 +2,7 @@
 
 mod accounts;
 mod addresses;
+mod backup;
 mod call_off;
 mod certificates;
 mod clerks;
@@ -66,6 +67,24 @@ enum Command {
     ConfirmTime,
     /// Stop reporting that acknowledged records were lost, once you have acted on it
     AcknowledgeRollback,
+    /// Save people, devices, revocations, blocks and who is in each group, while the cluster runs
+    ///
+    /// It holds no message, group name or secret. It needs the authority's key, which signs it.
+    Backup {
+        /// A new file. None is ever replaced
+        file: PathBuf,
+        /// Take what this node has, even if it is out of date, as when the majority is lost
+        #[arg(long, value_name = "NODE")]
+        from: Option<String>,
+    },
+    /// Put a backup into an empty cluster, so that its devices connect again
+    ///
+    /// First start every node with an empty `data_dir`, and with two empty files beside its
+    /// relay.toml: `may-found` and `await-restore`. It needs the authority's key.
+    Restore {
+        /// What `hawser admin backup` wrote
+        file: PathBuf,
+    },
     /// Make folders for new nodes. Start them, and then add them
     Certify {
         /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
@@ -313,6 +332,10 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
         Command::Wait => status::wait(&mut console(directory)?),
         Command::FinishUpgrade => upgrade::finish(&reconciled(directory)?),
         Command::Resume(args) => resume::run(console(directory)?, &args),
+        Command::Backup { file, from } => {
+            backup::back_up(&reconciled(directory)?, &file, from.as_deref())
+        }
+        Command::Restore { file } => backup::restore(&reconciled(directory)?, &file),
         Command::ConfirmTime => time::confirm(&reconciled(directory)?),
         Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),
         Command::Add { nodes, mode } => {

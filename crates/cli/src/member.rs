@@ -22,6 +22,7 @@ mod preferences;
 mod question;
 mod read;
 mod requests;
+mod restart;
 mod restored;
 mod roster;
 mod send;
@@ -75,6 +76,11 @@ pub(crate) enum Enrolled {
     Blocked,
     /// Try a group that was set aside for trouble again now, and show it
     Retry(naming::Which),
+    /// Continue a group that the relays have lost, with its name, members and rules
+    ///
+    /// An admin can, once the operator has restored a backup. It waits for every other device that
+    /// could have removed somebody, and then goes on by itself when this one is next connected.
+    Restart(naming::Which),
     Chat(chat::Args),
     Send(send::Args),
     Attach(files::Attach),
@@ -194,6 +200,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Unblock(person) => blocks::unblock(person, session).await,
         Enrolled::Blocked => blocks::list(session).await,
         Enrolled::Retry(which) => groups::retry(which.find_to_read(session).await?, session).await,
+        Enrolled::Restart(which) => restart::run(which.find(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
         Enrolled::Attach(args) => files::attach(args, session).await,

@@ -55,6 +55,7 @@ mod overdue;
 mod presence;
 mod push;
 mod reader;
+mod restart;
 mod seal;
 mod session;
 mod state;

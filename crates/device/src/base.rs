@@ -12,6 +12,7 @@ pub(crate) mod intent;
 pub(crate) mod label;
 pub(crate) mod mentions;
 pub(crate) mod peer;
+pub(crate) mod restart;
 pub(crate) mod retry_timer;
 pub(crate) mod rng;
 pub(crate) mod wait;

@@ -18,6 +18,7 @@ mod packing;
 mod presence;
 mod push;
 mod requests;
+mod restart;
 mod saved;
 mod wake;
 mod window;

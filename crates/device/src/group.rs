@@ -103,6 +103,7 @@ impl Group {
             self.feed.restart();
         }
         self.seats.rewind();
+        self.seats.restart.iter_mut().for_each(|it| it.rewind());
         self.recovery.rewind();
         self.prefetch.rewind();
         self.outbox.reroute();
@@ -131,6 +132,7 @@ impl Group {
         }
         self.fail_held(cx);
         self.removals.review_revocations(self.standing.roster(), cx);
+        self.advance_restart(cx);
         if self.is_paused() {
             self.pause(cx);
         } else if cx.device.connected {
@@ -232,6 +234,7 @@ impl Group {
     /// Whether nothing is needed from the relay.
     fn is_idle(&self) -> bool {
         !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back())
+            && self.seats.restart.as_ref().is_none_or(|it| !it.is_asking())
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.awaits_direct_seat() => true,
@@ -268,7 +271,8 @@ impl Group {
         let member_ms = gaps_ms.into_iter().flatten().chain(member_ms).min();
         let query_ms = self.intents.queries().deadline().filter(|time_ms| *time_ms > now_ms);
         let seat_ms = self.prefetch.later_seat_deadline();
-        let others = [member_ms, query_ms, seat_ms, self.breaker.deadline()];
+        let restart_ms = self.seats.restart.as_ref().and_then(|it| it.repeat.deadline());
+        let others = [member_ms, query_ms, seat_ms, restart_ms, self.breaker.deadline()];
         self.repeats().map(|repeat| repeat.deadline()).into_iter().chain(others).flatten().min()
     }
 
@@ -295,6 +299,11 @@ impl Group {
         }
         if self.seating.repeat.expire(now_ms) {
             self.seating.rewind();
+        }
+        if let Some(restart) = &mut self.seats.restart
+            && restart.repeat.expire(now_ms)
+        {
+            restart.rewind();
         }
         silences
     }
@@ -325,7 +334,9 @@ impl Group {
     /// Stops the group's records, and every request that would be repeated.
     fn pause(&mut self, cx: &mut Scope) {
         self.feed.unfollow(cx);
+        let restart = self.seats.restart.take();
         self.rewind();
+        self.seats.restart = restart;
         self.repeats().into_iter().for_each(RetryTimer::reset);
     }
 

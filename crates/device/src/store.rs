@@ -175,6 +175,8 @@ pub(crate) enum Part {
     Skipped,
     /// The committers whose being attested would end a newcomer's check.
     Vouchers,
+    /// The restart that the user has asked for, or the group that it led to.
+    Restart,
 }
 
 /// The first byte of every key that a driver may

@@ -8,6 +8,7 @@ use hawser_protocol::wire::{Payload, Who};
 
 use crate::client::Client;
 use crate::error::HawserError;
+use crate::group::Restart;
 use crate::wakeups::call;
 
 type Result<T> = std::result::Result<T, HawserError>;
@@ -39,6 +40,12 @@ impl Client {
         topic: Option<String>,
     ) -> Result<Ticket> {
         call(self.0.act(group, GroupAction::Relabel { name, topic })).await
+    }
+
+    /// Continues a group that the relays have lost, once their operator has restored a backup. Only an
+    /// admin may. If it must wait for other devices, it goes on by itself, as the group's `restart` shows.
+    pub async fn restart_group(&self, group: GroupId) -> Result<Restart> {
+        call(self.0.restart_group(group)).await.map(Restart::from)
     }
 
     /// Changes those of a group's rules that are given. Only an admin may.

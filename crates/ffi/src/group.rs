@@ -38,6 +38,12 @@ pub struct Group {
     /// Who may do what, while the device follows the group. A direct conversation has none.
     #[uniffi(default = None)]
     pub rules: Option<Rules>,
+    /// Whether the relays have lost it, and the user may restart it.
+    #[uniffi(default = false)]
+    pub may_restart: bool,
+    /// How its restart stands, if the device knows of one.
+    #[uniffi(default = None)]
+    pub restart: Option<Restart>,
 }
 
 /// A group's rules.
@@ -121,7 +127,26 @@ impl From<GroupView<'_>> for Group {
             epoch: group.epoch(),
             verification_code: group.agreement().as_ref().map(agreement_code),
             wait: group.next_wait().map(Wait::from),
+            may_restart: group.may_restart(),
+            restart: group.restart().map(Restart::from),
             rules: policy.map(|it| view::Rules::of(it, &group.admins()).into()),
         }
+    }
+}
+
+/// How the restart of a frozen group stands.
+#[derive(Debug, uniffi::Record)]
+pub struct Restart {
+    /// `asked`, `awaiting`, `refused`, `without_seat` or `done`.
+    pub state: String,
+    /// The same for the user, with whom it waits for or has left out.
+    pub text: String,
+    /// The new group, once the device is in it.
+    pub successor: Option<GroupId>,
+}
+
+impl From<hawser_client::RestartState> for Restart {
+    fn from(it: hawser_client::RestartState) -> Self {
+        Self { state: it.name().into(), text: it.to_string(), successor: it.successor() }
     }
 }

@@ -163,6 +163,16 @@ impl Authority {
         OperatorRevocation { generation, signature }
     }
 
+    /// Vouches for the backup that has this hash.
+    pub fn sign_backup(&self, digest: &[u8]) -> Bytes {
+        Statement::backup(digest).sign(&self.key)
+    }
+
+    /// Orders an encoded [`RestoreStep`](crate::wire::RestoreStep).
+    pub fn sign_restore_step(&self, step: &[u8]) -> Bytes {
+        Statement::restore_step(step).sign(&self.key)
+    }
+
     /// Makes this a relay's directory key.
     pub fn endorse(&self, key: SigningKey) -> DirectoryKey {
         DirectoryKey::endorsed_by(&self.key, key)

@@ -42,6 +42,7 @@ const NOTICE: Lists = Lists(&[
     (40, DEVICE_LIST),
     (41, BLOCK_LIST),
     (45, SEAT_LIST),
+    (46, Lists(&[(3, Lists(&[(1, ITEM), (2, ITEM)]))])),
     (63, Lists(&[(7, RANGE)])),
 ]);
 

@@ -40,6 +40,7 @@ mod post;
 pub mod push;
 mod refusal;
 mod relays;
+pub mod restart;
 mod retention;
 pub mod roll;
 pub mod rules;

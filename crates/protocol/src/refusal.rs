@@ -147,6 +147,7 @@ impl Request {
             Some(Kind::Amend(amendment)) => (Subject::Amend, none, amendment.number()),
             Some(Kind::PushReport(report)) => (Subject::Push, none, report.id),
             Some(Kind::Sleep(_)) => (Subject::Push, none, 0),
+            Some(Kind::LastKnown(known)) => (Subject::LastKnown, known.group, 0),
             Some(Kind::Hold(_)) => (Subject::Hold, none, 0),
             Some(Kind::BlockList(list)) => (Subject::BlockList, none, list.version),
             Some(Kind::Register(grant)) => (Subject::Amend, none, digest_number(&grant.signature)),

@@ -74,6 +74,14 @@ impl Statement {
         Self::new("hawser node count").number(count.nodes.into()).number(count.issued_ms)
     }
 
+    pub(crate) fn backup(digest: &[u8]) -> Self {
+        Self::new("hawser backup").sized(digest)
+    }
+
+    pub(crate) fn restore_step(step: &[u8]) -> Self {
+        Self::new("hawser restore step").fixed(&hash(&[step]))
+    }
+
     pub(crate) fn operator_revocation(generation: u64) -> Self {
         Self::new("hawser operator revocation").number(generation)
     }

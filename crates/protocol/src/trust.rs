@@ -134,6 +134,21 @@ impl Trust {
         require(statement.is_signed_by(&self.authority_key, &it.signature))
     }
 
+    /// Whether this is the authority's public key.
+    pub fn is_authority(&self, key: &[u8]) -> bool {
+        self.authority_key == key
+    }
+
+    /// Checks that the authority made the backup that has this hash.
+    pub fn verify_backup(&self, digest: &[u8], signature: &[u8]) -> Result<(), BadCredential> {
+        require(Statement::backup(digest).is_signed_by(&self.authority_key, signature))
+    }
+
+    /// Checks that it ordered this encoded [`RestoreStep`](crate::wire::RestoreStep).
+    pub fn verify_restore_step(&self, step: &[u8], signature: &[u8]) -> Result<(), BadCredential> {
+        require(Statement::restore_step(step).is_signed_by(&self.authority_key, signature))
+    }
+
     /// Whether the authority made this a node's directory key.
     pub fn has_endorsed(&self, key: &[u8], endorsement: &[u8]) -> bool {
         Statement::endorsement(key).is_signed_by(&self.authority_key, endorsement)

@@ -27,13 +27,13 @@ envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit)
     Claim(Claim), Lookup(Lookup), Amend(Amendment), Register(Grant), Upload(Upload), Fetch(Fetch),
     DatedPost(DatedPost), Unfollow(Unfollow), Offers(Offers), BlockList(BlockList), ReadRange(ReadRange),
     PushReport(PushReport), Sleep(Sleep), ChunkCredit(ChunkCredit), Resume(Resume),
-    PostGapNote(PostGapNote), ReadGapAnswer(ReadGapAnswer), OfferSeats(OfferSeats));
+    PostGapNote(PostGapNote), ReadGapAnswer(ReadGapAnswer), OfferSeats(OfferSeats), LastKnown(LastKnown));
 
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong), Hold(Hold),
     Head(Head), Gap(Gap), GapAnswer(GapAnswer), Seat(Seat), SeatList(SeatList), Offered(Offered), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Attestation(Attestation), Revoked(Revoked), BlockList(BlockList), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Queued(Queued), Receipt(Receipt), Slice(Slice),
-    Seated(Seated), Awaited(Awaited),
+    Seated(Seated), Awaited(Awaited), Frozen(Frozen),
     Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList), Range(Range),
     PushSaved(PushSaved), Chunk(Chunk), Recovery(Recovery));
 

@@ -31,6 +31,11 @@ impl Permit {
         self.folders().next().is_some()
     }
 
+    /// Whether the operator has said that the cluster is founded for a restore.
+    pub(crate) fn is_for_restore(&self) -> bool {
+        self.0.iter().any(|it| it.join("await-restore").exists())
+    }
+
     /// Deletes the permit, if there is one.
     pub(crate) fn spend(&self) {
         for folder in self.folders() {

@@ -119,6 +119,9 @@ pub(crate) fn footprint(request: &Request) -> usize {
     let lists = request.kind.as_ref().map_or(0, |kind| match kind {
         Kind::Hello(it) => size_of_val(&it.cursors[..]) + size_of_val(&it.unfollowed[..]),
         Kind::PostGapNote(_) | Kind::ReadGapAnswer(_) | Kind::OfferSeats(_) => 0,
+        Kind::LastKnown(it) => {
+            size_of_val(&it.going[..]) + it.roll.as_ref().map_or(0, |it| size_of_val(&it.facts[..]))
+        }
         Kind::Offers(it) => size_of_val(&it.cursors[..]),
         Kind::Credit(it) => size_of_val(&it.open[..]),
         Kind::Ask(it) => {

@@ -130,6 +130,18 @@ pub(crate) enum Action {
         nonce: u64,
         node_count: Option<NodeCount>,
     },
+    /// An encoded `RestoreStep`. Its signature has been checked.
+    Restore(Bytes),
+    /// An encoded `LastKnown`, from this device.
+    LastKnown(Origin, Bytes),
+    /// Lets a device make a frozen group's successor, if the last one permitted is that which it `replaces`.
+    PermitRestart {
+        to: Origin,
+        group: GroupId,
+        epoch: u64,
+        replaces: Option<GroupId>,
+        successor: GroupId,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

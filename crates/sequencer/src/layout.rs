@@ -64,6 +64,7 @@ impl Layout {
             Some(Kind::PostGapNote(post)) => self.group_shard(post.group),
             Some(Kind::ReadGapAnswer(read)) => self.group_shard(read.group),
             Some(Kind::OfferSeats(offer)) => self.group_shard(offer.group),
+            Some(Kind::LastKnown(known)) => self.group_shard(known.group),
             Some(Kind::Ask(ask)) => self.group_shard(ask.group),
             Some(Kind::Propose(propose)) => self.group_shard(propose.group),
             Some(Kind::Commit(commit)) => self.group_shard(commit.group),

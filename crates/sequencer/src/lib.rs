@@ -63,9 +63,9 @@ pub use push::{Push, PushOutcome};
 pub use range_read::RangeRead;
 pub use scheduler::GROUP_BYTES_PER_S;
 pub use sequencer::{
-    AccountQuery, AccountReport, ApplyError, DAILY_BYTES, DepartureReport, DeviceReport,
-    FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice,
-    OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
+    AccountQuery, AccountReport, ApplyError, BackupCursor, DAILY_BYTES, DepartureReport,
+    DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,
+    NamedDevice, OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};
 pub use undone::Undone;

@@ -185,6 +185,11 @@ impl Phone {
                 if let Event::Named { result, .. } = event {
                     self.notes.name_refusal = result.as_ref().err().map(|it| it.detail.clone());
                 }
+                if let Event::Group(old, GroupEvent::RestartChanged(Some(new))) = event {
+                    let (old, new) =
+                        (self.notes.preferences(*old), self.notes.preferences_mut(*new));
+                    (new.muted, new.lifetime_s) = (old.muted, old.lifetime_s);
+                }
             }
             for mut entry in self.timeline_writer.write(&self.device, &batch.events, wall_ms) {
                 self.notes.operations.explain(&mut entry);

@@ -174,6 +174,9 @@ pub(crate) enum Request {
     Retry {
         group: String,
     },
+    Restart {
+        group: String,
+    },
     Rotate {
         group: String,
     },
@@ -423,6 +426,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Unblock { account } => phone.device.unblock(account.parse()?, now_ms)?.into(),
         Request::Retry { group } => {
             phone.device.retry_group(group.parse()?, now_ms)?;
+            Value::Null
+        }
+        Request::Restart { group } => {
+            phone.device.restart_group(group.parse()?, now_ms)?;
             Value::Null
         }
         Request::Rotate { group } => request_change(phone, &group, Intent::Rotate)?,

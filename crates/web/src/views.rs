@@ -155,6 +155,12 @@ pub(crate) struct Summary {
     pub(crate) request: Option<GroupRequest>,
     /// Why this group alone is making no progress.
     pub(crate) trouble: Option<String>,
+    /// Whether it is frozen, and the user may restart it.
+    pub(crate) may_restart: bool,
+    /// How its restart stands.
+    pub(crate) restart: Option<String>,
+    /// The group that continues it.
+    pub(crate) successor: Option<String>,
     /// How many messages wait for keys that another member must give.
     pub(crate) delayed: usize,
     pub(crate) muted: bool,

@@ -26,6 +26,7 @@ import { Composer, Leftover } from "./Composer";
 import { DirectEnd, DirectWait } from "./Direct";
 import { findMessage, type Intent, intents } from "./intents";
 import { Request } from "./Request";
+import { Restart, Restarted } from "./Restart";
 import { Timeline } from "./Timeline";
 
 const STATUS: Partial<Record<Group["status"], string>> = {
@@ -126,7 +127,8 @@ export function Chat({ me, group, at, isHit }: Props) {
         </p>
       )}
       {!me.relay && !group.direct && <Underway group={group} />}
-      {group.trouble && (
+      <Restart group={group} />
+      {group.trouble && !group.restart && (
         <p className="banner" role="alert">
           <TriangleAlert size={22} /> This group is held up: {group.trouble}. Your other groups are
           not affected, and what you write waits here.
@@ -156,6 +158,8 @@ export function Chat({ me, group, at, isHit }: Props) {
         <p className="closed" role="status">
           <UserX /> {LEAVING}
         </p>
+      ) : group.successor ? (
+        <Restarted group={group} />
       ) : group.direct === "ended" ? (
         <DirectEnd me={me} group={group} />
       ) : !isIn(group) ? (

@@ -203,6 +203,7 @@ impl TimelineWriter {
             | GroupEvent::Requested(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)
+            | GroupEvent::RestartChanged(_)
             | GroupEvent::Recovered
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,

@@ -78,6 +78,7 @@ pub(super) async fn list(session: &Session) -> Result<()> {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
         let has_ended = group.direct_state() == Some(DirectState::Ended);
         let status = match (group.request(), group.trouble()) {
+            _ if group.restart().is_some_and(|it| it.successor().is_some()) => "restarted",
             (Some(_), _) => "request",
             (None, Some(_)) => "in trouble",
             (None, None) if has_ended => "ended",

@@ -36,6 +36,10 @@ pub(super) fn group(group: GroupView) -> Value {
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "adder": peer(&it.adder), "paused": it.paused })),
         "trouble": group.trouble().map(ToString::to_string),
+        "restart": group.restart().map(|it| {
+            let successor = it.successor().map(|it| it.to_string());
+            json!({ "state": it.name(), "successor": successor, "text": it.to_string() })
+        }),
         "delayed": group.delayed(),
         "epoch": group.epoch(),
         "devices": group.member_count(),

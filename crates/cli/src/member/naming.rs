@@ -329,6 +329,10 @@ pub(super) fn matching(device: &Device, typed: &str) -> Vec<GroupId> {
     let has_ended = |it: &GroupView| it.direct_state() == Some(DirectState::Ended);
     found.sort_by_key(|it| (*it.id().generations().start(), has_ended(it)));
     found.dedup_by_key(|it| it.id().generations());
+    // A restarted group has passed its name on.
+    found.retain(|it| {
+        begins_id(&wanted, it.id()) || it.restart().and_then(|it| it.successor()).is_none()
+    });
     // `Maße` and `Masse` fit each other. Spelling decides only for a group that the user has chosen.
     let is_spelt = |it: &GroupView| it.latest_name().to_lowercase() == typed.to_lowercase();
     if found.iter().any(|it| is_spelt(it) && it.is_accepted()) {

@@ -291,6 +291,9 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         _ => {}
     }
+    if let Some(restart) = group.restart() {
+        return Some(line(restart.to_string().trim_end_matches('.')));
+    }
     if group.trouble().is_none() && group.delayed() > 0 {
         let delayed = count(group.delayed(), "message");
         return Some(format!("{delayed} will be shown once a member that has the keys is online"));
@@ -302,6 +305,10 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         true => format!(
             "this group is set aside, as {trouble}. To try again now: hawser retry {}",
+            short(group.id())
+        ),
+        false if group.may_restart() => format!(
+            "this group is held up, as {trouble}. To restart it: hawser restart {}",
             short(group.id())
         ),
         false => format!("this group is held up, as {trouble}"),

@@ -90,7 +90,7 @@ impl CatchUp {
 fn is_caught_up(device: &Device, group: GroupView) -> bool {
     let awaits_rejoin = group.status() == Status::Rejoining && !is_kept_out(device, group);
     device.is_group_settled(group.id())
-        || (is_read(group) && is_busy(device, group) && !awaits_rejoin)
+        || (is_read(group) && is_busy(device, group) && !awaits_rejoin && !group.is_reporting())
 }
 
 /// A number that changes as any backlog is read, but not with live messages.

@@ -266,6 +266,11 @@ impl DeviceSession {
             if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
                 self.notes.insert(REFUSED_NAME.into(), 1);
             }
+            for event in &batch.events {
+                if let Event::Group(old, GroupEvent::RestartChanged(Some(new))) = event {
+                    super::store::preferences::inherit(store, (*old, *new), &mut self.notes)?;
+                }
+            }
             self.backlogs.update(&self.device, &entries, &mut self.notes);
             if !entries.is_empty() {
                 self.lease.note_progress();

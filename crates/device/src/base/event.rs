@@ -208,6 +208,9 @@ pub enum GroupEvent {
     },
     /// The device is making no progress in this group. The user should be told.
     Troubled(Trouble),
+    /// There is news of its [restart](crate::GroupView::restart). Once, that is the group which has
+    /// taken its place, and which should be given the user's preferences.
+    RestartChanged(Option<hawser_protocol::GroupId>),
     /// That has passed.
     Recovered,
     /// The device sent a commit or proposals, whether for the first time or again.

@@ -46,8 +46,18 @@ impl Device {
             policy.admins.push(cx.identity.account());
         }
         let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());
-        let texts = founding_texts(Label::parse(name), id, &cx.identity);
-        let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
+        self.create_labelled(id, Label::parse(name), &policy, now_ms)
+    }
+
+    pub(super) fn create_labelled(
+        &mut self,
+        id: GroupId,
+        label: Label,
+        policy: &Policy,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let texts = founding_texts(label, id, &self.cx.identity);
+        let extensions = LabelDigests::default().with(&texts).to_extensions(policy);
         self.create_with(id, extensions, &texts, now_ms)
     }
 

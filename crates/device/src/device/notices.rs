@@ -128,7 +128,10 @@ impl Device {
                 self.handle_seat(seat);
             }
             Kind::Offered(offered) => self.handle_offered(offered),
-            Kind::Entry(entry) => self.handle_entry(&entry),
+            Kind::Entry(entry) => {
+                self.handle_entry(&entry);
+                self.take_up_restart(entry.group);
+            }
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))
             }
@@ -138,6 +141,7 @@ impl Device {
             Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
             Kind::Seated(it) => self.tell(it.group, |group, _| group.handle_seated(it.epoch)),
             Kind::Awaited(awaited) => self.handle_awaited(awaited),
+            Kind::Frozen(frozen) => self.handle_frozen(frozen),
             Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
             Kind::Claimed(claimed) => {
                 self.account.shares.handle_claimed(claimed.id);
@@ -374,6 +378,9 @@ impl Device {
             Subject::PostGapNote => return,
             Subject::ReadGapAnswer => {
                 return self.tell(refusal.group, |group, cx| group.handle_refused_gap_read(cx));
+            }
+            Subject::LastKnown => {
+                return self.tell(refusal.group, |it, cx| it.handle_restart_refusal(refusal, cx));
             }
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),

@@ -7,5 +7,6 @@ mod backlog;
 mod consent;
 mod direct;
 mod records;
+mod restart;
 mod seats;
 mod sending;

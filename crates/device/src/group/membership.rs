@@ -3,6 +3,7 @@
 pub(super) mod member;
 pub(super) mod read_keys;
 mod reading;
+pub(super) mod restart;
 pub(super) mod seating;
 pub(super) mod seats;
 pub(super) mod unseating;

@@ -76,6 +76,7 @@ impl Group {
             Part::PendingCommits => self.pending_commits.save(),
             Part::PendingMessage(id) => self.outbox.pending(*id).map(encode),
             Part::Intent(_) | Part::Succession => self.intents.save(part),
+            Part::Restart => self.seats.restart.as_ref().map(encode),
             Part::Striking => self.removals.save_striking(),
             Part::Sender(device) => self.senders.save(*device),
         }
@@ -219,6 +220,7 @@ impl Group {
                 Part::PendingCommits => group.pending_commits = PendingCommits::load(value)?,
                 Part::PendingMessage(_) => group.outbox.load_message(decode(value)?),
                 Part::Intent(_) | Part::Succession => group.intents.load(part, value)?,
+                Part::Restart => group.seats.restart = Some(decode(value)?),
                 Part::Striking => group.removals.load_striking(value)?,
                 Part::Sender(device) => group.senders.load(*device, value)?,
             }

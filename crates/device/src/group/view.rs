@@ -13,6 +13,7 @@ use crate::base::direct::DirectState;
 use crate::base::event::{MessageId, Peer, Person, Trouble, UnverifiedRejoin};
 use crate::base::handle_set::HandleSet;
 use crate::base::intent::{Hold, IntentId};
+use crate::base::restart::RestartState;
 use crate::base::wait::Wait;
 use crate::context::Context;
 use crate::trust::roster::Roster;
@@ -212,6 +213,21 @@ impl<'a> GroupView<'a> {
     /// has read, so that the group has stopped.
     pub fn is_rolled_back(&self) -> bool {
         self.group.feed.is_refused()
+    }
+
+    /// Whether it is frozen, and the user may [restart](crate::Device::restart_group) it.
+    pub fn may_restart(&self) -> bool {
+        self.group.may_restart(self.device.identity.account())
+    }
+
+    /// Whether the device is telling the relays what it last knew of a group that they have lost.
+    pub fn is_reporting(&self) -> bool {
+        self.group.seats.restart.as_ref().is_some_and(|it| it.is_asking())
+    }
+
+    /// How its restart stands, if the device knows of one.
+    pub fn restart(&self) -> Option<RestartState> {
+        self.group.seats.restart.as_ref()?.state()
     }
 
     /// The current epoch, while the device follows the group.

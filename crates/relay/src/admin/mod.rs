@@ -4,18 +4,22 @@
 //! certificates from the federation's root, and the caller's must be the operator's. Every order
 //! can be repeated safely, and none waits for its effect: the caller watches for that.
 
+pub mod backup_file;
 mod edge_status;
 mod impairment;
 mod operator;
 pub(crate) mod pass;
 mod status;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 pub use hawser_archive::{DiskSpace, Forecast, Obstacle, Readability, SpaceLevel};
 use hawser_protocol::wire::{Amendment, ClerkRevocation, Grant, Retention};
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{
-    AccountQuery, AccountReport, Decree, DepartureReport, DeviceReport, FailedTurns, GroupReport,
-    HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice, Rollback, TreeReport,
+    AccountQuery, AccountReport, BackupCursor, Decree, DepartureReport, DeviceReport, FailedTurns,
+    GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice, Rollback,
+    TreeReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -113,4 +117,32 @@ pub enum Order {
     Decree(Decree),
     /// Asks the edge with this name in its certificate to drain, if the node feeds it.
     DrainEdge(String),
+    /// Answered with a shard's encoded `BackupPage`, and the cursor of its next if there is one.
+    Backup(u16, BackupCursor),
+    /// Has the leader of its shard take a step. Unlike other orders, it is answered once that is saved.
+    Restore {
+        /// An encoded `RestoreStep`.
+        step: Base64,
+        /// The authority's.
+        signature: Base64,
+    },
+}
+
+/// Bytes, as JSON carries many of them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Base64(pub Vec<u8>);
+
+impl From<Base64> for String {
+    fn from(bytes: Base64) -> Self {
+        STANDARD.encode(bytes.0)
+    }
+}
+
+impl TryFrom<String> for Base64 {
+    type Error = base64::DecodeError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        STANDARD.decode(text).map(Self)
+    }
 }

@@ -1,11 +1,12 @@
 //! What an operator can ask of a node, besides changes to the cluster.
 
+use bytes::Bytes;
 use hawser_cluster::ShardId;
-use hawser_protocol::wire::{ClerkRevocation, Request};
+use hawser_protocol::wire::{BackupPage, ClerkRevocation, Request, RestoreStep};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use hawser_sequencer::{
-    AccountQuery, AccountReport, Decree, Decrees, GroupReport, HaltCause, HaltCounts, HaltReport,
-    Rollback,
+    AccountQuery, AccountReport, BackupCursor, Decree, Decrees, GroupReport, HaltCause, HaltCounts,
+    HaltReport, Rollback,
 };
 
 use super::Node;
@@ -86,6 +87,31 @@ impl Node {
     /// The decrees that this node has applied.
     pub fn decrees(&self) -> &Decrees {
         self.sequencer.decrees()
+    }
+
+    /// See [`Sequencer::backup_page`](hawser_sequencer::Sequencer::backup_page).
+    pub fn backup_page(
+        &self,
+        shard: u16,
+        from: BackupCursor,
+    ) -> Result<(BackupPage, Option<BackupCursor>), Denial> {
+        self.sequencer.backup_page(shard, from)
+    }
+
+    /// See [`Sequencer::restore_step`](hawser_sequencer::Sequencer::restore_step).
+    pub fn restore_step(
+        &mut self,
+        step: (&RestoreStep, &Bytes),
+        may_log: bool,
+    ) -> Result<bool, Denial> {
+        let is_applied = self.sequencer.restore_step(self.now, step, may_log);
+        self.drain_sequencer();
+        is_applied
+    }
+
+    /// Has the node enrol nobody for as long as the directory is empty.
+    pub fn await_restore(&mut self) {
+        self.sequencer.await_restore();
     }
 
     /// Describes accounts.

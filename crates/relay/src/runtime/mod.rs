@@ -160,6 +160,9 @@ impl Relay {
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
         let mut node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        if config.permit.is_for_restore() {
+            node.await_restore();
+        }
         if config.follows_clock_leaps {
             node.follow_clock_leaps();
         }

@@ -16,10 +16,10 @@ use hawser_protocol::limits::{
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::wire::{
     Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
-    Enter, Federation, Fetch, Follow, GapNote, Hold, Lookup, Message, MessageBody, Need,
+    Enter, Federation, Fetch, Follow, GapNote, Hold, LastKnown, Lookup, Message, MessageBody, Need,
     OfferSeats, Offers, Ping, PlaceCursor, Post, PostGapNote, Propose, PushCursor, PushReport,
     PushSubscription, ReadGapAnswer, ReadRange, Record, Request, Resume, Sleep, Stock, Unfollow,
-    Upload, record::Body, request::Kind,
+    Upload, last_known, record::Body, request::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, tagged_data};
 use hawser_relay::Charge;
@@ -177,6 +177,11 @@ fn costliest(
             *(if (place + nth).is_multiple_of(2) { &mut list.entries } else { &mut list.lifted }) =
                 facts;
             ("BlockList", 2, list.into())
+        }
+        Kind::LastKnown(_) => {
+            let facts = (0..hawser_protocol::limits::GROUP_MEMBERS as u64).collect();
+            let roll = Some(Box::new(last_known::Roll { facts, ..<_>::default() }));
+            ("LastKnown", 8, LastKnown { group, roll, ..LastKnown::default() }.into())
         }
         Kind::Hold(_) => ("Hold", MANY, Hold { is_wanted: true }.into()),
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),

@@ -38,6 +38,9 @@ impl Sequencer {
     /// The answer to a Hello from a device that has proved that it holds its certificate's key.
     /// `None` if this node does not know the device: send the Hello to its shard's leader.
     pub fn greet(&self, now: Now, id: DeviceId, hello: &Hello) -> Option<Result<Ready, Denial>> {
+        if let Err(denial) = self.check_not_restoring() {
+            return Some(Err(denial));
+        }
         self.state.device(id)?;
         Some(self.state.active(id).and_then(|device| {
             let directory = self.state.directory(device.account);
@@ -78,6 +81,7 @@ impl Sequencer {
             Some(answer) => self.notify(origin, answer?),
             None => {
                 let Hello { certificate, link, list_length, recovery, .. } = hello;
+                self.check_may_enrol(list_length > 0)?;
                 let grant = Certificate::parse(certificate.clone())?.grant;
                 // A device that has had its list was enrolled once, and offers no second recovery.
                 let refusal = || match list_length {
@@ -227,6 +231,7 @@ impl Sequencer {
     }
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
+        self.check_not_restoring()?;
         let layout = self.state.layout;
         let (shard, action) = match request.clone() {
             DeviceRequest::List(request) => {

@@ -2,6 +2,7 @@
 
 mod additions;
 mod arrivals;
+mod backups;
 mod blocks;
 mod clerks;
 mod commits;
@@ -28,6 +29,7 @@ mod push;
 mod queries;
 mod quota;
 mod reseats;
+mod restarts;
 mod restores;
 mod retention;
 mod review;
@@ -49,6 +51,7 @@ use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
+pub use self::backups::BackupCursor;
 use self::expulsions::Revokers;
 pub use self::halts::{
     DepartureReport, FailedTurns, HaltCause, HaltCounts, HaltReport, NamedDevice,
@@ -73,7 +76,7 @@ use crate::origin::{Now, Origin};
 use crate::output::{Fence, Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
-use crate::state::{Applied, Snapshot, State, stranger};
+use crate::state::{Applied, State, stranger};
 use crate::trees::Trees;
 
 /// How many devices each node should name in answer to an [`Output::PresenceQuery`].
@@ -114,6 +117,7 @@ pub struct Sequencer {
     clock_lag_ms: u64,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
+    awaits_restore: bool,
     /// For a shard of which this node is the first leader.
     spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
@@ -147,6 +151,7 @@ impl Sequencer {
             clocks_disagree_since: None,
             clock_lag_ms: 0,
             short_of_room: false,
+            awaits_restore: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
@@ -239,8 +244,9 @@ impl Sequencer {
     /// Someone who is over the quota can still read, leave, remove others and revoke. Reading may take
     /// a rejoin, or a new device's first key packages.
     fn quota_wait_ms(&mut self, device: DeviceId, about: About, request: &Request) -> Option<u64> {
-        use Subject::{Commit, Create, Post, PostGapNote, Stock};
-        let stores = matches!(about.subject, Post | PostGapNote | Commit | Create | Stock);
+        use Subject::{Commit, Create, LastKnown, Post, PostGapNote, Stock};
+        let stores =
+            matches!(about.subject, Post | PostGapNote | Commit | Create | Stock | LastKnown);
         let wait_ms = stores
             .then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))??;
         let is_exempt = match &request.kind {
@@ -277,6 +283,7 @@ impl Sequencer {
             Some(Kind::Amend(it)) => self.amend(origin, about, Event::Amended(it)),
             Some(Kind::Register(grant)) => self.amend(origin, about, Event::Invited(grant)),
             Some(Kind::BlockList(list)) => self.take_block_list(origin, list),
+            Some(Kind::LastKnown(known)) => self.take_last_known(origin, known),
             Some(Kind::Hold(hold)) => self.take_hold(origin, hold),
             Some(Kind::PushReport(report)) => self.take_push_report(origin, report),
             Some(Kind::Sleep(_)) => {
@@ -351,6 +358,10 @@ impl Sequencer {
             }
             Applied::Blocked(account, list) => self.announce_block_list(account, &list),
             Applied::OwnerWanted(to, of, lookup) => self.look_up_owner(shard, to, of, lookup),
+            Applied::LastKnown(origin, known) => {
+                self.charge(time_ms, origin.device, entry.len());
+                self.last_known_applied(origin, &known);
+            }
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();
@@ -388,17 +399,6 @@ impl Sequencer {
             && let Some(person) = self.state.person(device)
         {
             self.quota.charge(person, bytes, time_ms);
-        }
-    }
-
-    /// A shard's state as of the last entry applied.
-    pub fn snapshot(&self, shard: ShardId) -> Snapshot {
-        Snapshot {
-            shard: self.state.shard(shard).clone(),
-            debts: self.quota.large_debts(),
-            push: self.state.push(shard).clone(),
-            blocks: self.state.block_lists(shard).clone(),
-            decrees: self.state.decrees(shard).clone(),
         }
     }
 

@@ -65,15 +65,27 @@ impl Sequencer {
         self.start(Work::Compare(Box::new(move || compare(&{ earlier }.shard, &present))));
     }
 
+    /// A shard's state as of the last entry applied.
+    pub fn snapshot(&self, shard: ShardId) -> Snapshot {
+        Snapshot {
+            shard: self.state.shard(shard).clone(),
+            debts: self.quota.large_debts(),
+            push: self.state.push(shard).clone(),
+            blocks: self.state.block_lists(shard).clone(),
+            decrees: self.state.decrees(shard).clone(),
+            restoration: self.state.restoration(shard).clone(),
+        }
+    }
+
     /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
-    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
+    pub fn restore(&mut self, now: Now, shard: ShardId, mut snapshot: Snapshot) {
         self.now = now;
         self.resign(shard);
-        let Snapshot { shard: state, debts, push, blocks, decrees } = snapshot;
-        let (before, after) = (self.state.shard(shard).clone(), state.clone());
+        let debts = std::mem::take(&mut snapshot.debts);
+        let (before, after) = (self.state.shard(shard).clone(), snapshot.shard.clone());
         self.rewinds.comparisons += 1;
         self.start(Work::Compare(Box::new(move || compare(&before, &after))));
-        let old = self.state.replace(shard, state, push, blocks, decrees);
+        let old = self.state.replace(shard, snapshot);
         self.discard(old);
         debts.into_iter().for_each(|debt| self.quota.inherit(debt));
         // The entries that the snapshot skips may have revoked members of any group.

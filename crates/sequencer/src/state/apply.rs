@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::limits::{KEY_HISTORY_MS, LASTING_TREE_MS};
 use hawser_protocol::wire::{
-    BlockList, Hold, ListEntry, Lookup, Message, Reason, Record, record::Body,
+    BlockList, Hold, LastKnown, ListEntry, Lookup, Message, Reason, Record, record::Body,
 };
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
@@ -52,6 +52,8 @@ pub(crate) enum Applied {
     Blocked(AccountId, Arc<BlockList>),
     /// This Lookup is of the owner of that device, whose handle it still lacks.
     OwnerWanted(Origin, DeviceId, Box<Lookup>),
+    /// This device has spoken of a frozen group, and awaits an answer.
+    LastKnown(Origin, Box<LastKnown>),
 }
 
 /// Where an entry's effects go.
@@ -231,6 +233,18 @@ impl StateMachine {
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
             Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
+            Action::Restore(step) => self.apply_restore(decode(step)?, time_ms),
+            Action::LastKnown(origin, known) => {
+                let known = decode(known)?;
+                self.restoration.take_report(origin.device, &known);
+                return Ok(Applied::LastKnown(origin, Box::new(known)));
+            }
+            Action::PermitRestart { to, group, epoch, replaces, successor } => {
+                self.restoration.permit(group, replaces, (to.device, successor));
+                let successor = Some(successor);
+                let known = LastKnown { group, epoch, successor, ..LastKnown::default() };
+                return Ok(Applied::LastKnown(to, Box::new(known)));
+            }
             Action::LookUpOwner { asker, device, nonce, node_count } => {
                 let node_count = node_count.map(Box::new);
                 let lookup = Lookup { id: nonce, nonce, node_count, ..Lookup::default() };
@@ -265,9 +279,7 @@ impl Shard {
         skeleton: &str,
         effects: Effects<'_>,
     ) -> Result<Applied, Denial> {
-        let decode =
-            |entry: Bytes| ListEntry::decode(entry).map_err(|e| Reason::Malformed.because(e));
-        let entry = decode(entry)?;
+        let entry: ListEntry = decode(entry)?;
         let revocations = revocations.map(|it| it.into_iter().map(decode).collect()).transpose()?;
         let if_new = entry.event.iter().try_for_each(|it| self.revoked_clerks.check(it));
         let appended =
@@ -374,6 +386,10 @@ impl Shard {
     fn valid_device(&mut self, id: DeviceId) -> Option<&mut Device> {
         self.directory.device_mut(id).filter(|device| device.ended.is_none())
     }
+}
+
+fn decode<T: Message + Default>(bytes: Bytes) -> Result<T, Denial> {
+    T::decode(bytes).map_err(|error| Reason::Malformed.because(error))
 }
 
 /// The seats that a record will end if the group takes it. A new seat replaces its device's old one.

@@ -11,7 +11,8 @@ use hawser_protocol::text::name_keys;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, DeviceList, Enrolment, ListEntry, Message, Reason, Revocation,
+    Certificate, DeviceList, Enrolment, LastResort, ListEntry, Message, Reason, Revocation,
+    SavedAccount,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -79,6 +80,10 @@ pub(crate) struct Appended {
 }
 
 impl Directory {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.lists.is_empty()
+    }
+
     pub(crate) fn device(&self, id: DeviceId) -> Option<&Device> {
         self.devices.get(&id).map(Arc::as_ref)
     }
@@ -263,9 +268,40 @@ impl Directory {
             return Ok(None);
         }
         if_new?;
+        Ok(Some(self.store(&account, position, &old_name, skeleton, time_ms)))
+    }
+
+    /// Takes an account from a backup, unless the shard has it, or its list breaks a rule.
+    pub(super) fn restore(&mut self, saved: &SavedAccount, time_ms: u64) -> Option<Appended> {
+        let DeviceList { account: id, entries, .. } = &saved.list;
+        // Slices would keep the whole entry of the log in memory.
+        let copy = |bytes: &Bytes| Bytes::copy_from_slice(bytes);
+        let account = Account::replay(*id, &Vec::from_iter(entries.iter().map(copy))).ok()?;
+        if entries.is_empty() || !self.entries(*id).is_empty() {
+            return None;
+        }
+        let appended = self.store(&account, 0, "", &saved.skeleton, time_ms);
+        for LastResort { device, key_package, stocked_ms } in &saved.last_resorts {
+            if let Some(device) = self.device_mut(*device).filter(|it| it.ended.is_none()) {
+                (device.last_resort, device.last_resort_ms) = (copy(key_package), *stocked_ms);
+            }
+        }
+        Some(appended)
+    }
+
+    /// Keeps an account whose list has grown from this position, and indexes what is new in it.
+    fn store(
+        &mut self,
+        account: &Account,
+        position: u64,
+        old_name: &str,
+        skeleton: &str,
+        time_ms: u64,
+    ) -> Appended {
+        let id = account.id();
         self.lists.insert(id, account.entries().into());
         if account.display_name() != old_name {
-            name_entries(&old_name, id).for_each(|it| _ = self.name_index.remove(&it));
+            name_entries(old_name, id).for_each(|it| _ = self.name_index.remove(&it));
             name_entries(account.display_name(), id)
                 .for_each(|it| _ = self.name_index.insert(it, ()));
         }
@@ -288,13 +324,13 @@ impl Directory {
         let serial = |device: &ListedDevice| device.certificate.grant.serial;
         let latest = account.valid_devices().map(serial).max().unwrap_or(0);
         let superseded = account.valid_devices().filter(|device| serial(device) < latest);
-        Ok(Some(Appended {
+        Appended {
             news: DeviceList { account: id, from: position, entries },
             audience: audience.map(|device| device.id).collect(),
             ended: ended().map(|device| device.id).collect(),
             superseded: superseded.map(|device| device.id).collect(),
             is_closed: account.is_closed(),
-        }))
+        }
     }
 
     /// Brings a device's record, and its place among the terms, in line with the list.

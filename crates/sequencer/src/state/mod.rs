@@ -10,6 +10,7 @@ mod contacts;
 mod device;
 mod directory;
 mod endings;
+pub(crate) mod frozen;
 mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
@@ -17,6 +18,7 @@ mod holds;
 mod memberships;
 mod messages;
 mod push;
+mod restoration;
 mod retention;
 mod roll_index;
 mod sweep;
@@ -48,6 +50,7 @@ use self::memberships::Memberships;
 pub use self::memberships::Span;
 use self::push::PushState;
 pub(crate) use self::push::{Subscriber, find_cursor};
+use self::restoration::Restoration;
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
 use self::roll_index::RollIndex;
@@ -68,6 +71,7 @@ pub struct Snapshot {
     pub(crate) push: PushState,
     pub(crate) blocks: BlockLists,
     pub(crate) decrees: Decrees,
+    pub(crate) restoration: Restoration,
 }
 
 impl Snapshot {
@@ -152,6 +156,7 @@ pub(crate) struct StateMachine {
     push: PushState,
     blocks: BlockLists,
     decrees: Decrees,
+    restoration: Restoration,
 }
 
 /// Every shard's state machine, for the questions whose answers may lie in any of them.
@@ -203,10 +208,11 @@ impl State {
         self.shards().map(|shard| &shard.directory)
     }
 
-    /// When the latest proved rollback ended. A restore takes every shard back, but only those with
+    /// When the latest proved rollback ended, or a backup was restored. Old disks take every shard back, but only those with
     /// a lost record that somebody had read can have the proof.
     pub(crate) fn restored_ms(&self) -> Option<u64> {
-        self.shards().filter_map(|shard| shard.continuity.restored_ms()).max()
+        let restores = self.machines.iter().map(|it| it.restoration.began_ms).filter(|it| *it > 0);
+        self.shards().filter_map(|shard| shard.continuity.restored_ms()).chain(restores).max()
     }
 
     pub(crate) fn account(&self, id: AccountId) -> Account {
@@ -316,14 +322,9 @@ impl State {
     }
 
     /// Replaces a shard's state, and returns the old one.
-    pub(crate) fn replace(
-        &mut self,
-        id: ShardId,
-        shard: Shard,
-        push: PushState,
-        blocks: BlockLists,
-        decrees: Decrees,
-    ) -> StateMachine {
-        std::mem::replace(self.machine(id), StateMachine { id, shard, push, blocks, decrees })
+    pub(crate) fn replace(&mut self, id: ShardId, snapshot: Snapshot) -> StateMachine {
+        let Snapshot { shard, push, blocks, decrees, restoration, .. } = snapshot;
+        let machine = StateMachine { id, shard, push, blocks, decrees, restoration };
+        std::mem::replace(self.machine(id), machine)
     }
 }

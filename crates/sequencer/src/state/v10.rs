@@ -57,6 +57,7 @@ impl From<Snapshot> for super::Snapshot {
             push: old.push,
             blocks: old.blocks,
             decrees: <_>::default(),
+            restoration: <_>::default(),
         }
     }
 }

@@ -25,6 +25,13 @@ impl From<Snapshot> for super::Snapshot {
             invitations_voided_ms: old.invitations_voided_ms,
             ..Decrees::default()
         };
-        Self { shard: old.shard, debts: old.debts, push: old.push, blocks: old.blocks, decrees }
+        Self {
+            shard: old.shard,
+            debts: old.debts,
+            push: old.push,
+            blocks: old.blocks,
+            decrees,
+            restoration: <_>::default(),
+        }
     }
 }

@@ -92,6 +92,7 @@ impl From<Snapshot> for super::Snapshot {
             blocks: <_>::default(),
             push: <_>::default(),
             decrees: <_>::default(),
+            restoration: <_>::default(),
         }
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct Ledger {
     pub(crate) restricted: Option<GroupId>,
     /// Whether any node has found the disks too full for files.
     pub(crate) files_may_be_refused: bool,
+    /// Whether every disk has been lost, so that devices have read what no node has.
+    pub(crate) is_lost: bool,
     /// The devices whose revocation has been confirmed to their owner.
     pub(crate) revoked: BTreeSet<DeviceId>,
 }

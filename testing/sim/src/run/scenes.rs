@@ -4,6 +4,7 @@ mod balance;
 mod brief_connections;
 mod edges;
 mod hung_threads;
+mod restarts;
 mod roll;
 mod slow_disks;
 mod slow_history;

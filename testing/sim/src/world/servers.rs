@@ -499,6 +499,7 @@ impl World {
 
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
+        let is_lost = self.ledger.is_lost;
         if self.now() < self.process(server).free_at(Thread::Node) {
             self.wake_node(server);
             return Ok(());
@@ -535,7 +536,11 @@ impl World {
         let ahead_ms = node.time_ms().saturating_sub(latest_ms);
         ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");
         let lost = node.stats().lost_cursors;
-        ensure!(lost == 0, OneLog, "node {server} says that a record which was read is lost");
+        ensure!(
+            lost == 0 || is_lost,
+            OneLog,
+            "node {server} says that a record which was read is lost"
+        );
         let skipped = node.stats().skipped_entries;
         ensure!(skipped == 0, OneLog, "node {server} applied an entry that breaks the rules");
 

@@ -72,3 +72,15 @@ pub(in crate::native) fn save(
     };
     store.set_note(&format!("{name}/{group}"), number)
 }
+
+/// Has a restarted group go on with the old one's settings, when these notes are saved.
+pub(in crate::native) fn inherit(
+    store: &Store,
+    (old, new): (GroupId, GroupId),
+    notes: &mut super::Notes,
+) -> Result<(), Error> {
+    for name in [MUTED, LIFETIME] {
+        notes.extend(store.note(&format!("{name}/{old}"))?.map(|it| (format!("{name}/{new}"), it)));
+    }
+    Ok(())
+}

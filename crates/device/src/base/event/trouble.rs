@@ -24,7 +24,7 @@ pub enum Trouble {
     Damaged,
     /// See [`RelayMisbehaviour::RolledBack`](crate::RelayMisbehaviour::RolledBack).
     #[error(
-        "the relays have lost part of it, so nothing can be sent or read here unless they get that back"
+        "the relays have lost part of it, so nothing can be sent or read here unless they get that back or it is restarted"
     )]
     RolledBack,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::{Message, Reason, Removal, Reservation};
 use hawser_protocol::{AccountId, Denial, DeviceId, handle};
 use serde::{Deserialize, Serialize};
@@ -261,6 +262,12 @@ impl Leavers {
 
     pub(in crate::group) fn people(&self) -> &HandleSet {
         &self.named_people
+    }
+
+    /// Whom it names, and whom it has picked.
+    pub(in crate::group) fn facts(&self) -> impl Iterator<Item = Fact<'_>> {
+        let seats = self.named_devices.union(&self.devices).copied().map(Fact::Seat);
+        seats.chain(self.named_people.iter().map(|it| Fact::Person(it)))
     }
 
     pub(in crate::group) fn named_devices(&self) -> &BTreeSet<DeviceId> {

@@ -212,7 +212,8 @@ impl Group {
                 self.welcome_expired(refusal.number, cx);
             }
             (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
-                self.feed.handle_rollback(cx)
+                self.feed.handle_rollback(cx);
+                self.report_last_known(false, cx);
             }
             (Subject::Follow, _)
                 if denied && self.feed.was_current(cx) && self.may_have_read_the_end(cx) =>

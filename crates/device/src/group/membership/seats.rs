@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_protocol::wire::Seat;
 
+use super::restart::Restart;
 use crate::base::consent::Past;
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub(in crate::group) struct Seats {
     is_asked: bool,
     wants_oldest_tree: bool,
     past: Past,
+    /// Once the relays have lost the group, the way to a seat in the one that continues it.
+    pub(in crate::group) restart: Option<Box<Restart>>,
 }
 
 impl Seats {

@@ -30,7 +30,7 @@ impl Answers {
         let is_list = matches!(
             notice.kind,
             Some(Kind::BlockList(_) | Kind::DeviceList(_) | Kind::SeatList(_) | Kind::GapAnswer(_))
-                | Some(Kind::Awaited(_))
+                | Some(Kind::Awaited(_) | Kind::Frozen(_))
         );
         let Some(bytes) = is_list.then(|| notice.encoded_len().checked_sub(FREE_BYTES)).flatten()
         else {

@@ -53,7 +53,8 @@ pub(in crate::runtime) fn serve_edge(
                 caller.note_whole_request();
                 ready(Ok(answer(&request, is_monitor, &shared, &state)))
             };
-            http::converse(socket, Instant::now() + http::REQUEST_TIMEOUT, answer).await
+            let limits = http::Limits::small(Instant::now() + http::REQUEST_TIMEOUT);
+            http::converse(socket, limits, answer).await
         }
     };
     attend_all(listener, runtime, shared, |_: &Callers, _| None, attend);

@@ -16,7 +16,6 @@ use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, timeout_at};
 
-/// Enough for one order to add some 200 nodes.
 const REQUEST_BYTES: usize = 64 << 10;
 /// How long a caller has for its whole request, however the bytes trickle in.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -51,16 +50,34 @@ impl Response {
     }
 }
 
-/// Answers one request, if all of it has come by `deadline`, and closes the stream.
+/// How large a request may be, and when all of it must have come.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    bytes: usize,
+    deadline: Instant,
+}
+
+impl Limits {
+    pub(super) fn small(deadline: Instant) -> Self {
+        Self { bytes: REQUEST_BYTES, deadline }
+    }
+
+    /// For an operator, who may send a page of a backup that ends in the longest device list.
+    pub(super) fn large() -> Self {
+        Self { bytes: 8 << 20, deadline: Instant::now() + 4 * REQUEST_TIMEOUT }
+    }
+}
+
+/// Answers one request, if it is within the limits, and closes the stream.
 pub(super) async fn converse<F: Future<Output = io::Result<Response>>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    deadline: Instant,
+    Limits { bytes, deadline }: Limits,
     answer: impl Fn(Request) -> F,
 ) -> io::Result<()> {
     let answer = &answer;
     let service = service_fn(|request: hyper::Request<Incoming>| async move {
         let path = request.uri().path().to_owned();
-        let body = Limited::new(request.into_body(), REQUEST_BYTES).collect();
+        let body = Limited::new(request.into_body(), bytes).collect();
         let body = timeout_at(deadline, body).await?.map_err(io::Error::other)?.to_bytes();
         answer(Request { path, body }).await.map(|response| response.0)
     });

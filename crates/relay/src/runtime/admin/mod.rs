@@ -10,6 +10,7 @@
 //! Every answer needs a visit to the consensus thread and to the node's, so a relay is not healthy
 //! if either is stuck. Nor is it if a gateway's is, or the history's.
 
+mod backups;
 mod callers;
 mod edge;
 mod http;
@@ -120,7 +121,10 @@ impl Port {
         socket.set_nonblocking(true)?;
         let mut socket = tokio::net::TcpStream::from_std(socket.try_clone()?)?;
         if timeout_at(deadline, self.skip_pass(&mut socket, caller)).await?? != HANDSHAKE {
-            return http::converse(socket, deadline, |request| answer(rank, request)).await;
+            return http::converse(socket, http::Limits::small(deadline), |request| {
+                answer(rank, request)
+            })
+            .await;
         }
         let stream = timeout_at(deadline, self.tls.accept(socket)).await??;
         if stream.get_ref().1.alpn_protocol() == Some(pipe::ALPN) {
@@ -129,7 +133,8 @@ impl Port {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let generation = credentials::operator_generation(&self.config.federation, chain);
         let rank = generation.map_or(rank, Rank::Operator);
-        http::converse(stream, deadline, |request| answer(rank, request)).await
+        let limits = generation.map_or(http::Limits::small(deadline), |_| http::Limits::large());
+        http::converse(stream, limits, |request| answer(rank, request)).await
     }
 
     /// Hands the connection to the thread that feeds the edges, if the caller is one.

@@ -6,6 +6,7 @@ use hawser_cluster::{Change, Cluster, NodeId};
 use hawser_protocol::wire::Request;
 use hawser_protocol::wire::list_entry::Event;
 
+use super::backups;
 use super::http::Response;
 use super::report::Report;
 use crate::admin::{Order, Withdrawn};
@@ -114,6 +115,13 @@ pub(super) fn obey(
         Order::DrainEdge(name) => {
             tracing::info!(name, "an operator asked to drain an edge");
             Some(Response::json(&shared.visit(|node| node.drain_edge(name))?))
+        }
+        Order::Backup(shard, from) => backups::page(shard, from, shared),
+        Order::Restore { step, signature } => {
+            match config.federation.trust().verify_restore_step(&step.0, &signature.0) {
+                Ok(()) => backups::restore(step.0.into(), shared),
+                Err(error) => Some(Response::text(409, error)),
+            }
         }
         Order::Register(grant) => {
             let (account, key, recovery) = (grant.account, hex::encode(&grant.key), grant.recovery);

@@ -16,6 +16,19 @@ use crate::store::Part;
 use crate::trust::roster::{Roster, Verdict};
 
 impl Intents {
+    pub(in crate::group) fn leave_unawaited(&mut self, id: IntentId) {
+        self.pending.iter_mut().filter(|it| it.id == id).for_each(|it| it.is_awaited = false);
+    }
+
+    /// The codes of the facts that the queued removals are to end.
+    pub(in crate::group) fn going(&self) -> impl Iterator<Item = u64> {
+        let removals = self.pending.iter().filter_map(|it| match &it.aim {
+            IntentKind::Remove(leavers) => Some(leavers),
+            _ => None,
+        });
+        removals.flat_map(|it| it.facts()).map(hawser_protocol::restart::Fact::code)
+    }
+
     /// Whether any intent could undo a removal, or repeat one.
     pub(in crate::group) fn heed_losses(&self) -> bool {
         let heeds = |it: &Pending| matches!(it.aim, IntentKind::Add(_) | IntentKind::Policy(_));

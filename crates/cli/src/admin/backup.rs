@@ -1,0 +1,202 @@
+//! `hawser admin backup` and `hawser admin restore`.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use hawser_protocol::wire::restore_step::Stage;
+use hawser_protocol::wire::{BackupPage, Message, RestoreStep};
+use hawser_relay::admin::backup_file::{BadBackup, Reader, Summary, Writer};
+use hawser_relay::admin::{BackupCursor, Base64, Order, OrderError, Status};
+use hawser_relay::federation::{Member, load_authority};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use super::accounts::date;
+use super::console::{Console, Survey, member};
+use crate::exit::{Stop, usage};
+
+/// How many orders are under way at once.
+const THREADS: usize = 16;
+/// How long one page is tried for.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a backup cannot know, and what to do about it.
+const AFTERMATH: &str = "\
+It knows nothing of what came later:
+- Revoke again every device, clerk, edge and operator that was revoked since, and off-board people again.
+- An invitation or recovery code that was used or cancelled since is open again: see `hawser admin invitations`.
+- A device that enrolled since needs a new invitation. So does anyone whose invitation that does not list.
+Messages are not restored, so every group is frozen until its admin runs `hawser restart GROUP`.";
+
+pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Result<()> {
+    let (federation, shown) = (&console.directory.federation, path.display().to_string());
+    let authority = load_authority(&console.directory.path, federation)?;
+    // After a loss, a nightly job would otherwise replace the last good backup with an empty one.
+    ensure!(!path.exists(), usage(format!("{shown} exists already; choose another name")));
+    let named = from.map(|name| member(federation, name)).transpose()?;
+    let folder = std::path::absolute(path)?.with_file_name(".");
+    let draft = NamedTempFile::new_in(&folder).with_context(|| format!("cannot write {shown}"))?;
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let file = Mutex::new(Writer::new(draft, &authority, time_ms)?);
+
+    let first = console.survey(&[]);
+    first.best()?;
+    let has_all = |it: &Status| {
+        let is_ahead = |other: &Status| {
+            other.shards.iter().zip(&it.shards).any(|(theirs, ours)| theirs.applied > ours.applied)
+        };
+        it.ready && !first.statuses().any(is_ahead)
+    };
+    let choose = |survey: &Survey| match named {
+        Some(node) => Some(node.clone()),
+        None => federation.node(&survey.statuses().find(|it| has_all(it))?.name).cloned(),
+    };
+    let (source, progress) = (Target::default(), progress(None));
+    in_parallel(0..federation.layout().shards(), |shard| {
+        let mut next = Some(BackupCursor::default());
+        while let Some(from) = next {
+            let page: Base64;
+            (page, next) = source.order(
+                console,
+                &Order::Backup(shard, from),
+                choose,
+                "no node is up to date",
+            )?;
+            let page = BackupPage::decode(&page.0[..])?;
+            file.lock().expect("no thread panics").write(&page)?;
+            progress.inc(page.accounts.len() as u64);
+        }
+        Ok(())
+    })
+    .context("no backup was made")?;
+
+    let (draft, summary) = file.into_inner().expect("no thread panics").finish()?;
+    draft.as_file().sync_all()?;
+    draft.persist_noclobber(path)?;
+    File::open(folder)?.sync_all()?;
+    progress.finish_and_clear();
+    report(console, &summary, &format!("Saved in {shown}"), "")
+}
+
+pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
+    let federation = &console.directory.federation;
+    let authority = load_authority(&console.directory.path, federation)?;
+    let read = || Reader::new(File::open(path)?, authority.trust());
+    let check = || {
+        ensure!(path.metadata()?.is_file(), "it must be a file, as it is read twice");
+        Ok(read()?.check()?)
+    };
+    let summary = check()
+        .map_err(|error| usage(format!("nothing was restored from {}: {error}", path.display())))?;
+    console.survey(&[]).best().context("a backup is restored into a running cluster")?;
+
+    let shards = 0..u32::from(federation.layout().shards());
+    let leaders = Vec::from_iter(shards.clone().map(|_| Target::default()));
+    let take = |step: RestoreStep| {
+        let shard = step.shard as usize;
+        let step = RestoreStep { backup: summary.digest.to_vec().into(), ..step }.encode_to_vec();
+        let signature = Base64(authority.sign_restore_step(&step).into());
+        let leader = |survey: &Survey| {
+            let name = survey.best().ok()?.1.shards.get(shard)?.leader.as_ref()?;
+            federation.node(name).cloned()
+        };
+        let order = Order::Restore { step: Base64(step), signature };
+        let target = leaders.get(shard).context("the backup was made with other shards")?;
+        target.order::<()>(console, &order, leader, "a shard has no leader")
+    };
+    let in_all = |stage: Stage| {
+        let step = |shard| RestoreStep { shard, stage: stage.into(), ..RestoreStep::default() };
+        in_parallel(shards.clone().map(step), take)
+    };
+    in_all(Stage::Check).context("nothing was restored")?;
+
+    let progress = progress(Some(summary.accounts));
+    let fill = || {
+        in_all(Stage::Begin)?;
+        let mut file = read()?;
+        in_parallel((0..).zip(&mut file), |(number, page)| {
+            let page = page?;
+            let (shard, count, stage) = (page.shard, page.accounts.len(), Stage::Page.into());
+            take(RestoreStep { shard, stage, number, page: Some(page), ..RestoreStep::default() })?;
+            progress.inc(count as u64);
+            Ok(())
+        })?;
+        ensure!(file.check()? == summary, BadBackup::Damaged);
+        in_all(Stage::Finish)
+    };
+    fill().context("the restore is not complete, and devices wait for it; repeat this command")?;
+    progress.finish_and_clear();
+    let done = format!("Restored, as of {}", date(summary.time_ms));
+    report(console, &summary, &done, &format!("\n{AFTERMATH}"))
+}
+
+fn report(console: &Console, summary: &Summary, done: &str, advice: &str) -> Result<()> {
+    let Summary { time_ms, accounts, groups, .. } = summary;
+    let object = json!({ "accounts": accounts, "groups": groups, "time_ms": time_ms });
+    console.say(object, format!("{done}. Accounts: {accounts}. Groups: {groups}.{advice}"))
+}
+
+/// The node that some orders go to, which is chosen again whenever it does not answer.
+#[derive(Default)]
+struct Target(Mutex<Option<Member>>);
+
+impl Target {
+    fn order<T: DeserializeOwned>(
+        &self,
+        console: &Console,
+        order: &Order,
+        choose: impl Fn(&Survey) -> Option<Member>,
+        if_none: &str,
+    ) -> Result<T> {
+        let (began, chosen) = (Instant::now(), || self.0.lock().expect("no thread panics"));
+        loop {
+            console.check_deadline()?;
+            let node = {
+                let mut node = chosen();
+                *node = node.take().or_else(|| choose(&console.survey(&[])));
+                node.clone()
+            };
+            let why = match node.map(|node| console.order(&node, order)) {
+                None => if_none.into(),
+                Some(Err(error @ OrderError::Unanswered(_))) => error.to_string(),
+                Some(answer) => return Ok(answer?),
+            };
+            if began.elapsed() > TIMEOUT {
+                return Err(anyhow::Error::from(Stop::Offline).context(why));
+            }
+            *chosen() = None;
+            console.pause().context(why)?;
+        }
+    }
+}
+
+/// Does this for each item on several threads, until one fails.
+fn in_parallel<T>(
+    items: impl Iterator<Item = T> + Send,
+    work: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    let items = Mutex::new(Some(items));
+    let rest = || items.lock().expect("no thread panics");
+    let run = || {
+        let mut items = std::iter::from_fn(|| rest().as_mut()?.next());
+        items.try_for_each(&work).inspect_err(|_| *rest() = None)
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|_| scope.spawn(run)));
+        threads.into_iter().try_for_each(|it| it.join().expect("no thread panics"))
+    })
+}
+
+/// Counts accounts, visibly if there is a terminal.
+fn progress(total: Option<u64>) -> ProgressBar {
+    let template =
+        total.map_or("{human_pos} accounts", |_| "{bar:30} {human_pos}/{human_len} accounts");
+    let style = ProgressStyle::with_template(template).expect("the template is sound");
+    total.map_or_else(ProgressBar::no_length, ProgressBar::new).with_style(style)
+}

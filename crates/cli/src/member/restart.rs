@@ -1,0 +1,45 @@
+//! `hawser restart`.
+
+use anyhow::{Context, Result};
+use hawser_client::RestartState;
+use hawser_client::native::Ticket;
+use hawser_client::timeline::Operation;
+use hawser_protocol::GroupId;
+
+use super::json as shape;
+use super::session::Session;
+use super::text::{line, short};
+use crate::exit::{Stop, in_part, usage};
+
+pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
+    // Only the relays can say that a group is frozen, or that another admin has restarted it.
+    session.freshen().await?;
+    let state = session.finish(session.client.restart_group(group)).await?;
+    let successor = match &state {
+        RestartState::Done { successor, .. } => *successor,
+        RestartState::Refused(_) => return Err(usage(line(&state.to_string()))),
+        RestartState::WithoutSeat => {
+            let object = session.view(group, shape::group).await?;
+            return session.say(object, state.to_string());
+        }
+        RestartState::Asked | RestartState::Awaiting(_) => {
+            let why = line(state.to_string().trim_end_matches('.'));
+            return Err(anyhow::Error::from(Stop::Queued).context(why));
+        }
+    };
+    session.named.set(Some(successor));
+    let mut added = Ok(());
+    for id in session.view(successor, |it| Vec::from_iter(it.intents())).await? {
+        let ticket = Ticket { group: successor, operation: Operation::Intent(id) };
+        added = added.and(session.finish(session.outcome(ticket)).await.map(drop));
+    }
+    let mut object = session.view(successor, shape::group).await?;
+    object["continues"] = session.view(group, shape::group).await?;
+    let (new, old) = (short(successor), group);
+    let text = format!(
+        "{}\nThe new group is {new}. For the old one: hawser read {old}",
+        line(&state.to_string())
+    );
+    session.say(object, text)?;
+    added.map_err(in_part).context("the group is restarted, but not everyone is in it")
+}

@@ -1,0 +1,172 @@
+//! Reading the directory for a backup, and restoring it, each a page at a time.
+//!
+//! A backup needs no snapshot. Accounts and groups are independent of each other, so pages that are
+//! read one after another hold all that was applied before the first.
+
+use bytes::Bytes;
+use hawser_protocol::wire::last_known::Roll;
+use hawser_protocol::wire::{
+    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount,
+};
+use hawser_protocol::{AccountId, Denial, GroupId};
+use serde::{Deserialize, Serialize};
+
+use super::Sequencer;
+use super::lookups::list_from;
+use crate::entry::Action;
+use crate::layout::ShardId;
+use crate::origin::Now;
+use crate::state::Group;
+
+/// A page ends with the item that takes it past this size. It becomes one entry of a log.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// Where a shard's next page begins.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupCursor {
+    /// With what the operator and the authority have revoked.
+    #[default]
+    Start,
+    /// At this group.
+    Groups(GroupId),
+    /// At this one, of those that an earlier restore froze.
+    FrozenGroups(GroupId),
+    /// At the account whose handle has this skeleton.
+    Accounts(String),
+}
+
+impl Sequencer {
+    /// A page of a shard, and where the next begins if there is one.
+    pub fn backup_page(
+        &self,
+        shard: ShardId,
+        from: BackupCursor,
+    ) -> Result<(BackupPage, Option<BackupCursor>), Denial> {
+        use BackupCursor::{Accounts, FrozenGroups, Groups, Start};
+        self.check_shard(shard.into())?;
+        self.check_not_restoring()?;
+        let (state, mut page) = (self.state.shard(shard), BackupPage::default());
+        page.shard = shard.into();
+        let next = match from {
+            Start => {
+                let decrees = self.state.decrees(shard);
+                page.revoked_clerks = state.revoked_clerks.keys().cloned().collect();
+                page.revoked_edges = decrees.revoked_edges.iter().cloned().collect();
+                page.operator_generation = decrees.operator_generation;
+                page.invitations_voided_ms = self.voided_ms(shard);
+                page.retention = Some(self.retention().clone()).filter(|it| it.serial > 0);
+                Some(Groups(GroupId::default()))
+            }
+            Groups(first) => {
+                let groups = state.groups_from(first);
+                let rest = fill(&mut page.groups, groups, |id, it| self.last_known(*id, it));
+                Some(rest.map_or(FrozenGroups(GroupId::default()), Groups))
+            }
+            FrozenGroups(first) => {
+                let groups = self.state.restoration(shard).groups.iter_from(&first);
+                let rest = fill(&mut page.groups, groups, |id, it| {
+                    it.save(**id, it.successor.map(|it| it.1).filter(|it| self.has_made(*it)))
+                });
+                Some(rest.map_or(Accounts(String::new()), |id| FrozenGroups(*id)))
+            }
+            Accounts(first) => {
+                let accounts = state.directory.accounts_from(&first);
+                let rest = fill(&mut page.accounts, accounts, |it, id| self.save_account(id, it));
+                rest.map(|skeleton| Accounts(skeleton.into()))
+            }
+        };
+        Ok((page, next))
+    }
+
+    fn save_account(&self, id: AccountId, skeleton: &str) -> SavedAccount {
+        let account = self.state.account(id);
+        let last_resorts = account.valid_devices().filter_map(|listed| {
+            let device = self.state.device(listed.id).filter(|it| !it.last_resort.is_empty())?;
+            let (key_package, stocked_ms) = (device.last_resort.clone(), device.last_resort_ms);
+            Some(LastResort { device: listed.id, key_package, stocked_ms })
+        });
+        SavedAccount {
+            list: list_from(id, self.state.directory(id).entries(id), 0),
+            skeleton: skeleton.into(),
+            blocks: self.state.block_list(id).cloned(),
+            last_resorts: last_resorts.collect(),
+        }
+    }
+
+    fn last_known(&self, id: GroupId, group: &Group) -> LastKnown {
+        // Either of its two people may begin the next direct conversation, so nothing is kept of one.
+        if id.is_direct() {
+            return LastKnown::default();
+        }
+        let mut staying = Vec::from_iter(group.members().filter(|it| !group.is_departing(*it)));
+        staying.sort_unstable();
+        let members = staying.into_iter().map(|it| (it, self.state.person(it).unwrap_or_default()));
+        let reserved = group.places.vacancies().filter(|it| !group.is_striking(*it));
+        let roll = Some(Box::new(Roll::new(&group.policy, members, reserved)));
+        LastKnown { group: id, epoch: group.epoch(), roll, ..LastKnown::default() }
+    }
+
+    /// Logs a step that the authority has signed, given with its bytes, if `may_log`. Says whether
+    /// it has been applied. Only the leader of its shard answers.
+    pub fn restore_step(
+        &mut self,
+        now: Now,
+        (step, encoded): (&RestoreStep, &Bytes),
+        may_log: bool,
+    ) -> Result<bool, Denial> {
+        self.now = now;
+        let shard = self.check_shard(step.shard)?;
+        self.leadership(shard)?;
+        let is_needed = self.state.needs_step(shard, step)?;
+        if is_needed && may_log {
+            self.propose(shard, Action::Restore(encoded.clone()));
+        }
+        Ok(!is_needed)
+    }
+
+    /// Has the node enrol nobody for as long as the directory is empty.
+    pub fn await_restore(&mut self) {
+        self.awaits_restore = true;
+    }
+
+    pub(super) fn check_not_restoring(&self) -> Result<(), Denial> {
+        match self.state.is_restoring() {
+            true => Err(Reason::Unavailable.because("a backup is being restored")),
+            false => Ok(()),
+        }
+    }
+
+    /// Keeps an empty directory empty for a restore. It would take a revoked device for a new one,
+    /// or tell a sound one that it has expired.
+    pub(super) fn check_may_enrol(&self, has_enrolled: bool) -> Result<(), Denial> {
+        let is_empty = || self.state.directories().all(|it| it.is_empty());
+        match (has_enrolled || self.awaits_restore) && is_empty() && !self.state.is_restored() {
+            true => Err(Reason::Unavailable.because("the relays are waiting for a restore")),
+            false => Ok(()),
+        }
+    }
+
+    fn check_shard(&self, number: u32) -> Result<ShardId, Denial> {
+        let shard = (0..self.state.layout.shards()).find(|it| u32::from(*it) == number);
+        shard.ok_or_else(|| Reason::Invalid.because("the federation has no such shard"))
+    }
+}
+
+/// Saves items until a page is full, but for those that come to nothing. Returns the next one's key.
+fn fill<K, V, T: Message + Default + PartialEq>(
+    page: &mut Vec<T>,
+    items: impl Iterator<Item = (K, V)>,
+    save: impl Fn(&K, V) -> T,
+) -> Option<K> {
+    let mut bytes = 0;
+    for (key, item) in items {
+        if bytes >= PAGE_BYTES {
+            return Some(key);
+        }
+        let saved = save(&key, item);
+        bytes += saved.encoded_len();
+        page.extend(Some(saved).filter(|it| *it != T::default()));
+    }
+    None
+}

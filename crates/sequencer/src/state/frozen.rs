@@ -1,0 +1,171 @@
+//! What is known of a group whose log was lost, from a backup and from its members.
+//!
+//! No one device knows every removal, but each removal is known to the device that asked for it. So a
+//! restart waits for every *witness*: a device that had the right to remove others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_protocol::limits::{GROUP_MEMBERS, ROLL_ENTRIES};
+use hawser_protocol::restart::Fact;
+use hawser_protocol::wire::LastKnown;
+use hawser_protocol::wire::last_known::Roll;
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+/// The most facts in a report.
+pub(crate) const FACTS: usize = 2 * ROLL_ENTRIES;
+/// The most witnesses of a group, and the most facts that are going.
+pub(crate) const NAMED: usize = 2 * GROUP_MEMBERS;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FrozenGroup {
+    /// The backup's epoch, or zero if the group is younger.
+    saved_epoch: u64,
+    /// One more than the latest epoch of any roll.
+    next_epoch: u64,
+    /// The facts of that roll, in order, each with one more than the latest epoch of a roll that lacks it.
+    facts: Vec<(u64, u64)>,
+    /// A witness without a tree had read up to this epoch, so somebody must show a roll as late.
+    wanted_epoch: u64,
+    pub(crate) going: BTreeSet<u64>,
+    witnesses: BTreeMap<DeviceId, Witness>,
+    /// The last device to ask for a restart.
+    pub(crate) asker: Option<DeviceId>,
+    /// The device that is to make the new group, and that group's id.
+    pub(crate) successor: Option<(DeviceId, GroupId)>,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+struct Witness {
+    /// The latest epoch in which it is said to have been one.
+    until: u64,
+    /// The first epoch in which the backup, or an admin, has shown it as an admin's.
+    admin_since: Option<u64>,
+    has_answered: bool,
+}
+
+impl FrozenGroup {
+    /// The group as a backup has it.
+    pub(crate) fn saved(known: &LastKnown) -> Self {
+        let successor = known.successor.map(|it| (DeviceId::default(), it));
+        let mut group = Self { saved_epoch: known.epoch, successor, ..Self::default() };
+        known.roll.iter().for_each(|roll| group.merge(known.epoch, roll, true, true));
+        group.going.extend(&known.going);
+        group
+    }
+
+    /// The same for the next backup.
+    pub(crate) fn save(&self, group: GroupId, successor: Option<GroupId>) -> LastKnown {
+        let epoch = self.next_epoch.saturating_sub(1);
+        let ids = |are_admins| {
+            let all = self.witnesses.iter().filter(|(_, it)| it.until >= self.saved_epoch);
+            let chosen = all.filter(|(_, it)| it.admin_since.is_some() == are_admins);
+            chosen.flat_map(|(device, _)| device.to_bytes()).collect()
+        };
+        let roll = Roll { facts: self.standing(epoch), admins: ids(true), removers: ids(false) };
+        let going = self.going.iter().copied().collect();
+        LastKnown { group, epoch, roll: Some(roll.into()), going, successor }
+    }
+
+    /// Whether this device's word counts. Only a witness's can make another a witness.
+    pub(crate) fn hears(&self, device: DeviceId) -> bool {
+        self.witnesses.contains_key(&device) || self.stands(Fact::Seat(device), u64::MAX)
+    }
+
+    /// Whether the roll that this device has at this epoch could add anything.
+    pub(crate) fn wants_roll(&self, device: DeviceId, epoch: u64) -> bool {
+        match self.witnesses.get(&device) {
+            Some(witness) => !witness.has_answered,
+            None => self.hears(device) && epoch >= self.next_epoch,
+        }
+    }
+
+    /// Those of a device's `going` that are news, and that it may say.
+    pub(crate) fn news_in(&self, device: DeviceId, going: &[u64]) -> Vec<u64> {
+        let may_say = |it: u64| match self.witnesses.contains_key(&device) {
+            true => true,
+            false => it == Fact::Seat(device).code() && self.hears(device),
+        };
+        let news = going.iter().copied().filter(|it| may_say(*it) && !self.going.contains(it));
+        news.take(NAMED.saturating_sub(self.going.len())).collect()
+    }
+
+    /// Takes a device's report. The first roll of a group that no backup has is taken on trust.
+    pub(crate) fn take(&mut self, device: DeviceId, known: &LastKnown) {
+        let is_first = self.next_epoch == 0;
+        if let Some(roll) = &known.roll
+            && (is_first || self.wants_roll(device, known.epoch))
+        {
+            let witness = self.witnesses.get(&device).copied();
+            if roll.facts.is_empty() {
+                let read = witness.map_or(0, |_| known.epoch);
+                self.wanted_epoch = self.wanted_epoch.max(read);
+            } else {
+                let is_admin = witness.is_some_and(|it| it.admin_since.is_some());
+                self.merge(known.epoch, roll, is_first || witness.is_some(), is_first || is_admin);
+            }
+            self.witnesses.entry(device).and_modify(|it| it.has_answered = true);
+        }
+        self.going.extend(self.news_in(device, &known.going));
+    }
+
+    /// The result does not depend on the order of the rolls.
+    fn merge(&mut self, epoch: u64, roll: &Roll, names_witnesses: bool, names_admins: bool) {
+        let (next, facts) = (epoch.saturating_add(1), BTreeSet::from_iter(roll.facts.iter()));
+        if next > self.next_epoch {
+            self.facts = facts.into_iter().map(|it| (*it, self.lacked_before(*it))).collect();
+            self.next_epoch = next;
+        } else {
+            let lacked = self.facts.iter_mut().filter(|(fact, _)| !facts.contains(fact));
+            lacked.for_each(|(_, before)| *before = next.max(*before));
+        }
+        // A device that was a witness only before the backup knows nothing that the backup lacks.
+        if names_witnesses && epoch >= self.saved_epoch {
+            for (device, is_admin) in roll.witnesses() {
+                if self.witnesses.len() < NAMED || self.witnesses.contains_key(&device) {
+                    let witness = self.witnesses.entry(device).or_default();
+                    witness.until = witness.until.max(epoch);
+                    witness.admin_since =
+                        witness.admin_since.or((is_admin && names_admins).then_some(epoch));
+                }
+            }
+        }
+    }
+
+    fn lacked_before(&self, code: u64) -> u64 {
+        let found = self.facts.binary_search_by_key(&code, |it| it.0);
+        found.map_or(self.next_epoch, |at| self.facts[at].1)
+    }
+
+    /// Whether the latest roll has it, and none of this epoch or later lacks it.
+    pub(crate) fn stands(&self, fact: Fact, epoch: u64) -> bool {
+        let epoch = epoch.min(self.next_epoch.saturating_sub(1));
+        self.lacked_before(fact.code()) <= epoch && !self.going.contains(&fact.code())
+    }
+
+    /// All the facts of which that is so, but for those that are going.
+    pub(crate) fn standing(&self, epoch: u64) -> Vec<u64> {
+        self.facts.iter().filter(|(_, before)| *before <= epoch).map(|it| it.0).collect()
+    }
+
+    /// The epoch from which this device is known to have been an admin's.
+    pub(crate) fn admin_since(&self, device: DeviceId) -> Option<u64> {
+        self.witnesses.get(&device)?.admin_since
+    }
+
+    /// Whether it is worth prompting this device as the witnesses answer.
+    pub(crate) fn may_ask(&self, device: DeviceId) -> bool {
+        self.admin_since(device).is_some_and(|since| self.stands(Fact::Seat(device), since))
+    }
+
+    /// The witnesses that may know of a removal after this epoch, and have yet to say.
+    pub(crate) fn awaited(&self, epoch: u64) -> impl Iterator<Item = DeviceId> {
+        let silent = self.witnesses.iter().filter(move |(_, it)| it.until >= epoch);
+        silent.filter(|(_, it)| !it.has_answered).map(|(device, _)| *device)
+    }
+
+    /// Whether a witness has read further than any roll shows.
+    pub(crate) fn lacks_latest_roll(&self) -> bool {
+        self.wanted_epoch >= self.next_epoch
+    }
+}

@@ -1,0 +1,46 @@
+# A restart waits for whoever could have removed somebody
+
+## The problem
+
+After the loss of every disk, a backup brings back the directory, and no group's log. An admin must be able to continue a group in one step, and that must bring back nobody who was removed.
+
+An earlier attempt, which was never merged, had the admin's phone make a new group from its own roster. Its testers took that phone offline, removed somebody from another, and saw the restart seat that person again. It did so whether the removal came before the backup or after. They also found that messages queued in the frozen group stayed there unnoticed.
+
+## The options
+
+None of the rejected ones was built. Each fails on a case that can be written down.
+
+| Option | Why not |
+|---|---|
+| The admin's roster, with a warning | It is the fault above |
+| That, less whoever the backup lacks | It misses every removal after the backup |
+| Seat everybody, and let members who know better remove people | The stale admin's first message is readable before any of them connects |
+| Wait for a majority of the members | The one device that knows may be in the minority, and those who were removed count towards it |
+| Take the roster of the highest epoch that anybody reports | A removed member reports epoch 999, with herself in it. It also lets the relays' word seat a reader |
+| Seat the admins first, and let them compare notes in the new group | A removed admin gets a seat, and the right to remove the others |
+| Continue the same MLS group from a member's tree | Members are at different epochs, and record numbers would be used twice |
+| **Wait for every device that could have removed anybody, and let all words only subtract** | Chosen |
+
+Every removal is known to the device that asked for it, as a commit that it has read or an intent that it still holds. So those devices are enough, and under the default rules they are only the admins'. A promotion that the restarter missed is known to the admin who made it, whose report names the next witness. A witness that has itself lost its seat has no roster, so it says how far it had read, and the restart waits for a roll as late.
+
+Reports are merged as "the latest epoch at which somebody lacked this fact". That is one sorted list for a group however many report, and does not depend on their order. A false report can therefore keep people out, or stop a restart, and its remedy is the old one: a new group by hand. A report cannot excuse a witness, or a removed member could strike out the admin who removed her and so end the wait.
+
+There is no flag to go on without a witness. Revoking the device does that, and is what a lost device needs anyway. The price is paid where anyone may remove: every device is then a witness, and a large group of that kind will hardly ever restart.
+
+The relays grant the restart to one device by a compare-and-set before any group is made, so the loser of a race has nothing to undo, and `Create` is unchanged.
+
+Queued messages fail with a reason, and are not carried over. Replies and reactions name records of the old log, and a stale member cannot tell a removed admin's group from a true one.
+
+## What stays unknowable
+
+- A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. Such a member's device asks for the removal as it enters, which holds its own messages. That check covers the devices that were seated no later than it was.
+- Whether an admin was removed after the backup, if her altered app speaks before the admin who removed her. Members who read that removal do not take her group as the successor.
+- People who joined after the restarter's last epoch are not added, and the name is the restarter's.
+
+## The backup
+
+`0cac4d30` merged a backup into whatever the cluster held, and so needed rules for lists that had diverged. Restoring only into an empty cluster deletes those. But phones dial all the time, and an empty cluster would enrol one whose invitation is still valid, revoked or not. So an empty directory turns away every device that has been enrolled before, and with `await-restore` every device. From the first step to the last, all Hellos wait.
+
+The authority signs the file, so a restore checks one signature and not three for each person. The backup is one relay's word, as a snapshot is: checking signatures would not show a revocation that it had left out.
+
+Last-resort key packages are saved, or a restart could seat only those who had connected since.
