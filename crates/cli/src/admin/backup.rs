@@ -31,7 +31,7 @@ const AFTERMATH: &str = "\
 It knows nothing of what came later:
 - Revoke again every device, clerk, edge and operator that was revoked since, and off-board people again.
 - An invitation or recovery code that was used or cancelled since is open again: see `hawser admin invitations`.
-- A device that enrolled since needs a new invitation. So does anyone whose invitation that does not list.
+- Devices that enrolled since need new invitations. Unused links are void, as is any invitation that is not listed.
 Messages are not restored, so every group is frozen until its admin runs `hawser restart GROUP`.";
 
 pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Result<()> {

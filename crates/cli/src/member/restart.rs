@@ -1,9 +1,9 @@
 //! `hawser restart`.
 
 use anyhow::{Context, Result};
-use hawser_client::RestartState;
 use hawser_client::native::Ticket;
 use hawser_client::timeline::Operation;
+use hawser_client::{Device, GroupView, RestartState};
 use hawser_protocol::GroupId;
 
 use super::json as shape;
@@ -14,6 +14,13 @@ use crate::exit::{Stop, in_part, usage};
 pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
     // Only the relays can say that a group is frozen, or that another admin has restarted it.
     session.freshen().await?;
+    // Once that is done, the name is the new group's.
+    let predecessor = move |me: &Device| {
+        let leads_here = |it: &GroupView| it.restart().and_then(|it| it.successor()) == Some(group);
+        me.group(group).filter(|it| !it.is_rolled_back())?;
+        me.groups().find(leads_here).map(|it| it.id())
+    };
+    let group = session.client.inspect(predecessor).await?.unwrap_or(group);
     let state = session.finish(session.client.restart_group(group)).await?;
     let successor = match &state {
         RestartState::Done { successor, .. } => *successor,

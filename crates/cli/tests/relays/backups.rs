@@ -81,7 +81,7 @@ fn a_restore_lets_in_whoever_could_connect_before_and_nobody_else() {
     }
     fleet.end(0, "KILL");
     new_ben.ok(&["status"]);
-    ana.fails(&["direct", "ben"], 2, "blocked");
+    ana.fails(&["direct", "ben"], 3, "blocked");
     [eve, ben].iter().for_each(|it| it.fails(&["status"], 3, "revoked"));
     late.fails(&["status"], 3, "know neither this device nor its invitation");
     for (folder, code) in [("thief", &used[..]), ("thief-2", recovery.trim())] {
@@ -142,7 +142,7 @@ fn an_admin_who_missed_two_removals_restarts_the_group_without_either() {
     ana.ok(&["send", "Dock", "before"]);
     [&ben, &cy, &eve, &fay].iter().for_each(|it| drop(it.ok(&["accept", &old])));
     cy.ok(&["mute", "Dock"]);
-    ana.fails(&["restart", "Dock"], 2, "only a frozen group");
+    ana.fails(&["restart", "Dock"], 3, "only a frozen group");
     ben.ok(&["remove", "Dock", "eve"]);
     fleet.admin(&["backup", "people"]);
     ben.ok(&["remove", "Dock", "fay"]);

@@ -362,6 +362,7 @@ impl Sequencer {
                 self.charge(time_ms, origin.device, entry.len());
                 self.last_known_applied(origin, &known);
             }
+            Applied::Restored => self.acknowledge_endings_everywhere(),
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();

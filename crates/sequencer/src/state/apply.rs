@@ -52,6 +52,8 @@ pub(crate) enum Applied {
     Blocked(AccountId, Arc<BlockList>),
     /// This Lookup is of the owner of that device, whose handle it still lacks.
     OwnerWanted(Origin, DeviceId, Box<Lookup>),
+    /// A step of a restore, which may have brought endings.
+    Restored,
     /// This device has spoken of a frozen group, and awaits an answer.
     LastKnown(Origin, Box<LastKnown>),
 }
@@ -233,7 +235,10 @@ impl StateMachine {
             Action::RevokeClerk(key) => state.revoked_clerks.insert(&key),
             Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
-            Action::Restore(step) => self.apply_restore(decode(step)?, time_ms),
+            Action::Restore(step) => {
+                self.apply_restore(decode(step)?, time_ms);
+                return Ok(Applied::Restored);
+            }
             Action::LastKnown(origin, known) => {
                 let known = decode(known)?;
                 self.restoration.take_report(origin.device, &known);

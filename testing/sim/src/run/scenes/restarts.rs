@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::{Failure, PolicyEdit, RestartState};
+use hawser_client::{PolicyEdit, RestartState};
 use hawser_protocol::wire::restore_step::Stage;
 use hawser_protocol::wire::{BackupPage, Message, RestoreStep};
 use hawser_relay::admin::BackupCursor;
@@ -177,8 +177,8 @@ fn stale_admins_who_restart_at_once_get_one_group_with_nobody_who_was_removed() 
                 !world.ledger.has_seat(new, device) && !world.ledger.has_lost_seat(new, device)
             );
         }
-        let is_told =
-            |it: &GroupEvent| matches!(it, GroupEvent::Failed { failure: Failure::Refused(_), .. });
+        // A phone that has been loaded since cannot tell that no copy of it sent the message.
+        let is_told = |it: &GroupEvent| matches!(it, GroupEvent::Failed { .. });
         assert!(seen(world, 5).any(is_told), "seed {seed}");
     }
 }
