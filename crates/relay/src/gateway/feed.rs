@@ -20,6 +20,9 @@ use super::session::{Progress, SHORT_READS, Session, Subscription};
 use super::stats::Stats;
 use crate::link::{Access, Position, Publication};
 
+/// A backlog of up to this many records is short. That is about one write of history.
+const SHORT_RECORDS: u64 = 192;
+
 /// A group that some session here follows.
 #[derive(Debug)]
 struct Channel {
@@ -227,6 +230,7 @@ impl Feed {
         }
         let hint = session.find(group).expect("it has just been located") as u32;
         channel.followers.push(Follower { slot: session.id.slot() as u32, hint });
+        self.measure_backlog(session);
     }
 
     /// Moves a group's head past a record, and returns the followers to [`offer`] it to.
@@ -319,6 +323,18 @@ impl Feed {
         } else {
             subscription.backlog_limit = None;
         }
+        self.measure_backlog(session);
+    }
+
+    /// It looks at no more groups than a short backlog has records.
+    fn measure_backlog(&self, session: &mut Session) {
+        let mut missed = 0;
+        session.lacks_little = session.behind.iter().all(|group| {
+            let index = session.find(*group).expect("only what is followed lags");
+            let Subscription { next, end, .. } = session.subscriptions[index];
+            missed += self.channels[group].head.min(end).saturating_sub(next).max(1);
+            missed <= SHORT_RECORDS
+        });
     }
 }
 

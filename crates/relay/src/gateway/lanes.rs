@@ -21,19 +21,29 @@ impl Lane {
     pub const ALL: [Self; 4] = [Self::Greeting, Self::Live, Self::Bulk, Self::Backlog];
 }
 
-/// The place of a second queue for [`Lane::Backlog`], of devices that wait for an
-/// [open group](super::opened).
-const AWAITED: usize = Lane::ALL.len();
+/// A kind of backlog. Each has a queue of its own, and [`Precedence`] over those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Backlog {
+    Long,
+    /// Its user waits for an [open group](super::opened).
+    Awaited,
+    /// About one write will end it. A device that has only moved has such a one, and all its new
+    /// messages wait behind that.
+    Short,
+}
+
+const BACKLOGS: usize = Lane::Backlog as usize;
 const OTHERS_TURN: u8 = 8;
 
-/// Open groups go first. Any device can claim one, so the others keep one turn in [`OTHERS_TURN`].
+/// Lets one queue go first. Any device can claim a place there, so the others keep one turn in
+/// [`OTHERS_TURN`].
 #[derive(Debug, Default)]
 pub(super) struct Precedence {
     turns: u8,
 }
 
 impl Precedence {
-    /// Whether the next turn goes to an open group, given that one is waiting.
+    /// Whether the next turn goes to that queue, given that somebody is waiting in it.
     pub(super) fn take_turn(&mut self, are_others_waiting: bool) -> bool {
         self.turns = (self.turns + 1) % OTHERS_TURN;
         self.turns > 0 || !are_others_waiting
@@ -44,15 +54,16 @@ impl Precedence {
 /// is served in another, so the caller checks that a slot it pops still belongs there.
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
-    queues: [VecDeque<u32>; AWAITED + 1],
-    precedence: Precedence,
-    /// For each slot, a bit for each lane that it is in.
+    queues: [VecDeque<u32>; BACKLOGS + 3],
+    /// Of the short backlogs, and of the awaited ones.
+    precedences: [Precedence; 2],
+    /// For each slot, a bit for each queue that it is in.
     queued: Vec<u8>,
 }
 
 impl Lanes {
-    pub(super) fn push(&mut self, lane: Lane, is_awaited: bool, slot: usize) {
-        let queue = if lane == Lane::Backlog && is_awaited { AWAITED } else { lane as usize };
+    pub(super) fn push(&mut self, lane: Lane, backlog: Backlog, slot: usize) {
+        let queue = lane as usize + if lane == Lane::Backlog { backlog as usize } else { 0 };
         if slot >= self.queued.len() {
             self.queued.resize(slot + 1, 0);
         }
@@ -63,20 +74,29 @@ impl Lanes {
     }
 
     pub(super) fn pop(&mut self, lane: Lane) -> Option<usize> {
-        let mut queue = lane as usize;
-        if lane == Lane::Backlog
-            && !self.queues[AWAITED].is_empty()
-            && self.precedence.take_turn(!self.queues[queue].is_empty())
-        {
-            queue = AWAITED;
-        }
+        let queue = if lane == Lane::Backlog { self.next_backlogs() } else { lane as usize };
         let slot = self.queues[queue].pop_front()? as usize;
         self.queued[slot] &= !(1 << queue);
         Some(slot)
     }
 
     pub(super) fn len(&self, lane: Lane) -> usize {
-        let awaited = if lane == Lane::Backlog { self.queues[AWAITED].len() } else { 0 };
-        self.queues[lane as usize].len() + awaited
+        match lane {
+            Lane::Backlog => self.queues[BACKLOGS..].iter().map(VecDeque::len).sum(),
+            _ => self.queues[lane as usize].len(),
+        }
+    }
+
+    fn next_backlogs(&mut self) -> usize {
+        for (kind, precedence) in
+            [Backlog::Short, Backlog::Awaited].iter().zip(&mut self.precedences)
+        {
+            let queue = BACKLOGS + *kind as usize;
+            let has_others = self.queues[BACKLOGS..queue].iter().any(|it| !it.is_empty());
+            if !self.queues[queue].is_empty() && precedence.take_turn(has_others) {
+                return queue;
+            }
+        }
+        BACKLOGS
     }
 }

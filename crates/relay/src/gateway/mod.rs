@@ -328,9 +328,10 @@ impl Gateway {
     pub fn poll_session(&mut self, lane: Lane) -> Option<SessionId> {
         loop {
             let slot = self.lanes.pop(lane)?;
-            let Some(session) = self.sessions.at(slot).filter(|it| it.lane() == Some(lane)) else {
+            let Some(session) = self.sessions.at(slot).filter(|it| it.waits_in(lane)) else {
                 continue;
             };
+            let is_own_lane = session.lane() == Some(lane);
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
@@ -341,6 +342,9 @@ impl Gateway {
             {
                 self.referrer.note_reader(session.id, &session.candidate);
                 self.feed.refill(session, &mut self.stats);
+            }
+            if !(is_own_lane || session.has_history()) {
+                continue;
             }
             self.feed.queue_chunks(session);
             if !session.outbox.is_empty() {
@@ -364,7 +368,7 @@ impl Gateway {
     #[must_use]
     pub fn release(&mut self, now: Now, id: SessionId) -> bool {
         let Some(session) = self.sessions.get(id) else { return false };
-        session.held = false;
+        session.release();
         session.recount(&mut self.session_memory);
         session.touch(now.instant);
         session.schedule(&mut self.lanes);

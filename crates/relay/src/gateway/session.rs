@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::{Busy, Follow, Hello, Notice, notice};
 use hawser_protocol::{DeviceId, GroupId, MessageView, chunks};
 
-use super::lanes::{Lane, Lanes};
+use super::lanes::{Backlog, Lane, Lanes};
 use super::limits::RequestLimiter;
 use super::opened::Opened;
 use super::outbox::Outbox;
@@ -119,6 +119,8 @@ pub(super) struct Session {
     pub(super) subscriptions: Vec<Subscription>,
     /// The groups that want history, taking turns.
     pub(super) behind: VecDeque<GroupId>,
+    /// Whether those lacked [little](Backlog::Short) when that was last counted.
+    pub(super) lacks_little: bool,
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
     /// What is left of [`SHORT_READS`].
@@ -130,6 +132,8 @@ pub(super) struct Session {
     busy_ms: u32,
     /// The outbox holds something other than history.
     fresh: bool,
+    /// It has been given history since it was last empty.
+    has_history: bool,
     /// The weight of the small live records that have come since the last write.
     gathered: usize,
     /// Its next write must not be held. That may have a Turn, whose lease is running, and whose group
@@ -172,12 +176,14 @@ impl Session {
             held: false,
             subscriptions: Vec::new(),
             behind: VecDeque::new(),
+            lacks_little: true,
             reading: 0,
             short_reads: 0,
             backlog_bytes: 0,
             credit: 0,
             busy_ms: 0,
             fresh: false,
+            has_history: false,
             gathered: 0,
             is_urgent: false,
             opened: Opened::default(),
@@ -388,9 +394,13 @@ impl Session {
 
     pub(super) fn push_history(&mut self, record: &Bytes, alias: u16) {
         self.fresh &= !self.outbox.is_empty();
-        self.gathers_until = None;
+        (self.has_history, self.gathers_until) = (true, None);
         self.usage.mark();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
+    }
+
+    pub(super) fn has_history(&self) -> bool {
+        self.has_history
     }
 
     /// Adds a [`Busy`] to what is about to be written, if that is news. It does not change the lane.
@@ -418,6 +428,21 @@ impl Session {
         self.gathers_until = None;
     }
 
+    pub(super) fn release(&mut self) {
+        self.held = false;
+        self.has_history &= !self.outbox.is_empty();
+    }
+
+    /// Whether it may be served in this lane. One that is catching up keeps its turn at that while
+    /// it waits in another, as a busy device on a full link nearly always does.
+    pub(super) fn waits_in(&self, lane: Lane) -> bool {
+        self.lane() == Some(lane) || lane == Lane::Backlog && self.is_catching_up()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        !self.held && (self.has_history || self.wants_history())
+    }
+
     /// The lane in which the session should next be served, if it needs to be.
     pub(super) fn lane(&self) -> Option<Lane> {
         match (self.held, self.outbox.is_empty(), self.fresh) {
@@ -440,8 +465,13 @@ impl Session {
 
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
-        if let Some(lane) = self.lane() {
-            lanes.push(lane, self.opened.is_awaited(), self.id.slot());
+        let backlog = match (self.lacks_little, self.opened.is_awaited()) {
+            (true, _) => Backlog::Short,
+            (_, true) => Backlog::Awaited,
+            _ => Backlog::Long,
+        };
+        for lane in self.lane().into_iter().chain(self.is_catching_up().then_some(Lane::Backlog)) {
+            lanes.push(lane, backlog, self.id.slot());
         }
     }
 }

@@ -11,5 +11,6 @@ mod gathering;
 mod hoards;
 mod opened;
 mod referrals;
+mod rejoining;
 mod rig;
 mod sessions;
