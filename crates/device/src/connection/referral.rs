@@ -39,9 +39,11 @@ impl Connection {
     /// may pass for one. Drivers check only the first against the link's certificate, so a later one
     /// must have the same name: only edges send those, and an edge has the name that was dialled.
     pub(crate) fn may_answer(&self, link: LinkId, name: &str, any_relay: bool) -> bool {
+        // A certificate is good for its name in any case, and with a final dot.
+        let is_edge = name.trim_end_matches('.').to_ascii_lowercase().ends_with(EDGE_SUFFIX);
         self.link(link).is_some_and(|Link { to, .. }| match &to.edge {
             Some(edge) => name == edge.name,
-            None if self.is_current(link) || name.ends_with(EDGE_SUFFIX) => false,
+            None if self.is_current(link) || is_edge => false,
             None => any_relay || name == self.federation.relays[to.via].name,
         })
     }

@@ -10,7 +10,7 @@ use crate::world::{Health, World};
 
 const MINUTE_MS: u64 = 60_000;
 
-fn pair(seed: u64) -> (World, GroupId) {
+pub(crate) fn pair(seed: u64) -> (World, GroupId) {
     let mut world = World::new(seed);
     world.federation.regions = ["east", "west", "south"].map(String::from).into();
     let group = world.form_group(2, Policy::open());
@@ -153,20 +153,23 @@ fn a_referral_cannot_pass_an_edge_off_as_a_relay() {
 
 #[test]
 fn an_edge_at_a_relays_address_is_sent_no_hello() {
-    let mut world = World::new(1);
-    world.config.any_relay = true;
-    world.form_group(2, Policy::open());
-    world.go_offline(0);
-    world.tamper = Box::new(|_, mut notice| {
-        if let Some(notice::Kind::Challenge(challenge)) = &mut notice.kind {
-            challenge.node += EDGE_SUFFIX;
-        }
-        vec![notice]
-    });
-    world.requests.clear();
-    world.go_online(0);
-    world.run(5000);
-    assert!(world.requests.iter().all(|(phone, _)| *phone != 0));
+    // The last two are bug EG4.
+    for suffix in [EDGE_SUFFIX, ".EDGE.invalid", ".edge.invalid."] {
+        let mut world = World::new(1);
+        world.config.any_relay = true;
+        world.form_group(2, Policy::open());
+        world.go_offline(0);
+        world.tamper = Box::new(move |_, mut notice| {
+            if let Some(notice::Kind::Challenge(challenge)) = &mut notice.kind {
+                challenge.node += suffix;
+            }
+            vec![notice]
+        });
+        world.requests.clear();
+        world.go_online(0);
+        world.run(5000);
+        assert!(world.requests.iter().all(|(phone, _)| *phone != 0), "{suffix}");
+    }
 }
 
 #[test]
