@@ -157,8 +157,11 @@ impl Device {
     }
 
     /// There is a new link.
-    pub(super) fn restart_files(&mut self) {
-        self.cx.uploads.rewind();
+    pub(super) fn restart_files(&mut self, is_same_link: bool) {
+        match is_same_link {
+            true => self.cx.uploads.rewind_at_pace(),
+            false => self.cx.uploads.rewind(),
+        }
         self.cx.uploads.repeat.reset();
         self.downloads.rewind();
         self.downloads.repeat.reset();

@@ -254,7 +254,7 @@ impl Device {
         self.account.reconnect();
         self.blocks.rewind();
         self.blocks.repeat.reset();
-        self.restart_files();
+        self.restart_files(again.is_some());
         let Cursors { followed, accepted, unfollowed } = self.greet_groups();
         self.work.set_awaits_commits(false);
         let has_removal = self.groups.values().any(|it| it.has_unconfirmed_removal());

@@ -32,6 +32,11 @@ impl Flight {
         (self.sent.len() as u64) < self.limit
     }
 
+    /// What is on its way will not be answered. The link carries as much as it did.
+    pub(crate) fn abandon(&mut self) {
+        self.sent.clear();
+    }
+
     pub(crate) fn sent(&mut self, now_ms: u64) {
         self.sent.push_back((now_ms, self.sent.len() as u64 + 1));
     }

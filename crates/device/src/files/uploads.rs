@@ -160,6 +160,14 @@ impl Uploads {
         self.flight = Flight::default();
     }
 
+    /// The same for a new session on the same link, whose pace need not be learnt again.
+    pub(crate) fn rewind_at_pace(&mut self) {
+        let mut flight = std::mem::take(&mut self.flight);
+        self.rewind();
+        flight.abandon();
+        self.flight = flight;
+    }
+
     /// Starts again if nothing has come of it for too long. Another group goes first, in case the
     /// trouble is only this one's.
     pub(crate) fn expire(&mut self, now_ms: u64) {

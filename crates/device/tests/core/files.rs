@@ -107,6 +107,27 @@ fn a_file_that_was_stored_too_long_ago_is_stored_again_before_its_message() {
     assert_eq!(fetch(&mut world, group, &attachment).unwrap(), "tide table");
 }
 
+/// Bug EG6.
+#[test]
+fn an_upload_keeps_its_pace_while_its_edge_keeps_changing_relay() {
+    let (mut world, group) = crate::edges::pair(1);
+    let mut depot = Depot { until_ms: world.now_ms + HOUR_MS, ..Depot::default() };
+    world.intercept = Box::new(move |request| Some(vec![depot.answer(request)?]));
+    world.lag_ms = 260;
+    world.refer_to_edge(0, 0);
+    world.run(5000);
+    let file = vec![7; 6 * PART_BYTES];
+    world.phones[0].device.send_file(group, Text::default(), &file, world.now_ms).unwrap();
+    let sessions = (1..100).find(|_| {
+        world.run(2000);
+        assert!(world.phones[0].device.edge().is_some());
+        world.challenge_again(0);
+        heard(&world, group) == [true]
+    });
+    println!("{sessions:?} sessions");
+    assert!(matches!(sessions, Some(..=6)), "{sessions:?}");
+}
+
 #[test]
 fn altered_bytes_are_never_shown_and_another_relay_is_asked() {
     let file = vec![7; 3 * SLICE_BYTES];

@@ -94,6 +94,14 @@ impl World {
         self.flush();
     }
 
+    /// Begins a new session on a phone's link, as an edge does when it changes relay.
+    pub(crate) fn challenge_again(&mut self, index: usize) {
+        for (session, link) in self.links.iter().filter(|(_, link)| link.phone == index) {
+            self.relay.open(*session, &link.name);
+        }
+        self.flush();
+    }
+
     /// How many dials and connections a phone has open.
     pub(crate) fn sockets(&self, index: usize) -> usize {
         self.links.values().filter(|link| link.phone == index).count()
