@@ -375,6 +375,9 @@ impl Archive {
                     self.unreadable(fragment, flaw);
                 }
             }
+            Outcome::Scrubbed { fragment, flaw } if fragment.is_kept() => {
+                flaw.into_iter().for_each(|flaw| self.discard_copy(fragment, flaw));
+            }
             Outcome::Scrubbed { fragment, flaw } => {
                 if let Some(flaw) = flaw {
                     self.local_inventory.unreadable(fragment, flaw, context);
@@ -405,7 +408,15 @@ impl Archive {
     fn unreadable(&mut self, fragment: Fragment, flaw: Flaw) {
         if !fragment.is_kept() {
             self.local_inventory.unreadable(fragment, flaw, &mut self.context);
-        } else if self.keeper.discard(fragment, &mut self.context) {
+        } else if flaw == Flaw::Missing {
+            self.keeper.recheck(fragment, &mut self.context);
+        } else {
+            self.discard_copy(fragment, flaw);
+        }
+    }
+
+    fn discard_copy(&mut self, copy: Fragment, flaw: Flaw) {
+        if flaw != Flaw::Starved && self.keeper.discard(copy, flaw, &mut self.context) {
             self.refill.restart();
         }
     }

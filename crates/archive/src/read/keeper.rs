@@ -19,7 +19,7 @@ use crate::{
     context::Context,
     disk::space::DiskSpace,
     job::{Source, Work},
-    model::fragment::{Content, Fragment},
+    model::fragment::{Content, Flaw, Fragment},
     model::ids::{NodeId, SegmentId, ShardId},
 };
 
@@ -164,11 +164,22 @@ impl RegionCache {
         self.list_at.get_or_insert(context.now + RELIST_AFTER);
     }
 
+    /// Looks again for a copy that a read did not find. That read may have come before the write.
+    pub(crate) fn recheck(&self, copy: Fragment, context: &mut Context) {
+        if self.copies.get(&copy.segment) == Some(&copy.content) {
+            context.outbox.run(Work::Scrub(copy));
+        }
+    }
+
     /// Removes a copy that could not be read. Returns whether it was thought to be here.
-    pub(crate) fn discard(&mut self, copy: Fragment, context: &mut Context) -> bool {
+    pub(crate) fn discard(&mut self, copy: Fragment, flaw: Flaw, context: &mut Context) -> bool {
         let is_here = self.copies.get(&copy.segment) == Some(&copy.content);
         if is_here {
-            tracing::warn!(path = copy.path(), "a kept segment is unreadable, and is removed");
+            tracing::warn!(
+                path = copy.path(),
+                ?flaw,
+                "a kept segment is unreadable, and is removed"
+            );
             let useless = Vec::from_iter(self.forget(copy.segment));
             self.remove(useless, context);
         }

@@ -108,6 +108,8 @@ pub(crate) struct Cluster<D> {
     pub links: BTreeMap<NodeId, (u64, Duration)>,
     /// The jobs of the nodes whose disks are held up.
     held_jobs: BTreeMap<NodeId, Vec<Job>>,
+    /// How long a reader's reports wait for its node's thread.
+    pub report_delay_ms: u64,
     /// Whether nodes take snapshots.
     pub trims: bool,
     pub faults: Vec<Fault>,
@@ -137,6 +139,7 @@ impl<D: Disk> Cluster<D> {
             deaf: Vec::new(),
             links: BTreeMap::new(),
             held_jobs: BTreeMap::new(),
+            report_delay_ms: 0,
             trims: true,
             faults: Vec::new(),
             sent_bytes: 0,
@@ -402,7 +405,10 @@ impl<D: Disk> Cluster<D> {
                     let prepared = process.prepared.remove(&ticket).expect("answered twice");
                     process.answers.insert(ticket, ([prepared, process.applied.clone()], result));
                 }
-                ReaderOutput::Report(done) => self.schedule(node, 0..3, Event::Done(done)),
+                ReaderOutput::Report(done) => {
+                    let delay_ms = self.report_delay_ms..self.report_delay_ms + 3;
+                    self.schedule(node, delay_ms, Event::Done(done));
+                }
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use hawser_archive::{Config, Disk, DiskSpace, Durability, NodeId, SimDisk, SpaceLevel};
 
-use crate::world::{DAY_MS, HOUR_MS, World, seconds, uncached};
+use crate::world::{Ask, DAY_MS, HOUR_MS, Question, World, seconds, uncached};
 
 const NODE: NodeId = NodeId(0);
 
@@ -104,6 +104,40 @@ fn a_damaged_copy_gives_no_wrong_byte_and_is_replaced() {
     world.swap_disk(NODE, disk);
     assert!(misses(&mut world) > 0);
     world.run_until("all are sound", |world| contents(&world.cluster.disks[&NODE]) == sound);
+}
+
+/// Bug KS1.
+#[test]
+fn a_copy_that_was_asked_for_before_it_was_written_stays() {
+    let mut world = keeping(11);
+    let before = kept(&world, NODE).len();
+    (world.cluster.report_delay_ms, world.cluster.trims) = (30_000, false);
+    world.cluster.hold_jobs(NODE);
+    for _ in 0..10 {
+        world.cluster.shards().for_each(|shard| world.chatter(shard, 250));
+        world.cluster.run_for(seconds(1));
+    }
+    let ask = Ask::From { number: 0, max_bytes: usize::MAX / 2 };
+    for (shard, stream) in Vec::from_iter(world.history.streams.keys().copied()) {
+        world.ask(&Question { node: NodeId(6), shard, stream, ask });
+    }
+    world.cluster.run_for(seconds(2));
+    assert!(world.total(|it| it.fetches_direct + it.fetches_decoded) > 0);
+    world.cluster.release_jobs(NODE);
+    world.cluster.run_for(seconds(25));
+    let (written, refilled) = (kept(&world, NODE), world.total(|it| it.refilled_bytes));
+    world.cluster.run_for(seconds(100));
+    assert!(written.len() > before && kept(&world, NODE) == written);
+    assert_eq!(world.total(|it| it.refilled_bytes), refilled);
+}
+
+#[test]
+fn a_copy_that_has_been_deleted_is_replaced() {
+    let mut world = keeping(12);
+    let before = kept(&world, NODE);
+    world.cluster.disks[&NODE].remove(&format!("kept/{}", before[0].0)).unwrap();
+    assert!(misses(&mut world) > 0);
+    world.run_until("it is back", |world| kept(world, NODE) == before);
 }
 
 #[test]
