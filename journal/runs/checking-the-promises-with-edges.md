@@ -48,11 +48,11 @@ After the fixes, three relays took 18 faults, some overlapping, in 70 s with see
 | Two browsers, one served by the edge, as it changes relay, dies and is revoked | Both read all 33 messages. |
 
 **Files.** A first try did not reach the edge, as a device whose user is waiting ignores a Referral. A backlog takes it there. After the fixes, 6 MiB went up and came down whole, each through three changes of relay, at a round trip of 300 ms.
-With a change every 4 s without end, that upload had not finished in 60 s, at 33 requests a session. That was not traced.
+With a change every 4 s without end, that upload had not finished in 60 s, at 33 requests a session. That was [EG6](../bugs/eg6-an-upload-began-slowly-in-every-session.md).
 
 **Not tried:** browsers with public certificates.
 
-**Small faults.** `admin certify` lets a node take an edge's name, after which `renew` of that name renews only the edge. `status` shows a revoked edge as "not linked", and `renew` gives it a new key.
+**Small faults.** `admin certify` lets a node take an edge's name, after which `renew` of that name renews only the edge. `status` shows a revoked edge as "not linked", and `renew` gives it a new key. These are [EG5](../bugs/eg5-more-false-answers-about-edges.md).
 
 ## The changed checks
 

@@ -297,7 +297,7 @@ pub(crate) fn run(args: Args, json: bool, timeout: Option<Duration>) -> Result<(
             let views = survey.best().into_iter().map(|(_, view)| view);
             let joining =
                 Vec::from_iter(views.flat_map(|it| joiners(&directory.federation, it)).cloned());
-            certificates::renew(&directory, &joining, &nodes, lifetime.valid_for, json)
+            certificates::renew(&directory, &survey, &joining, &nodes, lifetime.valid_for, json)
         }
         Command::RevokeOperators { lifetime } => {
             let console = operators::console(directory, lifetime.valid_for, json)?;

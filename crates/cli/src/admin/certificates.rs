@@ -82,6 +82,7 @@ fn never_added(console: &mut Console, names: &[String]) -> Result<(u64, Vec<Memb
 
 pub(super) fn renew(
     directory: &Directory,
+    survey: &Survey,
     joining: &[Member],
     names: &[String],
     lifetime: Duration,
@@ -90,6 +91,10 @@ pub(super) fn renew(
     let federation = &directory.federation;
     let mut edges = directory.edges();
     edges.retain(|edge| names.is_empty() || names.contains(edge));
+    if let Some(name) = edges.iter().find(|it| !names.is_empty() && survey.is_edge_revoked(it)) {
+        bail!("edge {name} is revoked for good; certify its replacement under another name");
+    }
+    edges.retain(|edge| !survey.is_edge_revoked(edge));
     let nodes: Vec<_> = match names {
         [] => federation.nodes.iter().filter(|node| node.listed).chain(joining).collect(),
         _ => names

@@ -196,6 +196,10 @@ impl Survey {
         self.0.extend(other.0.into_iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it.ready)));
     }
 
+    pub(super) fn is_edge_revoked(&self, name: &str) -> bool {
+        self.statuses().any(|it| it.revoked_edges.contains(name))
+    }
+
     pub(super) fn of(&self, name: &str) -> Option<&Status> {
         self.0.iter().find(|(node, _)| node.name == name)?.1.as_ref().ok()
     }

@@ -1,5 +1,7 @@
 //! `hawser admin drain-edge` and `revoke-edge`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use hawser_relay::admin::{Decree, Order};
 use hawser_relay::federation::{edge_name, is_edge_name};
@@ -11,14 +13,14 @@ use crate::exit::usage;
 /// Waits until the edge has stopped. One that is started again meanwhile is left alone.
 pub(super) fn drain(console: &Console, name: &str) -> Result<()> {
     check_known(console, &console.survey(&[]), name)?;
-    let (mut was_fed, mut has_begun) = (false, false);
+    let (mut feeders, mut has_begun) = (BTreeSet::new(), false);
     loop {
         let survey = console.survey(&[]);
         survey.best()?;
         let mut is_over = true;
         for (node, status) in &survey.0 {
             for edge in status.iter().flat_map(|it| &it.edges).filter(|it| it.name == name) {
-                was_fed = true;
+                feeders.insert(node.name.clone());
                 is_over &= has_begun && !edge.draining;
                 has_begun |= edge.draining;
                 if !has_begun {
@@ -28,10 +30,11 @@ pub(super) fn drain(console: &Console, name: &str) -> Result<()> {
             }
         }
         if is_over {
-            // It may only be between relays.
+            // It may only be between relays, or it may have drained between two surveys.
+            let mut feeders = feeders.iter().filter_map(|it| survey.of(it));
             ensure!(
-                was_fed,
-                "no relay feeds edge {name} now, so it has not been told to drain. \
+                has_begun || feeders.any(|it| it.draining_edges.contains(name)),
+                "no relay feeds edge {name} now, and it has not been told to drain. \
                  If it is running, repeat this or send it SIGTERM"
             );
             let text = format!("No relay feeds edge {name} now. Start it again to bring it back.");

@@ -61,6 +61,38 @@ fn an_order_that_reaches_no_edge_is_not_reported_as_done() {
     }
 }
 
+/// Bug EG5. The edge is paused, so its relay lists it for a while and it reads no order.
+#[test]
+fn an_edge_that_loses_its_relay_before_it_hears_the_order_is_not_reported_as_drained() {
+    let fleet = Fleet::init_in(1, 1, "").launched();
+    let mut quay = Edge::start(&fleet, "quay", 8);
+    fleet.admin(&["drain-edge", "quay"]);
+    assert!(quay.exit().success());
+
+    let pier = Edge::start(&fleet, "pier", 9);
+    pier.signal("STOP");
+    fleet.admin_refuses(&["drain-edge", "pier"], "it has not been told");
+}
+
+/// Bug EG5.
+#[test]
+fn no_node_takes_an_edges_name_and_a_revoked_edge_gets_no_new_key() {
+    let fleet = Fleet::init_in(1, 1, "").launched();
+    for (name, at) in [("quay", 8), ("pier", 9)] {
+        fleet.admin(&["certify-edge", &format!("{name},r0,{}", fleet.address(at))]);
+    }
+    let node = format!("quay,r0,{}", fleet.address(7));
+    fleet.admin_refuses(&["certify", &node], "an edge is named quay");
+
+    fleet.admin(&["revoke-edge", "pier"]);
+    let status = fleet.admin(&["status"]);
+    let state = |name| status.lines().find(|it| it.starts_with(name)).unwrap().trim_end();
+    assert!(state("pier").ends_with("revoked") && state("quay").ends_with("not linked"));
+    fleet.admin_refuses(&["renew", "pier"], "revoked for good");
+    let renewed = fleet.admin(&["renew"]);
+    assert!(renewed.contains("quay") && !renewed.contains("pier"), "{renewed}");
+}
+
 #[test]
 fn edges_spread_over_their_regions_relays() {
     let fleet = Fleet::init_in(3, 1, "").launched();

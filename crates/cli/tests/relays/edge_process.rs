@@ -48,9 +48,13 @@ impl<'a> Edge<'a> {
         self.fleet.status(self.place)["relay"].as_str()?[1..].parse().ok()
     }
 
-    pub(crate) fn end(&mut self, signal: &str) -> ExitStatus {
+    pub(crate) fn signal(&self, signal: &str) {
         let kill = format!("kill -{signal} {}", self.process.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    pub(crate) fn end(&mut self, signal: &str) -> ExitStatus {
+        self.signal(signal);
         self.exit()
     }
 

@@ -1,6 +1,6 @@
 //! How the cluster looks from one node. This is also what `/status` serves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Readability, SpaceLevel};
@@ -84,6 +84,12 @@ pub struct Status {
     /// The edges that it feeds.
     #[serde(default)]
     pub edges: Vec<super::EdgeStatus>,
+    /// Those that it has fed, and last heard to be draining. They may have gone since.
+    #[serde(default)]
+    pub draining_edges: BTreeSet<String>,
+    /// The federation's revoked edges.
+    #[serde(default)]
+    pub revoked_edges: BTreeSet<String>,
     /// The halted groups among those that this node leads.
     #[serde(default)]
     pub halts: HaltCounts,

@@ -88,6 +88,10 @@ impl Directory {
         lifetime: Duration,
     ) -> Result<Vec<PathBuf>, DirectoryError> {
         let _lock = self.lock_and_merge()?;
+        let edges = self.edges();
+        if let Some(node) = nodes.iter().find(|it| edges.contains(&it.name.to_lowercase())) {
+            return Err(DirectoryError::Plan(format!("an edge is named {} already", node.name)));
+        }
         self.edit(|members| {
             let last = members.iter().map(|node| node.id).max().unwrap_or(0);
             let new =

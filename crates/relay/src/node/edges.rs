@@ -21,6 +21,8 @@ pub(super) struct Edges {
     heard: BTreeMap<String, Heard>,
     /// The node's own that the operator wants drained, until they say that they are draining.
     to_drain: BTreeSet<String>,
+    /// The node's own, present or past, whose last word was that they were draining.
+    draining: BTreeSet<String>,
     /// Those that the feeder was last told are revoked.
     revoked: Arc<BTreeSet<String>>,
 }
@@ -41,6 +43,11 @@ impl Node {
         self.edges.to_drain.insert(name);
     }
 
+    /// The edges that this node has fed, and last heard to be draining. They may have gone since.
+    pub fn draining_edges(&self) -> &BTreeSet<String> {
+        &self.edges.draining
+    }
+
     pub(super) fn hear_edge(&mut self, feeder: NodeId, name: String, mut report: EdgeReport) {
         let EdgeReport { region, address, .. } = report.clone();
         let edge = Relay { name, region, address, retired: false };
@@ -55,6 +62,11 @@ impl Node {
             self.balance.hear(self.now.instant, &edge.name, report.load);
         }
         let is_passed_on = feeder != self.cluster.id();
+        if !report.is_draining {
+            self.edges.draining.remove(&edge.name);
+        } else if !is_passed_on {
+            self.edges.draining.insert(edge.name.clone());
+        }
         let heard = Heard { at: self.now.instant, feeder, report, is_passed_on };
         self.edges.heard.insert(edge.name, heard);
     }

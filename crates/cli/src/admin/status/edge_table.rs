@@ -26,7 +26,7 @@ pub(super) fn describe(console: &Console, survey: &Survey) -> (Value, String) {
             json!(link.map(|(relay, status)| json!({ "relay": relay, "status": status }))),
         )
     });
-    let rows = edges.iter().map(|(name, link)| row(name, *link));
+    let rows = edges.iter().map(|(name, link)| row(name, *link, survey.is_edge_revoked(name)));
     let rows = Vec::from_iter([HEADINGS.map(String::from)].into_iter().chain(rows));
     (
         Value::Object(objects.collect()),
@@ -34,9 +34,10 @@ pub(super) fn describe(console: &Console, survey: &Survey) -> (Value, String) {
     )
 }
 
-fn row(name: &str, link: Option<(&str, &EdgeStatus)>) -> [String; 9] {
+fn row(name: &str, link: Option<(&str, &EdgeStatus)>, is_revoked: bool) -> [String; 9] {
     let Some((relay, edge)) = link else {
-        return [name, "-", "-", "-", "-", "-", "-", "-", "not linked"].map(String::from);
+        let state = if is_revoked { "revoked" } else { "not linked" };
+        return [name, "-", "-", "-", "-", "-", "-", "-", state].map(String::from);
     };
     let state = match edge {
         EdgeStatus { draining: true, .. } => "draining",

@@ -1,6 +1,6 @@
 //! All that a node can say of itself, at one instant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::admin::{
     ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status, is_indispensable,
 };
 use crate::config::Config;
-use crate::federation::Member;
+use crate::federation::{Member, short_edge_name};
 use crate::flow::PacketCounters;
 use crate::node::{self, Node};
 use crate::runtime::edge_state::LinkFigures;
@@ -89,11 +89,17 @@ struct Inside {
     /// In order of shard.
     rollbacks: Vec<Option<Rollback>>,
     halts: HaltCounts,
+    draining_edges: BTreeSet<String>,
+    revoked_edges: BTreeSet<String>,
     node: node::Stats,
     archive: hawser_archive::Stats,
 }
 
 pub(super) const STUCK: &str = "a thread that serves devices is stuck";
+
+fn short_names(edges: &BTreeSet<String>) -> BTreeSet<String> {
+    edges.iter().filter_map(|it| short_edge_name(it)).map(String::from).collect()
+}
 
 impl Report {
     /// `None` if the node is stuck.
@@ -171,6 +177,8 @@ impl Report {
             },
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
             edges: shared.edges.edges(),
+            draining_edges: inside.draining_edges.clone(),
+            revoked_edges: inside.revoked_edges.clone(),
             halts: inside.halts,
             certificate_expires_s: certificate.expires_s(),
             web_certificate: certificate.web_status(address),
@@ -252,6 +260,8 @@ impl Inside {
             nodes: nodes(node, &cluster),
             cluster,
             halts: node.count_halts(),
+            draining_edges: short_names(node.draining_edges()),
+            revoked_edges: short_names(&node.decrees().revoked_edges),
             node: node.stats(),
             archive: archive.stats(),
         }
