@@ -21,6 +21,9 @@ const DISK_THREADS: usize = 16;
 const DECODING_THREADS: usize = 2;
 /// The most inputs that are taken before their outputs are passed on.
 const ROUND_INPUTS: usize = 256;
+/// A thread that has had so many inputs in this time begins rounds no more often. Several datagrams
+/// for one keeper then share a packet, and its acknowledgement.
+const BUSY: (usize, Duration) = (16, Duration::from_millis(4));
 
 /// However idle the history's thread is, it begins a round this often.
 const ROUND_GAP: Duration = Duration::from_secs(1);
@@ -102,7 +105,14 @@ fn run(
     ports: &Ports,
     shared: &Shared,
 ) {
+    let (mut since, mut taken) = (Instant::now(), 0);
     while !shared.is_stopped() {
+        if taken >= BUSY.0 && inputs.len() < ROUND_INPUTS {
+            std::thread::sleep(BUSY.1.saturating_sub(since.elapsed()));
+        }
+        if since.elapsed() >= BUSY.1 {
+            (since, taken) = (Instant::now(), 0);
+        }
         let timer = history.deadline().map_or_else(crossbeam_channel::never, crossbeam_channel::at);
         let first = select! {
             recv(inputs) -> input => input.ok(),
@@ -114,6 +124,7 @@ fn run(
         history.handle_time(Instant::now());
         for input in first.into_iter().chain(inputs.try_iter()).take(ROUND_INPUTS) {
             history.handle_input(input);
+            taken += 1;
         }
         let (mut datagrams, mut updates) = (Vec::new(), Vec::new());
         while let Some(output) = history.poll() {
