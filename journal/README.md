@@ -109,6 +109,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A keeper holds whole segments as plain files, not runs in fjall](decisions/keepers-are-plain-files.md)
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
 - [The group that the user has opened is served first](decisions/an-open-group-goes-first.md)
+- [A region's relays share out backlogs, and a crowd reads one page at a time](decisions/backlogs-are-shared-out.md)
 - [The worst morning is played by crews, who share a night](decisions/the-worst-morning-is-played-by-crews.md)
 - [A file's parts overlap, and QUIC ignores a radio's losses](decisions/files-fill-the-link.md)
 - [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
@@ -475,6 +476,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EG1: A second Challenge could bear any name](bugs/eg1-a-second-challenge-could-bear-any-name.md)
 - [EG2: A lying edge could keep its devices for good](bugs/eg2-a-lying-edge-could-keep-its-devices.md)
 - [EG3: Orders to edges reported false success](bugs/eg3-orders-to-edges-reported-false-success.md)
+- [EG4: An edge could pass for a relay, by spelling its name otherwise](bugs/eg4-an-edge-could-pass-for-a-relay.md)
+- [EG5: More false answers about edges](bugs/eg5-more-false-answers-about-edges.md)
+- [EG6: An upload began slowly in every session](bugs/eg6-an-upload-began-slowly-in-every-session.md)
+- [KS1: A sound kept segment was called unreadable](bugs/ks1-a-sound-kept-segment-was-called-unreadable.md)
 - [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
 - [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)

@@ -30,8 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use self::advice::{Advice, Destination};
 use self::gauge::Gauge;
 pub use self::gauge::Load;
-pub(crate) use self::roster::Listing;
-pub use self::roster::{EdgeReport, Roster};
+pub(crate) use self::roster::{EdgeReport, Listing, Roster};
 
 /// Delays below this are all alike.
 const NEGLIGIBLE_MS: u32 = 30;
@@ -321,6 +320,7 @@ impl Balance {
             weight: room(report) * shares[Tier::of(site) as usize],
             referrals: 0.0,
             returns: 0.0,
+            backlog_share: 0.0,
         };
         relays.iter().map(destination).collect()
     }

@@ -20,7 +20,8 @@ compile_error!("the `planted-bugs` feature loses data on purpose, and is for deb
 
 pub mod admin;
 mod archive_job;
-pub mod balance;
+pub mod backlogs;
+mod balance;
 mod clock;
 pub mod config;
 pub mod consensus;

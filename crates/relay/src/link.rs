@@ -88,6 +88,8 @@ pub enum Command {
         bytes: usize,
         /// How much a device has credit for after this page, which is worth reading ahead.
         ahead_bytes: usize,
+        /// Whether a user is waiting for the group, so that it goes ahead of other backlogs.
+        is_open: bool,
     },
     /// The answer to an [`Update::PresenceQuery`].
     Present {
@@ -98,6 +100,8 @@ pub enum Command {
         /// Members that are connected and up to date.
         callers: Vec<Caller>,
     },
+    /// Backlogs wait this many milliseconds for each turn. A relay's gateway repeats it while they do.
+    Crowded(u32),
     /// What an edge says of itself. Its relay fills in its name, from its certificate.
     EdgeReport(String, Box<EdgeReport>),
     /// A session that had sent a Hello has ended. Only an [edge](crate::edge)'s gateway says so.

@@ -38,6 +38,8 @@ pub struct Destination {
     pub referrals: f64,
     /// How many besides, of those whose home is its region.
     pub returns: f64,
+    /// The share that it should have of the devices that wait for a turn at history.
+    pub backlog_share: f64,
 }
 
 impl Advice {

@@ -72,6 +72,15 @@ pub(super) struct Commands {
     pub(super) is_congested: bool,
 }
 
+/// A read of history that is under way.
+#[derive(Debug)]
+struct Read {
+    began: Instant,
+    /// Those of the edge that want it.
+    gateways: Vec<u8>,
+    lane: Lane,
+}
+
 #[derive(Debug)]
 pub(super) struct Served {
     id: EdgeId,
@@ -82,8 +91,7 @@ pub(super) struct Served {
     outbound: [Outbound; 3],
     /// Whether a frame of pages, and not of answers, is next.
     is_pages_turn: bool,
-    /// When each read under way began, and which of the edge's gateways want it.
-    reads: BTreeMap<(GroupId, u64), (Instant, Vec<u8>)>,
+    reads: BTreeMap<(GroupId, u64), Read>,
     /// The weight of its commands that wait for the node.
     commanded: Arc<AtomicUsize>,
     /// Whether its input waits for those.
@@ -169,7 +177,7 @@ impl Served {
 
     pub(super) fn tick(&mut self, now: Instant) -> Result<(), Fault> {
         self.hellos = 0;
-        self.reads.retain(|_, (began, _)| now < *began + READS.1);
+        self.reads.retain(|_, read| now < read.began + READS.1);
         if now < self.heard + SILENCE { Ok(()) } else { Err(Fault::Silent) }
     }
 
@@ -347,17 +355,22 @@ impl Served {
     }
 
     fn read(&mut self, now: Instant, read: Command, commands: &mut Commands) {
-        let Command::Read { gateway, group, from, bytes, ahead_bytes } = read else { return };
-        let owed = self.outbound[Lane::Pages as usize].weight();
+        let Command::Read { gateway, group, from, bytes, ahead_bytes, is_open } = read else {
+            return;
+        };
+        let lane = if is_open { Lane::Answers } else { Lane::Pages };
+        let owed = self.outbound[lane as usize].weight();
         let has_room = self.reads.len() < READS.0 && owed < BULK_BYTES;
         if !has_room || self.grants.of_group(group) != Some(Grant::Records) {
             let page = Page { group, from, content: Content::Unavailable };
             return self.send(&Down::Update(Update::Page(gateway, page)));
         }
-        let (_, gateways) = self.reads.entry((group, from)).or_insert((now, Vec::new()));
+        let first = Read { began: now, gateways: Vec::new(), lane };
+        let Read { gateways, lane: shared, .. } = self.reads.entry((group, from)).or_insert(first);
+        *shared = if is_open { lane } else { *shared };
         if gateways.is_empty() {
             let (bytes, ahead_bytes) = (bytes.clamp(1, PAGE_BYTES), ahead_bytes.min(AHEAD_BYTES));
-            let read = Command::Read { gateway: GATEWAY, group, from, bytes, ahead_bytes };
+            let read = Command::Read { gateway: GATEWAY, group, from, bytes, ahead_bytes, is_open };
             commands.queue.push_back((read, None));
         }
         if !gateways.contains(&gateway) {
@@ -456,9 +469,11 @@ impl Served {
     }
 
     fn supply(&mut self, page: &Page) {
-        let Some((_, gateways)) = self.reads.remove(&(page.group, page.from)) else { return };
+        let Some(Read { gateways, lane, .. }) = self.reads.remove(&(page.group, page.from)) else {
+            return;
+        };
         for gateway in gateways {
-            self.send_in(Lane::Pages, &Down::Update(Update::Page(gateway, page.clone())));
+            self.send_in(lane, &Down::Update(Update::Page(gateway, page.clone())));
         }
     }
 

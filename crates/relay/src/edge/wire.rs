@@ -86,6 +86,9 @@ pub(super) fn put_ping(number: u64, out: &mut Vec<u8>) {
     out.put_u64(number);
 }
 
+/// # Panics
+///
+/// On a command that only a relay's own gateways give.
 pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
     let mut put_request = |kind, caller, request: Request| {
         out.put_u8(kind);
@@ -98,11 +101,12 @@ pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
         Command::Locate { caller, cursors } => {
             put_request(kind::LOCATE, caller, Offers { cursors, ..Offers::default() }.into());
         }
-        Command::Read { gateway, group, from, bytes, ahead_bytes } => {
+        Command::Read { gateway, group, from, bytes, ahead_bytes, is_open } => {
             out.put_slice(&[kind::READ, gateway]);
             put_place(group, from, out);
             out.put_u32(bytes as u32);
             out.put_u32(ahead_bytes as u32);
+            out.put_u8(is_open.into());
         }
         Command::Present { asker, group, callers } => {
             out.put_u8(kind::PRESENT);
@@ -114,6 +118,7 @@ pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
             out.put_u8(kind::REPORT);
             postcard::to_io(&report, out).expect("it is plain data");
         }
+        Command::Crowded(_) => unreachable!("an edge's gateways share out no backlogs"),
         Command::Closed(session) => {
             out.put_u8(kind::CLOSED);
             out.put_u64(session.0);
@@ -133,6 +138,7 @@ impl Up {
                 from: it.u64()?,
                 bytes: it.u32()? as usize,
                 ahead_bytes: it.u32()? as usize,
+                is_open: it.u8()? != 0,
             }),
             kind::PRESENT if it.0.len() <= (1 + PRESENT) * size_of::<Caller>() => {
                 let (asker, group) = (it.u32()?, it.group()?);

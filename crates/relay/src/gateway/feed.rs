@@ -18,7 +18,7 @@ use super::pages::{Demand, Pages, Place};
 use super::searches::Searches;
 use super::session::{Progress, SHORT_READS, Session, Subscription};
 use super::stats::Stats;
-use crate::link::{Access, Position, Publication};
+use crate::link::{Access, PAGE_BYTES, Position, Publication};
 
 /// A backlog of up to this many records is short. That is about one write of history.
 const SHORT_RECORDS: u64 = 192;
@@ -61,6 +61,9 @@ pub(super) struct Feed {
     pub(super) searches: Searches,
     /// The searches that are for a member to seat somebody.
     pub(super) seats_due: Searches,
+    /// Backlogs wait long for their turns. Each then has one page at a time, as any more would leave
+    /// the caches before it came to them.
+    pub(super) is_crowded: bool,
 }
 
 /// What a live record did to a subscription.
@@ -81,6 +84,7 @@ impl Feed {
         Self {
             searches: Searches::default(),
             seats_due: Searches::default(),
+            is_crowded: false,
             channels: HashMap::default(),
             followed: FollowedGroups::new(),
             pages: Pages::new(cache_bytes),
@@ -127,6 +131,7 @@ impl Feed {
             Progress::Behind => session.behind.retain(|other| *other != group),
             Progress::Reading => {
                 session.reading -= 1;
+                session.awaits_page = false;
                 self.pages.forget((group, subscription.next), session.id);
             }
         }
@@ -265,13 +270,16 @@ impl Feed {
                 let records =
                     self.channels[&group].head.min(subscription.end).saturating_sub(place.1);
                 session.reading += 1;
+                session.awaits_page = self.is_crowded;
                 session.short_reads =
                     if has_lost_page { SHORT_READS } else { session.short_reads.saturating_sub(1) };
+                let most = if self.is_crowded && !is_open { PAGE_BYTES as u64 } else { u64::MAX };
+                let credit_bytes = most.min(session.credit_bytes());
                 let demand = match session.short_reads {
-                    0 => Demand { records, credit_bytes: session.credit_bytes() },
-                    _ => Demand::LEAST,
+                    0 => Demand { records, credit_bytes, is_open },
+                    _ => Demand { is_open, ..Demand::LEAST },
                 };
-                self.pages.want(place, session.id, demand, is_open);
+                self.pages.want(place, session.id, demand);
             } else {
                 let head = self.channels[&group].head;
                 let fits = queue(session, place, self.pages.get(place), head, stats);
@@ -290,6 +298,7 @@ impl Feed {
         stats: &mut Stats,
     ) {
         session.reading -= 1;
+        session.awaits_page = false;
         let fits = queue(session, place, records, self.channels[&place.0].head, stats);
         self.settle(session, place.0, fits);
     }
@@ -319,7 +328,10 @@ impl Feed {
             self.unsubscribe(session, group);
         } else if subscription.next < self.channels[&group].head {
             subscription.progress = Progress::Behind;
-            session.behind.push_back(group);
+            match self.is_crowded && subscription.is_mid_page {
+                true => session.behind.push_front(group),
+                false => session.behind.push_back(group),
+            }
         } else {
             subscription.backlog_limit = None;
         }

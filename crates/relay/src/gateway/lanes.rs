@@ -1,6 +1,7 @@
 //! Whose turn it is to be written to.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 /// A class of output. A transport serves all of the first two before a share of each of the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,6 +60,10 @@ pub(super) struct Lanes {
     precedences: [Precedence; 2],
     /// For each slot, a bit for each queue that it is in.
     queued: Vec<u8>,
+    /// How many long backlogs have had a turn.
+    turns: u64,
+    /// For each time that those were counted, the turn that the last in the queue was to have.
+    marks: VecDeque<(Instant, u64)>,
 }
 
 impl Lanes {
@@ -77,7 +82,23 @@ impl Lanes {
         let queue = if lane == Lane::Backlog { self.next_backlogs() } else { lane as usize };
         let slot = self.queues[queue].pop_front()? as usize;
         self.queued[slot] &= !(1 << queue);
+        self.turns += u64::from(queue == BACKLOGS);
         Some(slot)
+    }
+
+    /// How long the first long backlog has waited for its turn, to within the time between calls.
+    pub(super) fn time_backlogs(&mut self, now: Instant) -> Duration {
+        let last = self.turns + self.queues[BACKLOGS].len() as u64;
+        if self.marks.back().is_none_or(|(_, turn)| *turn < last) {
+            self.marks.push_back((now, last));
+        }
+        while self.marks.pop_front_if(|(_, turn)| *turn <= self.turns).is_some() {}
+        self.marks.front().map_or(Duration::ZERO, |(at, _)| now - *at)
+    }
+
+    /// The slots of the long backlogs, from the one with the longest still to wait.
+    pub(super) fn last_backlogs(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.queues[BACKLOGS].iter().rev().map(|slot| *slot as usize)
     }
 
     pub(super) fn len(&self, lane: Lane) -> usize {

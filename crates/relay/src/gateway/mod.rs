@@ -310,7 +310,8 @@ impl Gateway {
             self.stats.reads += 1;
             let (gateway, bytes, ahead_bytes) =
                 (self.settings.index, demand.most_bytes(), demand.ahead_bytes());
-            Some((Command::Read { gateway, group, from, bytes, ahead_bytes }, None))
+            let is_open = demand.is_open;
+            Some((Command::Read { gateway, group, from, bytes, ahead_bytes, is_open }, None))
         })
     }
 
@@ -391,6 +392,7 @@ impl Gateway {
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
         self.refer_stranded(now);
+        self.review_backlogs(now);
         self.referrer.take_readers().into_iter().for_each(|id| self.consider_referring(now, id));
         self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
@@ -455,6 +457,7 @@ impl Gateway {
                     session.schedule(&mut self.lanes);
                 }
                 session.usage.sweep(now.instant);
+                session.awaits_page = false;
                 session.opened.sweep(session.next_open().is_some());
                 session.schedule(&mut self.lanes);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));

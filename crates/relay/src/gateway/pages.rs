@@ -38,18 +38,20 @@ const PAGE_LIFETIME: Duration = Duration::from_secs(20);
 pub(super) struct Demand {
     pub(super) records: u64,
     pub(super) credit_bytes: u64,
+    /// Whether its user has [opened](super::opened) the group.
+    pub(super) is_open: bool,
 }
 
 impl Demand {
     /// The shortest read, which a session takes whole. Nothing is read ahead of it.
-    pub(super) const LEAST: Self = Self { records: 0, credit_bytes: 0 };
+    pub(super) const LEAST: Self = Self { records: 0, credit_bytes: 0, is_open: false };
 
     pub(super) fn ahead_bytes(self) -> usize {
         (self.credit_bytes as usize).saturating_sub(PAGE_BYTES).min(AHEAD_BYTES)
     }
 
     pub(super) fn most_bytes(self) -> usize {
-        if self == Self::LEAST { LEAST_READ_BYTES } else { PAGE_BYTES }
+        if (self.records, self.credit_bytes) == (0, 0) { LEAST_READ_BYTES } else { PAGE_BYTES }
     }
 
     fn page_bytes(self) -> usize {
@@ -109,8 +111,8 @@ impl Pages {
     }
 
     /// Has `session` named by [`Pages::finish`] when there is news of this record.
-    pub(super) fn want(&mut self, place: Place, session: SessionId, demand: Demand, is_open: bool) {
-        if is_open && !self.reading.contains_key(&place) {
+    pub(super) fn want(&mut self, place: Place, session: SessionId, demand: Demand) {
+        if demand.is_open && !self.reading.contains_key(&place) {
             self.awaited.push_back((place, demand));
         } else if !self.waiters.contains_key(&place) {
             self.enqueue(place, demand);
@@ -220,12 +222,12 @@ mod tests {
     #[test]
     fn reads_are_bounded_by_their_size_and_a_short_backlog_is_not_queued_behind_long_ones() {
         let (mut pages, group, now) = (Pages::new(0), GroupId::default(), Instant::now());
-        let demand = |records| Demand { records, credit_bytes: 1 << 20 };
-        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand(50_000), false));
+        let demand = |records| Demand { records, credit_bytes: 1 << 20, is_open: false };
+        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand(50_000)));
         let started = Vec::from_iter(std::iter::from_fn(|| pages.poll_read(now)));
         assert_eq!((started.len(), started[0].1.ahead_bytes()), (256, (1 << 20) - PAGE_BYTES));
 
-        pages.want((group, 5000), SessionId(5000), demand(10), false);
+        pages.want((group, 5000), SessionId(5000), demand(10));
         (0..2).for_each(|at| drop(pages.finish((group, at), at + 1)));
         assert!(std::iter::from_fn(|| pages.poll_read(now)).any(|((_, at), _)| at == 5000));
     }
@@ -233,9 +235,10 @@ mod tests {
     #[test]
     fn an_open_groups_read_passes_a_crowds_even_if_the_crowd_asked_for_it_first() {
         let (mut pages, group, now) = (Pages::new(0), GroupId::default(), Instant::now());
-        let demand = Demand { records: 50_000, credit_bytes: 1 << 20 };
-        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand, false));
-        pages.want((group, 999), SessionId(1000), demand, true);
+        let demand = Demand { records: 50_000, credit_bytes: 1 << 20, is_open: false };
+        (0..1000).for_each(|at| pages.want((group, at), SessionId(at), demand));
+        let demand = Demand { is_open: true, ..demand };
+        pages.want((group, 999), SessionId(1000), demand);
         assert_eq!(pages.poll_read(now), Some(((group, 999), demand)));
     }
 

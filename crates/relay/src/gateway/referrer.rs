@@ -61,6 +61,15 @@ impl Candidate {
         was_paused && !self.is_paused()
     }
 
+    /// Counts it as asked to move, unless it has been too lately. Returns whether it did.
+    pub(super) fn try_asking(&mut self, now: Instant) -> bool {
+        let may_ask = self.askable_at <= now;
+        if may_ask {
+            self.note_asked(now);
+        }
+        may_ask
+    }
+
     fn note_asked(&mut self, now: Instant) {
         self.askable_at = now + ASK_AGAIN.0 * (1 << self.times_asked);
         self.times_asked = ASK_AGAIN.1.min(self.times_asked + 1);
@@ -78,6 +87,8 @@ pub(super) struct Referrer {
     open_edges: Vec<(usize, u64)>,
     /// Newcomers that have been sent history since the last tick, and should not wait for a sweep.
     readers: BTreeSet<SessionId>,
+    /// Whether that advice's shares of the backlogs have yet to be drawn.
+    has_backlog_shares: bool,
     /// For newcomers, which cost least to move.
     redirects: Vec<usize>,
     /// Whether a late relay has let a newcomer in since that advice.
@@ -106,6 +117,7 @@ impl Referrer {
             redirects,
             open_edges: Vec::new(),
             readers: BTreeSet::new(),
+            has_backlog_shares: false,
             has_admitted: false,
             full_between: None,
         }
@@ -115,7 +127,7 @@ impl Referrer {
     /// as a sweep takes to find its devices. While those wait to return, no others are sent there.
     pub(super) fn follow(&mut self, advice: Arc<Advice>) {
         self.full_between.take_if(|_| advice.has_room);
-        (self.advice, self.has_admitted) = (advice, false);
+        (self.advice, self.has_admitted, self.has_backlog_shares) = (advice, false, true);
         let earlier = std::mem::take(&mut self.returns);
         let reserved = |to: &Destination| {
             let is_awaited = earlier.iter().any(|it| it.region == to.region && it.has_run_out);
@@ -177,6 +189,14 @@ impl Referrer {
         let index = homeward.or_else(|| self.take_quota(device))?;
         device.note_asked(now);
         Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// Where some of so many backlogs that wait for a turn should go. Each advice gives these once.
+    pub(super) fn share_backlogs(&mut self, waiting: usize) -> Vec<Referral> {
+        let waiting = if std::mem::take(&mut self.has_backlog_shares) { waiting } else { 0 };
+        let quota = self.draw(|to| to.backlog_share * waiting as f64).into_iter();
+        let to = |index: usize| referral(&self.advice.destinations[index]);
+        quota.map(|index| Referral { gain_ms: BACKLOG_GAIN_MS, ..to(index) }).collect()
     }
 
     /// A session is being sent history.

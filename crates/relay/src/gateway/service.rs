@@ -13,8 +13,9 @@ use hawser_protocol::wire::{Reason, Referral, Resumed, Stalled, Subject, request
 use hawser_protocol::{About, Denial, DeviceId};
 use hawser_sequencer::{Layout, Now};
 
-use super::Gateway;
-use crate::link::{ALL_STALLED, SessionId};
+use super::{Gateway, Lane};
+use crate::backlogs::CROWDED;
+use crate::link::{ALL_STALLED, Command, SessionId};
 
 /// It bounds the handshakes if no relay can read that history.
 const RESCUES_A_TICK: usize = 4;
@@ -145,6 +146,26 @@ impl Gateway {
             Some((id, self.referrer.rescue(now.instant, &mut self.sessions.get(id)?.candidate)?))
         });
         for (id, referral) in Vec::from_iter(stranded.take(RESCUES_A_TICK)) {
+            self.refer(now, id, referral);
+        }
+    }
+
+    /// If backlogs wait long for their turns, tells the node, and refers as many as it has advised.
+    pub(super) fn review_backlogs(&mut self, now: Now) {
+        let wait = self.lanes.time_backlogs(now.instant);
+        self.feed.is_crowded = wait >= CROWDED;
+        if !self.feed.is_crowded || self.is_on_edge {
+            return;
+        }
+        self.commands.push_back((Command::Crowded(wait.as_millis() as u32), None));
+        let referrals = self.referrer.share_backlogs(self.lanes.last_backlogs().len());
+        let movers = self.lanes.last_backlogs().filter_map(|slot| {
+            let session = self.sessions.at(slot)?;
+            let has_far_to_go = !session.lacks_little && session.waits_in(Lane::Backlog);
+            let may_go = has_far_to_go && !session.opened.is_awaited();
+            (may_go && session.candidate.try_asking(now.instant)).then_some(session.id)
+        });
+        for (referral, id) in Vec::from_iter(referrals.into_iter().zip(movers)) {
             self.refer(now, id, referral);
         }
     }

@@ -123,6 +123,9 @@ pub(super) struct Session {
     pub(super) lacks_little: bool,
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
+    /// It has asked for a page in a [crowd](super::feed::Feed::is_crowded), and asks for no other
+    /// until that comes. A sweep ends this, as it may never.
+    pub(super) awaits_page: bool,
     /// What is left of [`SHORT_READS`].
     pub(super) short_reads: u8,
     /// How much history has been queued for subscriptions with a limit.
@@ -178,6 +181,7 @@ impl Session {
             behind: VecDeque::new(),
             lacks_little: true,
             reading: 0,
+            awaits_page: false,
             short_reads: 0,
             backlog_bytes: 0,
             credit: 0,
@@ -287,7 +291,7 @@ impl Session {
     pub(super) fn next_behind(&self) -> Option<GroupId> {
         let first = *self.behind.front().filter(|_| self.takes_history())?;
         let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
-        let has_room = self.reading < most && !self.opened.is_awaited();
+        let has_room = self.reading < most && !self.awaits_page && !self.opened.is_awaited();
         self.next_open().or(has_room.then_some(first))
     }
 

@@ -31,6 +31,8 @@ pub(crate) enum Datagram {
     Archive(Bytes),
     /// To every node: the sender's load.
     Report(Report),
+    /// To the nodes of the sender's region: how many milliseconds its [backlogs](crate::backlogs) wait.
+    Crowded(u32),
     /// To the nodes of the sender's region: its edges' names and latest reports.
     Edges(Vec<(String, EdgeReport)>),
     /// To every node: the sender's disk, and what else is wrong with it.
@@ -79,6 +81,10 @@ impl Datagram {
             Self::Report(Report { devices, delay_ms, room, intake, .. }) => {
                 out.put_u8(7);
                 [devices, delay_ms, room, intake].into_iter().for_each(|it| out.put_u32(*it));
+            }
+            Self::Crowded(wait_ms) => {
+                out.put_u8(69);
+                out.put_u32(*wait_ms);
             }
             Self::Edges(reports) => {
                 out.put_u8(71);
@@ -149,6 +155,7 @@ impl Datagram {
                 intake: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 is_edge: false,
             }),
+            69 => Self::Crowded(bytes.try_get_u32().map_err(|_| Unreadable)?),
             71 => Self::Edges(postcard::from_bytes(&bytes).map_err(|_| Unreadable)?),
             8 => Self::Space(
                 DiskSpace {
@@ -222,6 +229,7 @@ mod tests {
             Datagram::PresenceQuery { group, is_repeat: true },
             Datagram::SeatsDue(group, true),
             Datagram::Report(load),
+            Datagram::Crowded(300),
             Datagram::Edges(vec![("pier".into(), edge)]),
             Datagram::Space(
                 DiskSpace {

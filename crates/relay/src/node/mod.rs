@@ -63,6 +63,7 @@ pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::{PushStats, Stats};
+use crate::backlogs::Backlogs;
 use crate::balance::Balance;
 pub use crate::balance::Load;
 use crate::clock::LocalClock;
@@ -138,6 +139,7 @@ pub struct Node {
     base_delay: BaseDelay,
     gateway_lag: Duration,
     balance: Balance,
+    backlogs: Backlogs,
     edges: edges::Edges,
     next_tick: Instant,
     updates: VecDeque<Update>,
@@ -188,6 +190,7 @@ impl Node {
             base_delay: BaseDelay::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
+            backlogs: Backlogs::default(),
             edges: edges::Edges::default(),
             next_tick: now.instant,
             updates: VecDeque::new(),
@@ -279,12 +282,14 @@ impl Node {
             Command::Locate { caller, cursors } => self.locate(caller, &cursors),
             Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
             Command::EdgeReport(name, report) => self.hear_edge(self.cluster.id(), name, *report),
-            Command::Read { gateway, group, from, bytes, ahead_bytes } => {
-                self.read_page(gateway, group, from, bytes, ahead_bytes);
+            Command::Read { gateway, group, from, bytes, ahead_bytes, is_open } => {
+                let hint = hawser_archive::ReadHint { ahead_bytes, is_urgent: is_open };
+                self.read_page(gateway, group, from, bytes, hint);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
+            Command::Crowded(wait_ms) => self.backlogs.observe(wait_ms),
             Command::Closed(_) => {}
         }
     }
@@ -511,6 +516,7 @@ impl Node {
                 self.sequencer.handle_present(self.now, group, &origins);
             }
             Ok(Datagram::Report(report)) => self.hear_relay(from, report),
+            Ok(Datagram::Crowded(wait_ms)) => self.hear_crowded(from, wait_ms),
             Ok(Datagram::Edges(reports)) => {
                 reports.into_iter().for_each(|(name, report)| self.hear_edge(from, name, report));
             }

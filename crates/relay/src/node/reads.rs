@@ -90,7 +90,7 @@ impl Node {
         group: GroupId,
         from: u64,
         bytes: usize,
-        ahead_bytes: usize,
+        hint: ReadHint,
     ) {
         let shard = ShardId(self.settings.layout.group_shard(group));
         let stream = archived(Stream::Records(group));
@@ -99,7 +99,6 @@ impl Node {
             let page = link::Page { group, from, content: content(from, page) };
             return self.updates.push_back(Update::Page(gateway, page));
         }
-        let hint = ReadHint { ahead_bytes, is_urgent: false };
         self.reads.order(prepared, hint, Asker::Gateway { gateway, group, from });
     }
 

@@ -21,6 +21,24 @@ impl Node {
         }
     }
 
+    pub(super) fn hear_crowded(&mut self, from: NodeId, wait_ms: u32) {
+        if let Some(node) = self.cluster.members().find(|it| it.id == from) {
+            self.backlogs.hear(self.now.instant, &node.name, wait_ms);
+        }
+    }
+
+    /// Tells the neighbours if backlogs wait here, and adds to the advice where they should go.
+    fn share_backlogs(&mut self, mut advice: Advice) -> Advice {
+        if let Some((wait_ms, own)) = self.backlogs.review(self.now.instant).zip(self.own_site()) {
+            let near = self.others(true).map(|it| it.id).filter(|it| self.neighbours.contains(it));
+            for node in Vec::from_iter(near) {
+                _ = self.send(node, Datagram::Crowded(wait_ms));
+            }
+            self.backlogs.share_out(wait_ms, own.region, &mut advice.destinations);
+        }
+        advice
+    }
+
     pub(super) fn review_balance(&mut self) {
         let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
         self.stats.delivery_lag_ms = own.delay_ms.into();
@@ -32,7 +50,8 @@ impl Node {
         sites.extend(self.edge_sites());
         self.report_edges(own, &sites);
         if self.service.is_balanced() {
-            self.advise(self.balance.advise(self.now.instant, &sites));
+            let advice = self.share_backlogs(self.balance.advise(self.now.instant, &sites));
+            self.advise(advice);
         }
     }
 

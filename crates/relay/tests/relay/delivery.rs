@@ -76,6 +76,54 @@ fn a_crowd_that_overflows_the_page_cache_does_not_multiply_the_reads() {
     assert!(read < 96_000, "{read} records were read for 80,000");
 }
 
+/// A gateway of the peak's drain, at an eighth of its size: each device is behind in four groups, has
+/// a turn each second, and is followed by another. The cache has room for one page for each.
+#[test]
+fn backlogs_that_wait_long_for_their_turns_are_read_once() {
+    const RECORDS: usize = 400;
+    let mut rig = Rig::new(Limits { page_cache_mib: 8, ..Limits::default() }, 1);
+    let mut waiting = Vec::new();
+    for device in 0..240 {
+        let groups = [0, 1, 2, 3].map(|it| u128::to_be_bytes(4 * device + it));
+        let (who, groups) = (rig.device_of(&format!("p{device}")), groups.map(GroupId::from_bytes));
+        for (group, records) in groups.into_iter().zip([RECORDS, 50, RECORDS / 2, 100]) {
+            rig.publish(group, 0, &[who.device()], &[]);
+            (1..records).for_each(|_| rig.publish(group, 300, &[], &[]));
+        }
+        waiting.push((who, groups.map(|group| Follow { group, ..Follow::default() })));
+    }
+    rig.settle();
+    let (each, mut dialled) = (RECORDS * 3 / 2 + 150, 0);
+    let (all, mut read, mut reads) = (waiting.len() * each, 0, 0);
+    while let served = rig.gateway.stats().history_deliveries as usize
+        && served < all
+    {
+        while let Some((who, cursors)) = waiting.pop_if(|_| dialled * each < served + 35 * each) {
+            rig.dial(&who, cursors.into(), PLENTY);
+            dialled += 1;
+        }
+        rig.serve();
+        for (group, from) in std::mem::take(&mut rig.reads) {
+            let rest = rig.logs[&group].records[from as usize..].iter().cloned();
+            let records = Vec::from_iter(rest.take(rig.read_bytes[&(group, from)] / 330));
+            (read, reads) = (read + records.len(), reads + 1);
+            let content = Content::Records(records);
+            rig.updates.push_back(Update::Page(0, Page { group, from, content }));
+        }
+        rig.deliver(usize::MAX);
+        for lane in [Lane::Greeting, Lane::Live, Lane::Bulk] {
+            rig.write(lane, usize::MAX);
+        }
+        for id in Vec::from_iter((0..8).filter_map(|_| rig.gateway.poll_session(Lane::Backlog))) {
+            while rig.gateway.poll_fragment(id, &mut Vec::new()).is_some() {}
+            assert!(rig.gateway.release(rig.now, id));
+        }
+        rig.wait(std::time::Duration::from_millis(125));
+    }
+    println!("{read} records were read for {all}, in {reads} reads");
+    assert!(read < all * 21 / 20 && reads < 240 * 6, "{read} records for {all}, in {reads} reads");
+}
+
 #[test]
 fn a_backlog_over_the_follows_limit_is_suspended_and_live_records_never_are() {
     let (mut rig, members) = group_of(1);

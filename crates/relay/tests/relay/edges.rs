@@ -126,7 +126,7 @@ fn record(bytes: impl Into<Bytes>) -> Update {
 }
 
 fn read(gateway: u8) -> Command {
-    Command::Read { gateway, group: GROUP, from: 1, bytes: 1000, ahead_bytes: 0 }
+    Command::Read { gateway, group: GROUP, from: 1, bytes: 1000, ahead_bytes: 0, is_open: false }
 }
 
 fn page(gateway: u8, content: Content) -> Update {
@@ -284,6 +284,25 @@ fn a_live_record_passes_history_and_an_edge_that_reads_nothing_is_cut_off() {
 
     (0..70).for_each(|_| pair.feeder.handle_update(pair.now, &record(vec![0; 1 << 20])));
     assert_eq!(pair.feeder.poll_cut_off(), Some((pair.edge, Fault::Lagging)));
+}
+
+#[test]
+fn an_open_groups_page_passes_a_crowds_backlogs() {
+    let mut pair = Pair::new();
+    let ana = pair.greet("ana", 1);
+    pair.locate(ana, 1, Access::Open);
+    for from in 0..=100 {
+        let (group, bytes, is_open) = (GROUP, 100_000, from == 100);
+        let read = |gateway| Command::Read { gateway, group, from, bytes, ahead_bytes: 0, is_open };
+        assert_eq!(pair.command(read(0)), [read(GATEWAY)]);
+    }
+    for from in 0..=100 {
+        let content = Content::Records(vec![vec![7; 100_000].into()]);
+        let page = Page { group: GROUP, from, content };
+        pair.feeder.handle_update(pair.now, &Update::Page(GATEWAY, page));
+    }
+    let is_open = |it: &Update| matches!(it, Update::Page(_, page) if page.from == 100);
+    assert!(matches!(pair.exchange().iter().position(is_open), Some(0..=1)));
 }
 
 #[test]

@@ -380,6 +380,7 @@ impl World {
                     from,
                     bytes: hawser_relay::link::PAGE_BYTES,
                     ahead_bytes: 0,
+                    is_open: false,
                 },
                 None,
             ),
