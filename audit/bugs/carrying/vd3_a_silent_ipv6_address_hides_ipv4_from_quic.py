@@ -23,7 +23,7 @@ def dual_stack(make):
     (ana,) = world.start().enrol("ana")
     group, wire = ana.create("quay"), Link(ana, 80)
     subprocess.run([*wire.inside, *f"ip addr add 2001:db8::2/64 dev {wire.names[1]} nodad".split()], check=True)
-    four = four.replace("127.0.0.1", "10.77.1.1")
+    four = four.replace("127.0.0.1", "10.93.1.1")
     for has_six, drops_tcp, only in [(False, True, ""), (False, False, "quic"), (True, False, ""), (True, True, ""), (True, False, "quic")]:
         hosts.write_text(six * has_six + four)
         wire.drops = lambda _, it: it[0] >> 4 == 6 or (drops_tcp and it[9] == 6)

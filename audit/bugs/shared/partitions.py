@@ -29,7 +29,7 @@ class Net:
 
     def __init__(self, round_trip_ms):
         self.delay, self.sides, self.loop = round_trip_ms / 2000, None, asyncio.new_event_loop()
-        hosts = [f"10.77.0.{n}" for n in range(1, 10)]
+        hosts = [f"10.93.0.{n}" for n in range(1, 10)]
         self.servers = [self.loop.run_until_complete(asyncio.start_server(self.forward, hosts, 7500 + n)) for n in range(1, 10)]
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
@@ -43,15 +43,15 @@ class Net:
         """Only relays on one side reach each other. No sides heal it."""
         self.sides = [{it.host for it in side} for side in sides] or None
         # Founders have no `dial` for later relays, so those links are cut by the caller's group id.
-        pairs = [(a, f"10.77.0.{b}") for a in range(1, 10) for b in range(1, 10)]
-        cut = [(a, b) for a, b in pairs if self.sides and not any({f"10.77.0.{a}", b} <= it for it in self.sides)]
+        pairs = [(a, f"10.93.0.{b}") for a in range(1, 10) for b in range(1, 10)]
+        cut = [(a, b) for a, b in pairs if self.sides and not any({f"10.93.0.{a}", b} <= it for it in self.sides)]
         rules = "".join(f"meta skgid {50000 + a} ip daddr {b} tcp dport 7401 reject with tcp reset\n" for a, b in cut)
         text = f"table inet cut\ndelete table inet cut\ntable inet cut {{ chain o {{ type filter hook output priority 0;\n{rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
     async def forward(self, reader, writer):
         host, port = writer.get_extra_info("sockname")
-        is_open = lambda: not self.sides or any({host, f"10.77.0.{port - 7500}"} <= it for it in self.sides)
+        is_open = lambda: not self.sides or any({host, f"10.93.0.{port - 7500}"} <= it for it in self.sides)
 
         async def pour(reader, writer):
             chunks = asyncio.Queue()
@@ -75,7 +75,7 @@ class Net:
 
         with suppress(OSError):
             if is_open():
-                far = await asyncio.open_connection(host, 7401, local_addr=("10.77.0.200", 0))
+                far = await asyncio.open_connection(host, 7401, local_addr=("10.93.0.200", 0))
                 await asyncio.gather(pour(reader, far[1]), pour(far[0], writer))
         writer.close()
 

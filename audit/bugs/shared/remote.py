@@ -22,14 +22,14 @@ OLD = Path(os.environ.get("HAWSER_OLD", "HAWSER_OLD is not set")) / "hawser"
 PREVIOUS = Path(os.environ.get("HAWSER_PREVIOUS", "HAWSER_PREVIOUS is not set")) / "hawser"
 BEGAN = time.monotonic()
 
-subprocess.run("ip addr add 10.77.0.254/24 dev lo".split(), check=True)
+subprocess.run("ip addr add 10.93.0.254/24 dev lo".split(), check=True)
 with_run_dir()
 name_nodes, make_relay = kit.Relays.name, kit.audit_relays.Relay.__init__
 distance = dict(round_trip_ms=0, hosts=[])
 
 
 def name_off_loopback(self, regions):
-    self.network = "10.77.0"
+    self.network = "10.93.0"
     nodes = name_nodes(self, regions)
     distance["hosts"] += nodes
     return nodes
@@ -66,7 +66,7 @@ def world_on(make, program=NEW, regions=THREE, shards=14, round_trip_ms=200, set
     world = cluster(make, regions, shards, settings, **options)
     for node in world.nodes:
         far_apart(node)
-    hosts = [f"10.77.0.{n}" for n in range(1, 21)]
+    hosts = [f"10.93.0.{n}" for n in range(1, 21)]
     world.children.append(subprocess.Popen([sys.executable, "-c", PROXY, str(round_trip_ms / 2000), *hosts]))
     world.start().order("wait")
     return world
