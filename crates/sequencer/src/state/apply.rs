@@ -307,7 +307,11 @@ impl Shard {
                 &*group
             }
             (None, Some(transition)) => {
-                founded = Arc::new(Group::found(&record, transition)?);
+                let mut group = Group::found(&record, transition)?;
+                if !effects.thins_trees {
+                    group.checkpoints.note_passing();
+                }
+                founded = Arc::new(group);
                 self.groups.insert(id, founded.clone());
                 if let Some(maker) = founded.maker {
                     self.made.insert(maker, self.made.get(&maker).map_or(1, |count| count + 1));

@@ -22,9 +22,9 @@ const FAILURE_GAP_MS: u64 = 30 * 60 * 1000;
 /// How a checkpoint stands to key history, which must have a tree for each Welcome's epoch or an earlier one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MarkKind {
-    /// That may have no tree of the group: it is the first, or an earlier release logged it.
+    /// That may have no tree of the group: it is of epoch 0, or an earlier release logged it.
     Passing,
-    /// It came with the commit that began its epoch. Key history has it, or a [recent](Checkpoints::has_recent_tree) one.
+    /// It came with the record that began its epoch. Key history has it, or a [recent](Checkpoints::has_recent_tree) one.
     Lasting,
     /// It was logged later in its epoch. Key history has that tree, or an earlier one.
     Repeat,

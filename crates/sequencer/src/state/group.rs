@@ -86,7 +86,9 @@ impl Group {
         };
         let seat = Seat::new(0, creation.epoch, creation.creator);
         let mut checkpoints = Checkpoints::default();
-        checkpoints.add(MarkKind::Passing, creation.epoch, checkpoint.len(), record.time_ms);
+        // Key history takes the first tree unless it is of epoch 0, which no Welcome leads to.
+        let kind = if creation.epoch > 0 { MarkKind::Lasting } else { MarkKind::Passing };
+        checkpoints.add(kind, creation.epoch, checkpoint.len(), record.time_ms);
         Ok(Self {
             creator: creation.creator,
             next_record: 1,

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::rand_core::SeedableRng;
-use hawser_mls::{Group, Proposal, SigningKey};
+use hawser_mls::{Epoch, Group, LeafIndex, Proposal, SigningKey};
 use hawser_protocol::wire::{
     Amendment, Ask, Commit, Create, Enter, Entry, Federation, Hello, Invitation, Need, Policy,
     Reason, Removal, Request, Turn, Who, amendment::Action, notice::Kind, record::Body,
@@ -33,12 +34,35 @@ impl Dock {
         Self::new(members, Who::Anyone)
     }
 
-    pub(crate) fn new(members: usize, who: Who) -> Self {
+    fn enrolled(members: usize) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(u64::MAX);
         let authority = Authority::new(SigningKey::generate(&mut rng));
         let mut dock = Self { node: Node::new(&authority), phones: vec![], authority, rng };
         (0..members).for_each(|_| _ = dock.enrol());
+        dock
+    }
 
+    /// A group that has all its members when the relay first hears of it, at epoch 1.
+    pub(crate) fn dealt(members: usize) -> Self {
+        let mut dock = Self::enrolled(members);
+        let order = Order {
+            group_id: &GROUP.to_bytes(),
+            epoch: Epoch(1),
+            extensions: Policy::open().to_extensions(),
+            members: &Vec::from_iter(dock.phones.iter().map(|it| it.identity.mls())),
+            shape: Shape::Full,
+        };
+        let deal = Deal::new(&order, &dock.authority.trust(), &mut dock.rng).unwrap();
+        for (phone, leaf) in dock.phones.iter_mut().zip(0..) {
+            phone.group = Some(deal.member(LeafIndex(leaf)));
+        }
+        let (group_info, tree) = (deal.group_info().to_bytes(), deal.public().export_tree());
+        dock.send(0, Create { group: GROUP, group_info: group_info.into(), tree: tree.into() });
+        dock
+    }
+
+    pub(crate) fn new(members: usize, who: Who) -> Self {
+        let mut dock = Self::enrolled(members);
         let (who, admins) = (who.into(), vec![dock.phones[0].identity.account()]);
         let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
         let Phone { identity, trust, rng, .. } = &mut dock.phones[0];

@@ -56,6 +56,19 @@ fn a_welcome_just_after_an_upgrade_outlasts_the_earlier_releases_checkpoint() {
     assert_eq!(dock.members(), [0, absent]);
 }
 
+#[test]
+fn a_group_that_was_founded_with_members_does_not_log_its_tree_again_with_its_first_commit() {
+    let mut dock = Dock::dealt(2);
+    let absent = dock.enrol();
+    let add = dock.add(absent);
+    dock.commit(0, vec![add]);
+    assert_eq!(dock.node.host.history[&Stream::Checkpoints(GROUP)].len(), 1);
+    dock.node.skip_days(759.0);
+    dock.node.fail_over();
+    dock.join(absent);
+    assert_eq!(dock.members(), [0, 1, absent]);
+}
+
 /// Offers a commit of over 1 MiB that adds a new phone.
 fn add_in_a_large_commit(dock: &mut Dock) -> usize {
     let absent = dock.enrol();
