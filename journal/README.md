@@ -1179,4 +1179,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Z13: A member could call another person's open invitation spent](bugs/z13-a-member-can-mark-another-persons-open.md)
 - [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md)
 - [The peak with collectors, and with edges](runs/the-peak-with-collectors-and-edges.md)
+- [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
