@@ -55,7 +55,7 @@ These are read from counters and logs.
 
 1. **More work at the start.** The log began at 93 MB/s, or 655 bytes a record, and settled at 380. That filled every link in the warm-up.
    Each group's first commit logged its whole tree again, although its creation had just done so. Only groups that are founded with their members do that, as the generator's are. So **earlier runs of the peak began with a load that real groups would not make.** It is fixed.
-2. **Slow machines.** Hosts withheld over two cores from nine relays, and five of those were in one region.
+2. **Slow machines.** Hosts withheld over two cores from ten relays, and five of those were in one region.
 3. **Waiting for others.** Twelve of that region's thirteen relays fell behind and never served again, with their links 40% busy. They all fetched the log from the one that was current, which sent them 215 MB/s and took 41,000 of their devices too.
    They stayed 4.6 s behind. So a third of the fleet stood idle, and every quorum needed nearly all of the rest.
 4. **The drain waited for its slowest relays.** Its 72,000 places are a closed loop. In its last two minutes, 21 relays had no backlog queued while others had up to 3,000. A relay sent its peers twice what it sent to devices.
