@@ -1,4 +1,4 @@
-//! Naming the devices that a run left behind, and the deliveries that took longest.
+//! Naming the devices that a run left behind, and the deliveries and sends that took longest.
 //!
 //! The [books](crate::balance) say only how much is owed. To say who is owed it, each device gives
 //! its cursors and the latest steps of its connection. None of this bears on the verdict.
@@ -114,6 +114,19 @@ pub(crate) struct SlowDelivery {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Slowest(pub(crate) Vec<SlowDelivery>);
 
+/// The send that waited longest for its acknowledgement after a fault.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    pub(crate) wait_ms: f64,
+    pub(crate) sender: DeviceId,
+    pub(crate) group: GroupId,
+    pub(crate) sent_s: f64,
+    /// When any device of the sender's part first saw the message.
+    pub(crate) first_seen_s: f64,
+    /// The sender's, up to the acknowledgement.
+    pub(crate) steps: Vec<String>,
+}
+
 /// The furthest cursor in a group, and how many devices have a seat there.
 #[derive(Default)]
 struct Front {
@@ -175,11 +188,14 @@ impl Positions {
         laggards
     }
 
-    /// Adds their recipients' steps to the deliveries that have none.
-    pub(crate) fn explain(&self, slowest: &mut Slowest) {
-        for delivery in slowest.0.iter_mut().filter(|it| it.steps.is_empty()) {
-            if let Some(position) = self.devices.iter().find(|it| it.device == delivery.device) {
-                delivery.steps = self.steps(position, delivery.read_s);
+    /// Adds their devices' steps to the deliveries and stalls that have none.
+    pub(crate) fn explain(&self, slowest: &mut Slowest, stalls: &mut [Stall]) {
+        let deliveries = slowest.0.iter_mut().map(|it| (it.device, it.read_s, &mut it.steps));
+        let sends =
+            stalls.iter_mut().map(|it| (it.sender, it.sent_s + it.wait_ms / 1e3, &mut it.steps));
+        for (device, until_s, steps) in deliveries.chain(sends).filter(|it| it.2.is_empty()) {
+            if let Some(position) = self.devices.iter().find(|it| it.device == device) {
+                *steps = self.steps(position, until_s);
             }
         }
     }
@@ -249,5 +265,13 @@ impl fmt::Display for SlowDelivery {
         let Self { device, group, sender, n, sent_s, first_seen_s, read_s, steps, .. } = self;
         write!(f, "{device} read message {n} of {sender} in {group} at {read_s:.1} s; ")?;
         write!(f, "sent at {sent_s:.1} s, first seen at {first_seen_s:.1} s ({})", steps.join(", "))
+    }
+}
+
+impl fmt::Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { sender, group, sent_s, first_seen_s, steps, .. } = self;
+        write!(f, "{sender} sent to {group} at {sent_s:.1} s, ")?;
+        write!(f, "first seen at {first_seen_s:.1} s ({})", steps.join(", "))
     }
 }

@@ -6,7 +6,7 @@ use hawser_workload::{GroupId, Time, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, Wait};
-use crate::laggards::Slowest;
+use crate::laggards::{Slowest, Stall};
 use crate::links::LinkWaits;
 use crate::morning::MorningWaits;
 
@@ -54,7 +54,7 @@ pub(crate) struct Measures {
     /// Equal slices of the measured time: its days, if it is accelerated.
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
-    pub(crate) stalls: Vec<Wait>,
+    pub(crate) stalls: Vec<Stall>,
     /// The longest that a member's send waited, from the first fault on, while a majority was up.
     pub(crate) majority_stall: Wait,
     /// Of named groups.
@@ -148,7 +148,7 @@ impl Measures {
             deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + workload.groups.len()],
             links: LinkWaits::for_each_link(workload),
             slices: vec![slice; slices],
-            stalls: vec![Wait(0); faults],
+            stalls: vec![Stall::default(); faults],
             majority_stall: Wait(0),
             ..Self::default()
         }
@@ -191,8 +191,9 @@ impl Measures {
             ours.catch_up += theirs.catch_up;
         }
         self.majority_stall = self.majority_stall.max(other.majority_stall);
-        self.stalls.resize(self.stalls.len().max(other.stalls.len()), Wait(0));
-        self.stalls.iter_mut().zip(other.stalls).for_each(|(a, b)| *a = b.max(*a));
+        self.stalls.resize(self.stalls.len().max(other.stalls.len()), Stall::default());
+        let pairs = self.stalls.iter_mut().zip(other.stalls);
+        pairs.filter(|(a, b)| a.wait_ms < b.wait_ms).for_each(|(a, b)| *a = b);
         self.commits.extend(other.commits);
     }
 

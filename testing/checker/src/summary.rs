@@ -122,7 +122,8 @@ impl Summary {
     /// after a merge.
     pub fn name_laggards(&mut self, positions: &Positions) {
         self.laggards = positions.laggards(self.parts.len() == self.run.parts as usize);
-        positions.explain(&mut self.findings.measures.slowest);
+        let measures = &mut self.findings.measures;
+        positions.explain(&mut measures.slowest, &mut measures.stalls);
     }
 
     /// Merges the summaries of all the parts of a run.

@@ -14,6 +14,7 @@ use super::seat::Seat;
 use super::unseated::Unseated;
 use crate::event::{Content, Event};
 use crate::histogram::Wait;
+use crate::laggards::Stall;
 use crate::record::Seen;
 use crate::violation::Promise;
 
@@ -262,13 +263,21 @@ impl Message {
             Outcome::Unknown => Time::NEVER,
             Outcome::Moot(_) => return,
         };
-        let faults = scope.setting.faults;
-        for (fault, stall) in faults.iter().zip(&mut measures.stalls) {
+        let (faults, wait_ms) = (scope.setting.faults, Wait::between(self.due, answered).ms());
+        let stalls = faults.iter().zip(&mut measures.stalls);
+        for (fault, stall) in stalls.filter(|(_, stall)| stall.wait_ms < wait_ms) {
             let next = faults.iter().map(|next| next.at).find(|&next| next > fault.at);
             if (fault.at - Duration::from_secs(1)..next.unwrap_or(Time::NEVER)).contains(&at)
                 && scope.plan.online(self.sender, at, answered.min(scope.plan.limit()))
             {
-                *stall = Wait::between(self.due, answered).max(*stall);
+                *stall = Stall {
+                    wait_ms,
+                    sender: self.sender,
+                    group: scope.id,
+                    sent_s: self.due.as_secs(),
+                    first_seen_s: self.first_seen.as_secs(),
+                    steps: Vec::new(),
+                };
             }
         }
     }

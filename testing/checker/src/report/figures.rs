@@ -6,7 +6,7 @@ use super::days::{self, Day};
 use super::judgement::{ending, evidence, judge, owed_after_overtime};
 use super::units::grouped;
 use crate::histogram::Spread;
-use crate::laggards::{Laggard, SlowDelivery};
+use crate::laggards::{Laggard, SlowDelivery, Stall};
 use crate::links::LinkWaits;
 use crate::measures::{CommitCost, Counts, DeliveryWaits, SIZE_CLASSES, size_class};
 use crate::observations::{Observations, Struck};
@@ -40,8 +40,8 @@ pub(super) struct Figures {
     pub(super) lateness_p99_ms: f64,
     pub(super) held: Spread,
     pub(super) offline: [(&'static str, Spread); 3],
-    /// Each fault's stall, in milliseconds.
-    stalls: Vec<f64>,
+    /// One for each fault.
+    stalls: Vec<Stall>,
     pub(super) moments: Vec<Moment>,
     /// Empty unless time was accelerated.
     pub(super) days: Vec<Day>,
@@ -135,7 +135,7 @@ impl Figures {
                 ("change", measures.offline_in_change.spread()),
                 ("delivery", measures.offline_in_delivery.spread()),
             ],
-            stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
+            stalls: measures.stalls.clone(),
             moments: moments.collect(),
             growing: days::growing(&days),
             push: None,
@@ -144,9 +144,9 @@ impl Figures {
         }
     }
 
-    /// Each fault, and its stall in milliseconds.
-    pub(super) fn faults(&self) -> impl Iterator<Item = (&Struck, f64)> {
-        self.observed.faults.iter().zip(self.stalls.iter().copied())
+    /// Each fault, and its stall.
+    pub(super) fn faults(&self) -> impl Iterator<Item = (&Struck, &Stall)> {
+        self.observed.faults.iter().zip(&self.stalls)
     }
 
     pub(super) fn commits(&self, group: GroupId) -> impl Iterator<Item = &CommitCost> + Clone {

@@ -249,12 +249,13 @@ fn faults(figures: &Figures) -> String {
     if figures.observed.faults.is_empty() {
         return String::new();
     }
-    let rows = figures.faults().map(|(fault, stall_ms)| {
+    let rows = figures.faults().map(|(fault, stall)| {
         let lasted =
             fault.until.map(|until| format!("{:.1} s", until.since(fault.at).as_secs_f64()));
         let (kind, nodes) =
             (fault.kind.name().replace('_', " "), escape(&fault.victims().join(", ")));
-        vec![fault.at.to_string(), kind, nodes, lasted.unwrap_or("for good".into()), wait(stall_ms)]
+        let lasted = lasted.unwrap_or("for good".into());
+        vec![fault.at.to_string(), kind, nodes, lasted, wait(stall.wait_ms)]
     });
     let note = "A stall is the longest wait for an acknowledgement, up to the next fault.";
     card("Faults", note, &table("prose", &["At", "Kind", "Nodes", "Lasted", "Stall"], rows))

@@ -32,13 +32,14 @@ pub(super) fn render(figures: &Figures) -> Value {
         });
         (name, commits.collect::<Value>())
     });
-    let faults = figures.faults().map(|(fault, stall_ms)| {
+    let faults = figures.faults().map(|(fault, stall)| {
         json!({
             "at_s": fault.at.as_secs(),
             "kind": fault.kind.name(),
             "nodes": fault.nodes,
             "edges": fault.edges,
-            "stall_ms": stall_ms,
+            "stall_ms": stall.wait_ms,
+            "longest_send": (stall.wait_ms > 0.0).then_some(stall),
         })
     });
     let moments = figures.moments.iter().map(|moment| {

@@ -7,7 +7,7 @@ use super::units::{bytes, grouped, wait};
 use crate::histogram::Spread;
 use crate::measures::SIZE_CLASSES;
 
-/// The slowest delivery is shown if it took longer than this.
+/// The slowest delivery, and each fault's slowest send, is shown if it took longer than this.
 const NOTABLE_MS: f64 = 5000.0;
 /// How many of the devices that are behind are shown. `report.json` has more.
 const LAGGARDS: usize = 8;
@@ -81,12 +81,15 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     let (late, lag) = (wait(figures.lateness_p99_ms), wait(observed.frame_lag_p99_ms));
     let cpu_s = observed.client_cpu_s;
     writeln!(f, "clients     {cpu_s:.1} CPU-s; at p99, {late} late to act and {lag} to read")?;
-    for (fault, stall_ms) in figures.faults() {
+    for (fault, stall) in figures.faults() {
         write!(f, "fault       {}", fault.kind.name())?;
         if !fault.victims().is_empty() {
             write!(f, " of {}", fault.victims().join(" "))?;
         }
-        writeln!(f, " at {}: sends stalled for {}", fault.at, wait(stall_ms))?;
+        writeln!(f, " at {}: sends stalled for {}", fault.at, wait(stall.wait_ms))?;
+        if stall.wait_ms > NOTABLE_MS {
+            writeln!(f, "            {stall}")?;
+        }
     }
     if let Some((lasted_s, owed)) = figures.overtime {
         let [before, after] = [figures.owed, owed].map(grouped);

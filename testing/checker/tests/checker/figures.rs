@@ -391,6 +391,8 @@ fn a_stall_is_laid_at_the_right_fault() {
     for report in [run.whole().json(), run.in_parts().json()] {
         let stall = |fault: usize| report["faults"][fault]["stall_ms"].as_f64().unwrap();
         assert!((1400.0..=1500.0).contains(&stall(0)) && stall(1) < 400.0, "{}", report["faults"]);
+        let sent_s = report["faults"][0]["longest_send"]["sent_s"].as_f64().unwrap();
+        assert!((1.0..1.1).contains(&sent_s), "{}", report["faults"]);
     }
 }
 
