@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, Sender, select};
 use hawser_archive::FileDisk;
 use hawser_cluster::{DirectLinks, DirectSender};
 
+use super::allocator::collecting;
 use super::job_queue::JobQueue;
 use super::shared::{NodeMail, Shared};
 use super::threads::Threads;
@@ -63,7 +64,7 @@ pub(super) fn start(
         for _ in 0..count {
             let (jobs, disk, results) = (queue.jobs(), disk.clone(), sender.clone());
             threads.spawn(name, move |shared| {
-                let jobs = jobs.take_while(|_| !shared.is_stopped());
+                let jobs = collecting(jobs).take_while(|_| !shared.is_stopped());
                 // Here and below, a channel closes only when the relay is stopping.
                 jobs.for_each(|job| drop(results.send(Input::Done(job.run(&*disk)))));
                 Ok(())

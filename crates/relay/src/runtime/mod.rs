@@ -11,6 +11,7 @@
 //! ```
 
 pub(crate) mod admin;
+mod allocator;
 mod check;
 mod consensus;
 pub(crate) mod devices;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crossbeam_channel::Sender;
 use hawser_archive::FileDisk;
 
+use super::allocator::collecting;
 use super::shared::{NodeMail, Shared};
 use super::threads::Threads;
 use crate::node::{Class, Job};
@@ -30,7 +31,7 @@ impl Workers {
                 let (jobs, disk) = (jobs.clone(), disk.clone());
                 threads.spawn(name, move |shared| {
                     prepare();
-                    for job in jobs.iter().take_while(|_| !shared.is_stopped()) {
+                    for job in collecting(jobs.iter()).take_while(|_| !shared.is_stopped()) {
                         shared.node.post([NodeMail::Done(Box::new(job.run(&*disk)))]);
                     }
                     Ok(())
