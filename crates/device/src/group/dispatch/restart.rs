@@ -68,10 +68,11 @@ impl Group {
     }
 
     pub(in crate::group) fn advance_restart(&mut self, cx: &mut Scope) {
-        let Some(restart) = &mut self.seats.restart else { return };
-        if restart.answer == Some(RestartState::WithoutSeat) {
-            return self.fail_frozen_messages(cx);
+        let answer = self.seats.restart.as_ref().and_then(|it| it.answer.as_ref());
+        if answer == Some(&RestartState::WithoutSeat) && self.feed.is_rolled_back() {
+            self.fail_frozen_messages(cx);
         }
+        let Some(restart) = &mut self.seats.restart else { return };
         // A device that leaves gives up its roster, so it cannot wait to be asked for that.
         let is_leaving = self.feed.is_refused() && self.intents.has_leave();
         if is_leaving && self.standing.roster().is_some() {

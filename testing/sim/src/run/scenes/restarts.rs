@@ -172,6 +172,10 @@ fn stale_admins_who_restart_at_once_get_one_group_with_nobody_who_was_removed() 
             assert!(view.request().is_none());
             assert_eq!(read(world, phone).contains(&"after".into()), phone != 1);
         }
+        // One who was left out asks again on each connection, and is then at rest.
+        [false, true].into_iter().for_each(|is_online| world.set_online(8, is_online));
+        run_for(world, 30_000);
+        assert!(world.phones[8].device.is_group_settled(old), "seed {seed}");
         for device in ids(world, 6..PHONES) {
             assert!(
                 !world.ledger.has_seat(new, device) && !world.ledger.has_lost_seat(new, device)
