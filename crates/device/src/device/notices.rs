@@ -380,7 +380,7 @@ impl Device {
                 return self.tell(refusal.group, |group, cx| group.handle_refused_gap_read(cx));
             }
             Subject::LastKnown => {
-                return self.tell(refusal.group, |it, cx| it.handle_restart_refusal(refusal, cx));
+                return self.tell(refusal.group, |it, cx| it.restart().handle_refusal(refusal, cx));
             }
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),

@@ -45,13 +45,15 @@ impl Device {
             Some(State::AskAgain(has_roll)) => {
                 self.tell(id, |group, cx| group.report_last_known(has_roll, cx));
             }
-            Some(State::Awaiting(it)) => self.tell(id, |group, cx| group.handle_awaiting(it, cx)),
+            Some(State::Awaiting(it)) => {
+                self.tell(id, |group, cx| group.restart().handle_awaiting(it, cx))
+            }
             Some(State::Permit(permit)) => self.make_successor(id, &permit).unwrap_or_else(|| {
-                self.tell(id, |group, cx| group.handle_awaiting(<_>::default(), cx));
+                self.tell(id, |group, cx| group.restart().handle_awaiting(<_>::default(), cx));
             }),
             Some(State::Successor(successor)) => {
                 self.take_up_restart(successor);
-                self.tell(id, Group::handle_restarted);
+                self.tell(id, Group::handle_successor);
             }
             None => {}
         }
@@ -59,7 +61,12 @@ impl Device {
 
     fn make_successor(&mut self, old: GroupId, permit: &RestartPermit) -> Option<()> {
         let (id, now_ms) = (permit.successor, self.cx.now_ms);
-        let heir = self.groups.get(&old)?.inherit(permit, &self.cx.scope(old))?;
+        let heir = self
+            .groups
+            .get(&old)
+            .filter(|it| it.wants_restart(self.cx.identity.account()))?
+            .legacy()?
+            .inherit(permit, &self.cx.scope(old))?;
         let view = self.group(old)?;
         let name = view.unverified_name().unwrap_or(view.name()).to_owned();
         let topic = view.topic().to_owned();
@@ -80,10 +87,11 @@ impl Device {
     /// removal of any member who should not be there comes before all that the user sends.
     pub(super) fn take_up_restart(&mut self, id: GroupId) -> Option<()> {
         let mut frozen = self.groups.iter().filter(|(_, it)| it.is_frozen()).peekable();
-        let successor = frozen.peek().and(self.groups.get(&id))?;
+        let successor = frozen.peek().and(self.groups.get(&id))?.legacy()?;
         let founder = successor.founder()?;
         let (old, consent, outcasts) = frozen.find_map(|(old, group)| {
-            let outcasts = group.outcasts_in((id, successor), founder, &self.cx.scope(*old))?;
+            let outcasts =
+                group.legacy()?.outcasts_in((id, &successor), founder, &self.cx.scope(*old))?;
             Some((*old, group.consent.clone(), outcasts))
         })?;
         self.inbox.provisional.remove(&id);

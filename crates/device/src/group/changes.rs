@@ -5,6 +5,7 @@ pub(super) mod asked;
 pub(super) mod claims;
 pub(super) mod edit;
 pub(super) mod intents;
+pub(super) mod legacy;
 pub(super) mod lull;
 pub(super) mod name;
 pub(super) mod newcomers;

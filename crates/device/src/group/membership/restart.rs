@@ -1,13 +1,18 @@
 //! A device's exchange with the relays about a group that they have lost.
 
 use hawser_protocol::GroupId;
+use hawser_protocol::wire::Refusal;
+use hawser_protocol::wire::frozen::Awaiting;
 use serde::{Deserialize, Serialize};
 
+use crate::base::event::GroupEvent;
 use crate::base::restart::RestartState;
 use crate::base::retry_timer::RetryTimer;
+use crate::context::Scope;
+use crate::store::Part;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(in crate::group) struct Restart {
+pub(crate) struct Restart {
     /// The id under which the user wants it restarted.
     pub(in crate::group) wanted: Option<GroupId>,
     /// The new group, once the device is in it, and whom it left out in making that.
@@ -37,6 +42,34 @@ impl Restart {
     pub(in crate::group) fn note_answer(&mut self, answer: Option<RestartState>) {
         (self.answer, self.report) = (answer, None);
         self.repeat.reset();
+    }
+
+    pub(crate) fn handle_awaiting(&mut self, awaiting: Awaiting, cx: &mut Scope) {
+        let devices = awaiting.handles.into_iter().zip(awaiting.devices).collect();
+        let answer = self.wanted.map(|_| RestartState::Awaiting(devices));
+        self.announce(answer, cx);
+    }
+
+    /// The relays say that there is a new group, which the device has not entered.
+    pub(crate) fn handle_successor(&mut self, is_frozen: bool, cx: &mut Scope) {
+        self.wanted.take().inspect(|_| cx.touch(Part::Restart));
+        let answer = is_frozen.then_some(RestartState::WithoutSeat);
+        self.announce(answer, cx);
+    }
+
+    pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        if !refusal.reason().is_final() {
+            return cx.device.put_off(refusal, &mut self.repeat);
+        }
+        let wanted = self.wanted.take().inspect(|_| cx.touch(Part::Restart));
+        self.announce(wanted.map(|_| RestartState::Refused(refusal.detail.clone())), cx);
+    }
+
+    fn announce(&mut self, answer: Option<RestartState>, cx: &mut Scope) {
+        if answer.is_some() && answer != self.answer {
+            cx.event(GroupEvent::RestartChanged(None));
+        }
+        self.note_answer(answer);
     }
 
     pub(in crate::group) fn rewind(&mut self) {
