@@ -1,7 +1,6 @@
 //! The part of a wait in which nobody could have acted, because the plan had them offline.
 //!
-//! It is left out of the wait, and reported apart. Where the record leaves doubt, the time counts, with
-//! one exception: a device that left within [`REPEAT`] of reading is taken not to have been heard.
+//! It is left out of the wait, and reported apart. Where the record leaves doubt, the time counts.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,9 +12,6 @@ use crate::record::Seen;
 
 /// What a device reads this soon after it asks for something may have been on its way already.
 const IN_FLIGHT: Duration = Duration::from_secs(1);
-/// What it reads this soon before it leaves may be only the end of a stall. It has yet to repeat its
-/// request then.
-const REPEAT: Duration = Duration::from_secs(2);
 
 /// How much of `span` the device was offline for.
 pub(super) fn of_device(plan: &Plan, device: DeviceId, span: Range<Time>) -> Duration {
@@ -29,7 +25,7 @@ pub(super) fn of_device(plan: &Plan, device: DeviceId, span: Range<Time>) -> Dur
 /// due at the start of `span`, and somebody first saw it in the log at the end.
 ///
 /// A relay had it by the device's last visit before then, or by the first in which the device read
-/// anything of the group and then stayed for a moment.
+/// anything of the group.
 pub(super) fn before_heard(
     plan: &Plan,
     device: DeviceId,
@@ -45,7 +41,6 @@ fn heard_from(plan: &Plan, device: DeviceId, events: &[Seen], span: Range<Time>)
     }
     let read = events.iter().filter(|seen| {
         seen.t > span.start + IN_FLIGHT
-            && plan.online(device, seen.t, seen.t + REPEAT)
             && matches!(
                 seen.event,
                 Event::Decrypted { .. } | Event::Acked { .. } | Event::Entered(_)
