@@ -164,6 +164,7 @@ soak:
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --people
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --people --direct
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 5)) --hostile
+	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 5)) --edges
 	cargo run $(SOAK) -p hawser-sim --features planted-bugs -- soak --seeds $$(($(SEEDS) / 10)) --upgrade
 	OVERLOAD_SEEDS=200 cargo test $(SOAK) -p hawser-sim --test overload whatever_the_seed
 	from=$$(date +%s)000000; \

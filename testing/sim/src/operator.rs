@@ -257,6 +257,7 @@ impl Operator {
         let waiting = world.servers[asked].cluster().and_then(|it| it.status().cold_start);
         survivors.iter().for_each(|server| count_nodes(world, *server));
         survivors.iter().for_each(|server| vouch(world, *server));
+        world.note_answer(&survivors);
         world.register_voided_invitations(asked);
         if let Some(ColdStart::Missing(missing)) = waiting
             && missing.iter().any(|node| self.lost.contains(&node.0.into()))

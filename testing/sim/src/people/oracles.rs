@@ -154,6 +154,7 @@ impl People {
                     let mut events = world.phones[reader].diary.seen_in(group);
                     group.is_direct()
                         && self.wishes.leaves.contains(&(group, reader))
+                        && world.ledger.has_lost_seat(group, world.phones[reader].device.id())
                         && !events.any(|it| matches!(it.1, GroupEvent::Entered(_)))
                 };
                 ensure!(

@@ -4,6 +4,7 @@
 //! This adds what `hawser_relay::Relay` and a phone's driver would: threads, sockets and stores.
 
 mod attackers;
+mod cold_starts;
 mod edges;
 mod feeders;
 mod gateways;
@@ -114,6 +115,7 @@ pub(crate) struct World {
     federation: Federation,
     links: BTreeMap<u64, Link>,
     links_made: u64,
+    answer: cold_starts::Answer,
     wires: Vec<Wire>,
     agenda: Agenda<Step>,
     began: Instant,
@@ -160,6 +162,7 @@ impl World {
             },
             links: BTreeMap::new(),
             links_made: 0,
+            answer: <_>::default(),
             wires: Vec::new(),
             agenda: Agenda::default(),
             began: hardware.now(),

@@ -33,9 +33,13 @@ pub(crate) struct Phone {
     /// What a captured relay does to each notice for it.
     pub(crate) tamper: Option<Tamper>,
     pub(super) run: u64,
-    clock_ms: i64,
+    pub(super) clock_ms: i64,
     pub(super) config: Config,
-    invitation: Invitation,
+    pub(super) invitation: Invitation,
+    /// The last link that had been dialled when the operator saw that invitation registered.
+    pub(super) registered_by_link: Option<u64>,
+    /// The reason for its latest refusal, if a cold start accounts for that.
+    due_refusal: Option<Reason>,
     pub(crate) store: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The batch being saved, and how many of the diary's commands it covers.
     saving: Option<(Batch, usize)>,
@@ -134,6 +138,8 @@ impl World {
             ]),
             config,
             invitation,
+            registered_by_link: None,
+            due_refusal: None,
             store: BTreeMap::new(),
             saving: None,
             durable: 0,
@@ -142,23 +148,6 @@ impl World {
         });
         self.set_online(index, true);
         index
-    }
-
-    /// Registers each invitation that a cold start has voided for want of that, as `hawser invite`
-    /// would have done at first, and has its user try again.
-    pub(crate) fn register_voided_invitations(&mut self, server: usize) {
-        for index in 0..self.phones.len() {
-            let Phone { device, invitation, online, .. } = &self.phones[index];
-            if device
-                .rejection()
-                .is_some_and(|it| matches!(it.reason, Reason::RolledBack | Reason::Held))
-            {
-                let (grant, online) = (invitation.grant.clone(), *online);
-                self.coverage.hit("recovery: an invitation is registered after a cold start");
-                self.with_node(server, |node| node.submit_for_operator(grant.into()));
-                self.set_online(index, online);
-            }
-        }
     }
 
     /// Gives a device a command, at the time by its own clock.
@@ -266,8 +255,8 @@ impl World {
                     ensure!(same, Invariant, "phone {index} saved {saved:?}, but showed {shown:?}");
                 }
             }
-            PhoneStep::Frame(link, mut frame) => {
-                let Some(link) = self.links.get(&link) else { return Ok(()) };
+            PhoneStep::Frame(number, mut frame) => {
+                let Some(link) = self.links.get(&number) else { return Ok(()) };
                 let plain = hawser_protocol::stand_in::decode(phone.config.versions, frame.clone());
                 let notices = phone.device.decode_frame(link.id, &plain);
                 let mut notices = Vec::from_iter(notices.map(|it| it.expect("a gateway made it")));
@@ -299,6 +288,7 @@ impl World {
                     }
                     frame = RelayFrame { notices: notices.clone() }.encode_to_vec().into();
                 }
+                let mut refused = None;
                 for notice in notices.into_iter().filter_map(|notice| notice.kind) {
                     if let Kind::Record(Record { group, .. })
                     | Kind::Range(Range { group, .. })
@@ -309,6 +299,11 @@ impl World {
                         *phone.diary.downloaded.entry(group).or_default() += notice.encoded_len();
                     }
                     match notice {
+                        Kind::Refusal(it)
+                            if matches!(it.reason(), Reason::Held | Reason::RolledBack) =>
+                        {
+                            refused = Some(it.reason());
+                        }
                         Kind::Seat(seat) => {
                             _ = phone.diary.offers.insert((seat.group, seat.record))
                         }
@@ -325,6 +320,10 @@ impl World {
                     }
                 }
                 phone.device.handle_frame(link.id, frame, now_ms);
+                if let Some(reason) = refused {
+                    let is_due = self.is_refusal_due(index, number, reason);
+                    self.phones[index].due_refusal = is_due.then_some(reason);
+                }
             }
             PhoneStep::Reset(link) => {
                 let Some(link) = self.links.remove(&link) else { return Ok(()) };
@@ -395,20 +394,9 @@ impl World {
                 diary.expired_ms =
                     device.device_list().device(device.id()).map(|it| it.valid_until_ms);
             }
-            Event::Rejected(denial)
-                if matches!(denial.reason, Reason::RolledBack | Reason::Held) =>
-            {
-                let has_started_cold =
-                    (0..self.servers.len()).any(|it| self.log_disk(it).tally.holds > 0);
-                let Phone { diary, clock_ms, .. } = &mut self.phones[index];
-                let has_enrolled =
-                    diary.events.iter().any(|it| matches!(it.1, Event::Connected { .. }));
-                // After a cold start, an earlier invitation waits for the operator. So does a phone
-                // by whose clock the list of nodes has expired.
-                let is_doubted = denial.reason == Reason::Held && *clock_ms > DAY_MS as i64;
-                if has_started_cold && (is_doubted || !has_enrolled) {
-                    diary.due_rejections.insert(diary.events.len());
-                }
+            Event::Rejected(denial) if self.phones[index].due_refusal == Some(denial.reason) => {
+                let diary = &mut self.phones[index].diary;
+                diary.due_rejections.insert(diary.events.len());
             }
             _ => {}
         }
