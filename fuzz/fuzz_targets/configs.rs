@@ -1,10 +1,10 @@
-//! The two files that an operator edits. An input's first byte says which it is.
+//! The three files that an operator edits, and the pass that she shows. An input's first byte says which it is.
 
 #![no_main]
 
 use hawser_fuzz::sow;
 use hawser_relay::federation::Federation;
-use hawser_relay::fuzzing::{config, federation};
+use hawser_relay::fuzzing::{config, edge_config, federation, operator_pass};
 
 const FEDERATION: &str = r#"format = 1
 name = "f"
@@ -32,6 +32,17 @@ data_dir = "d"
 listen = { devices = "127.0.0.1:1", peers = "[::]:2", admin = "0.0.0.0:3" }
 "#;
 
+const EDGE: &str = r#"name = "e"
+region = "r"
+address = "e:1"
+federation = "f"
+certificate = "c"
+key = "k"
+listen = { devices = "127.0.0.1:1", admin = "0.0.0.0:3" }
+dial = { a = "b:1" }
+threads = { gateways = 1, rest_us = 1000 }
+"#;
+
 /// The file that `hawser init` writes, which has every other key in a comment.
 const COMMENTED: &str = include_str!("../../crates/relay/src/federation/relay.toml");
 
@@ -47,13 +58,18 @@ fn seed() {
         sow("configs", &format!("relay-{at}"), format!("1{text}").as_bytes());
     }
     sow("configs", "dial", format!("1{RELAY}[dial]\na = \"b:1\"").as_bytes());
+    assert!(edge_config(EDGE, HONEST.with(Clone::clone)).is_some());
+    sow("configs", "edge", format!("2{EDGE}").as_bytes());
+    sow("configs", "pass", b"3\x01\x00\x02\x30\x00");
 }
 
 libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| {
-    let Some((first, text)) = data.split_first() else { return };
-    let text = String::from_utf8_lossy(text);
-    match first % 2 {
+    let Some((first, rest)) = data.split_first() else { return };
+    let text = String::from_utf8_lossy(rest);
+    match first % 4 {
         0 => drop(federation(&text).and_then(|federation| config(RELAY, federation))),
-        _ => drop(config(&text, HONEST.with(Clone::clone))),
+        1 => drop(config(&text, HONEST.with(Clone::clone))),
+        2 => drop(edge_config(&text, HONEST.with(Clone::clone))),
+        _ => HONEST.with(|federation| operator_pass(rest, federation)),
     }
 });

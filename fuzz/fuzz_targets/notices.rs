@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
 use hawser_protocol::wire::{
-    Attachment, Challenge, Invitation, Message, Notice, Payload, Policy, Ready, Receipt,
-    RelayFrame, Slice, Text, Warrants, notice::Kind,
+    AdditionNote, Attachment, Challenge, CheckNote, Invitation, Message, Notice, Payload, Policy,
+    Ready, Receipt, RelayFrame, Slice, Text, Warrants, notice::Kind,
 };
 use hawser_protocol::{Clerk, GroupId, VERSION, fields};
 
@@ -43,6 +43,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         assert!(file.open(0, data.to_vec()).is_err());
     }
     drop((Payload::parse(data), Policy::decode(data), Warrants::decode(data)));
+    drop((AdditionNote::in_data(data), CheckNote::decode(data), Payload::needs_admin(data)));
     drop((Invitation::decode(data), String::from_utf8_lossy(data).parse::<Invitation>()));
     let text = String::from_utf8_lossy(data);
     drop(format!("hawser-clerk1.{text}").parse::<Clerk>());

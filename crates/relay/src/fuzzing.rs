@@ -2,17 +2,21 @@
 
 use std::path::Path;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::{Authority, Trust};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use crate::admin::{AccountReport, GroupReport, Order, Status};
-use crate::config::Config;
+use crate::admin::{AccountReport, GroupReport, Order, Status, pass};
+use crate::config::{Config, EdgeConfig};
 use crate::federation::Federation;
 use crate::node::datagram::Datagram;
 use crate::push::{EndpointPolicy, VapidKey, outcome};
 use crate::runtime::devices::{Site, upgrade, websocket};
+use crate::runtime::edge::control::{FromEdge, FromRelay};
+use crate::runtime::pipe::{Frame, next_frame};
 
 const LIMIT: usize = 300;
 
@@ -71,6 +75,33 @@ fn frames(data: &[u8], piece: usize) -> Vec<Vec<u8>> {
     frames
 }
 
+/// Reads the bytes as an edge's link, at each end, and gives the most frames that either took.
+pub fn pipe(data: &[u8]) -> usize {
+    fn frames<C: Serialize + DeserializeOwned>(data: &[u8], piece: usize) -> Vec<Vec<u8>> {
+        let (mut received, mut frames) = (BytesMut::new(), Vec::new());
+        for piece in data.chunks(piece) {
+            received.extend_from_slice(piece);
+            while let Some(frame) = next_frame::<C>(&mut received).transpose() {
+                frames.push(match frame {
+                    Ok(Frame::Core(bytes)) => bytes.to_vec(),
+                    Ok(Frame::Control(it)) => serde_json::to_vec(&it).expect("it is plain data"),
+                    Err(_) => return frames,
+                });
+            }
+        }
+        frames
+    }
+    let read = |piece| (frames::<FromEdge>(data, piece), frames::<FromRelay>(data, piece));
+    let whole = read(usize::MAX);
+    assert_eq!(read(1 + data.len() % 17), whole);
+    whole.0.len().max(whole.1.len())
+}
+
+/// Reads the bytes as an operator's pass, which no fuzzer can have signed.
+pub fn operator_pass(mut data: &[u8], federation: &Federation) {
+    assert!(!matches!(pass::read(&mut data, federation), Ok(Some(_))));
+}
+
 /// Reads the bytes as an order to the administrative port, and as an answer from it.
 pub fn administer(body: &[u8], trust: &Trust) {
     if let Ok(order) = serde_json::from_slice::<Order>(body) {
@@ -103,5 +134,12 @@ pub fn config(text: &str, federation: Federation) -> Option<Config> {
     let key = SigningKey::from_seed(&[0; 32]);
     let key = Authority::new(key.clone()).endorse(key);
     drop((config.cluster(), config.node(key), config.gateway(0), config.workers()));
+    Some(config)
+}
+
+/// The same for an `edge.toml`.
+pub fn edge_config(text: &str, federation: Federation) -> Option<EdgeConfig> {
+    let config = EdgeConfig::parse(Path::new("edge.toml"), text, |_| Ok(federation)).ok()?;
+    drop((config.gateways(), config.gateway(0), config.identity()));
     Some(config)
 }

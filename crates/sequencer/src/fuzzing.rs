@@ -22,7 +22,7 @@ use crate::state::{Applied, Group, Snapshot, Span, State};
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
 pub fn decode(data: &[u8]) {
-    drop((format::decode::<EpochStart>(data), format::decode::<Welcomes>(data)));
+    drop((format::decode::<EpochStart>(data), Welcomes::decode(data)));
     drop(format::decode::<Checkpoint>(data));
     drop(Snapshot::decode(data));
     if let Ok(entry) = format::decode_versioned(data) {

@@ -64,13 +64,21 @@ table!(EdgeThreads, "The `[threads]` table.":
 impl EdgeConfig {
     /// Reads and checks a config file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut file: EdgeFile = file::parse_toml(path, &file::read(path)?)?;
+        Self::parse(path, &file::read(path)?, Federation::load)
+    }
+
+    pub(crate) fn parse(
+        path: &Path,
+        text: &str,
+        load: impl FnOnce(&Path) -> Result<Federation, FileError>,
+    ) -> Result<Self, FileError> {
+        let mut file: EdgeFile = file::parse_toml(path, text)?;
         let EdgeFile { federation, certificate, key, web, .. } = &mut file;
         let optional = [&mut web.root, &mut web.certificate, &mut web.key].into_iter().flatten();
         for relative in [federation, certificate, key].into_iter().chain(optional) {
             *relative = path.with_file_name("").join(&relative);
         }
-        let federation = Federation::load(&file.federation)?;
+        let federation = load(&file.federation)?;
         let EdgeFile { name, region, address, listen, log, limits, web, threads, .. } = &file;
         check_edge(&federation, name, region, address)
             .and_then(|()| check_dial(&file.dial, &federation))

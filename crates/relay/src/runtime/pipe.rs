@@ -24,7 +24,7 @@ const TURN_BYTES: usize = 1 << 20;
 /// Unsent bytes that the kernel may hold. More would keep a live record behind history.
 const UNSENT_BYTES: u32 = 128 << 10;
 
-pub(super) enum Frame<C> {
+pub(crate) enum Frame<C> {
     /// For the uplink or the feeder.
     Core(BytesMut),
     Control(C),
@@ -101,7 +101,7 @@ impl Pipe {
             let held = self.received.len();
             self.received.resize(held + state.plaintext_bytes_to_read(), 0);
             self.tls.reader().read_exact(&mut self.received[held..])?;
-            while let Some(frame) = self.next_frame()? {
+            while let Some(frame) = next_frame(&mut self.received)? {
                 frames.push(frame);
             }
             if !self.is_readable || turn >= TURN_BYTES {
@@ -116,21 +116,24 @@ impl Pipe {
             }
         }
     }
+}
 
-    fn next_frame<C: DeserializeOwned>(&mut self) -> io::Result<Option<Frame<C>>> {
-        let Some(&[length @ .., kind]) = self.received.first_chunk::<HEAD_BYTES>() else {
-            return Ok(None);
-        };
-        let length = u32::from_be_bytes(length) as usize;
-        if length > FRAME_BYTES {
-            return Err(io::Error::other("a frame is too large"));
-        } else if self.received.len() < HEAD_BYTES + length {
-            return Ok(None);
-        }
-        let frame = self.received.split_to(HEAD_BYTES + length).split_off(HEAD_BYTES);
-        Ok(Some(match kind {
-            CORE => Frame::Core(frame),
-            _ => Frame::Control(serde_json::from_slice(&frame)?),
-        }))
+/// Takes a frame from the front of what has been received, if it is whole.
+pub(crate) fn next_frame<C: DeserializeOwned>(
+    received: &mut BytesMut,
+) -> io::Result<Option<Frame<C>>> {
+    let Some(&[length @ .., kind]) = received.first_chunk::<HEAD_BYTES>() else {
+        return Ok(None);
+    };
+    let length = u32::from_be_bytes(length) as usize;
+    if length > FRAME_BYTES {
+        return Err(io::Error::other("a frame is too large"));
+    } else if received.len() < HEAD_BYTES + length {
+        return Ok(None);
     }
+    let frame = received.split_to(HEAD_BYTES + length).split_off(HEAD_BYTES);
+    Ok(Some(match kind {
+        CORE => Frame::Core(frame),
+        _ => Frame::Control(serde_json::from_slice(&frame)?),
+    }))
 }

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum FromEdge {
+pub(crate) enum FromEdge {
     /// The first frame. The edge's name is in its certificate.
     Hello(Hello),
     /// Ten times a second. The relay echoes each.
@@ -13,7 +13,7 @@ pub(super) enum FromEdge {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Hello {
+pub(crate) struct Hello {
     /// The newest version of the devices' protocol that it speaks, which covers the cores' frames.
     pub(super) protocol: u32,
     pub(super) version: String,
@@ -22,7 +22,7 @@ pub(super) struct Hello {
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
     pub(super) connections: u32,
     /// How many more it could take.
     pub(super) room: u32,
@@ -35,7 +35,7 @@ pub(super) struct Report {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum FromRelay {
+pub(crate) enum FromRelay {
     /// The first frame, with what devices are told of push.
     Welcome {
         /// The version that the link will use.
@@ -53,7 +53,7 @@ pub(super) enum FromRelay {
 
 /// A relay, as an edge dials it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Member {
+pub(crate) struct Member {
     pub(super) name: String,
     pub(super) region: String,
     pub(super) address: String,

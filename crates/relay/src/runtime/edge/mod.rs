@@ -8,7 +8,7 @@
 //!
 //! The gateways' threads are a relay's own. To them the uplink's thread stands in the node's place.
 
-mod control;
+pub(crate) mod control;
 mod dial;
 pub(super) mod feeding;
 mod uplink;
