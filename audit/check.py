@@ -21,7 +21,7 @@ send's `file` (its hash), and these events.
     revoked                             Its revocation was confirmed.
     asked      person, answer           The group's only request to add them was done, failed, moot or unanswered.
     carried    person                   Another member added them while the asker was away.
-    trusted    relays, deed, lacking    One of these was ready, served or voted, and lacked so many fragments.
+    trusted    relays, deed, lacking    One of these was ready and lacked so many fragments, or served and lacked so many entries.
     rationed   taken, due               So many messages got past a spent quota as relays restarted.
 """
 
@@ -41,6 +41,8 @@ class Message:
         self.sent_at = self.hash = self.epoch = self.record = self.file = None
         self.acknowledged = self.refused = self.abandoned = False
         self.seen_at = inf
+        # The earliest epoch that a reader was in as it read this. The log has it after that epoch's commit.
+        self.read_in = None
         self.readers = array("I")
 
 
@@ -86,7 +88,7 @@ class Seat:
 
     def excused(self, message):
         # A revoked device is cut off at a place in the log, after its last commit and its last message.
-        if self.revoked_at is not None and max(message.epoch, self.last_read_in) >= self.last_epoch():
+        if self.revoked_at is not None and max(message.epoch, message.read_in or 0, self.last_read_in) >= self.last_epoch():
             if message.epoch >= self.last_epoch() if message.record is None else message.record > self.last_record:
                 return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
@@ -175,6 +177,7 @@ class Checker:
         is_late = seat.tenures and (epoch in seat.kept_out or sender in seat.recovered_in)
         first, now = seat.tenures[-1] if seat.inside or is_late else (inf, -inf)
         seat.last_read_in = now
+        message.read_in = now if message.read_in is None else min(message.read_in, now)
         if seat.kept_out and epoch < first == seat.kept_out.stop:
             # A newcomer's seat begins at the poisoned commit, which `check_poison` holds it to.
             first = seat.oldest_late = min(epoch, seat.oldest_late)
@@ -291,7 +294,7 @@ class Checker:
 
     def on_trusted(self, group, seat, event):
         if event["lacking"]:
-            self.fail("readiness", f"without its share of history: {event}")
+            self.fail("readiness", f"it had not caught up: {event}")
 
     def on_rationed(self, group, seat, event):
         if event["taken"] > event["due"]:

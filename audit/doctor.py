@@ -134,6 +134,12 @@ def revocation(it, history):
     yield "it sends after its removal", "revocation", history + late
     first = it.find("decrypt", lambda event: seat(event) == seat(revoked))
     yield "it misses a message before it is cut off", "P9", it.swap(first)
+    # Nothing follows its last commit, and the message before that is missing.
+    own = [event for event in history if seat(event) == seat(revoked) and event["event"] in ("decrypt", "epoch")]
+    commit = max(at for at, event in enumerate(own) if event["event"] == "epoch" and any(e["event"] == "decrypt" for e in own[:at]))
+    last = max(at for at in range(commit) if own[at]["event"] == "decrypt")
+    gone = {id(event) for event in [own[last], *own[commit + 1 :]]}
+    yield "it misses the message before its last commit", "P9", it.without(lambda event: id(event) in gone)
 
 
 def storm(it, history):
@@ -153,8 +159,9 @@ def additions(it, history):
 
 
 def readiness(it, history):
-    trusted = it.find("trusted")
-    yield "a relay is ready without its share", "readiness", it.swap(trusted, dict(trusted, lacking=1))
+    ready, served = (it.find("trusted", lambda event: event["deed"] == deed) for deed in ("ready", "served"))
+    yield "a relay is ready without its share", "readiness", it.swap(ready, dict(ready, lacking=1))
+    yield "a relay serves from logs that are behind", "readiness", it.swap(served, dict(served, lacking=1))
 
 
 def quota(it, history):

@@ -1,4 +1,5 @@
 // Preloaded, this holds tokio's threads, all but its one worker, until the program's destructors have run, as a busy machine may.
+// A program that runs none ends with them still held.
 
 #define _GNU_SOURCE
 #include <pthread.h>
@@ -11,8 +12,8 @@ static atomic_int is_exiting, threads;
 
 int pthread_setname_np(pthread_t thread, const char *name) {
   if (strncmp(name, "tokio", 5) || threads++ == 0) return 0;
+  fputs("a thread is held\n", stderr);
   while (!is_exiting) usleep(1000);
-  fputs("a thread started late\n", stderr);
   return 0;
 }
 

@@ -145,7 +145,7 @@ def deposed(make):
         if not is_control:
             world.cut()
         print(text, file=sender.stdin, flush=True)
-        time.sleep(0.2)
+        within(5, lambda: unread(leader) > 2 * size)
         sender.send_signal(signal.SIGSTOP)
         expect("D93", f"over {transport}, the message is in the frozen leader's socket", unread(leader) > 2 * size, f"{unread(leader)} bytes")
         if not is_control:

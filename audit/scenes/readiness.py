@@ -1,5 +1,7 @@
-"""Repair is slow, and two disks at a time are lost. Both relays vote, but neither may be ready until it has its share again."""
+"""Repair is slow, and two disks at a time are lost. Both relays vote, but neither may serve until its logs
+have caught up, or be ready until it has its share again."""
 
+import json
 import time
 
 from relays import REGIONS, wait_until
@@ -15,6 +17,11 @@ def pieces(relay):
     return {(path.parts[-3], path.name.split("-")[0]) for path in fragments}
 
 
+def applied(relay):
+    """How far it has applied each shard's log, if it answers."""
+    return {it["shard"]: it["applied"] for it in json.loads(relay.get("/status") or "{}").get("shards", [])}
+
+
 def play(port, relays, draw):
     for relay in relays.all:
         relay.configure(lambda text: text + SETTINGS)
@@ -27,14 +34,15 @@ def play(port, relays, draw):
     prober.attach(probe, 12 << 20)
     early = 0
 
-    def trust(deed, *lost):
-        """The disks are looked at after the deed, which can only favour the relays."""
-        lacking = min(len(share - pieces(relay)) for relay in lost)
-        prober.note(probe, "trusted", relays=[relay.name for relay in lost], deed=deed, lacking=lacking)
+    def trust(deed, relay, lacking):
+        prober.note(probe, "trusted", relays=[relay.name], deed=deed, lacking=lacking)
 
     def is_back(relay):
+        """Logs and disks are looked at after the deed, which can only favour the relay."""
+        if any(relay.counts("greetings_total", "live_deliveries_total", "history_deliveries_total")) and (now := applied(relay)):
+            trust("served", relay, sum(max(0, index - now[shard]) for logs in committed for shard, index in logs.items()))
         if ready := relay.ready():
-            trust("ready", relay)
+            trust("ready", relay, len(share - pieces(relay)))
         return ready
 
     with port.working([admin, *crew], port.routine(admin, crew, groups)):
@@ -42,6 +50,7 @@ def play(port, relays, draw):
             time.sleep(draw.uniform(3, 5))
             share = set.intersection(*map(pieces, relays.all))
             time.sleep(2)
+            committed = list(map(applied, relays.all))
             *lost, third = draw.sample(relays.all, 3)
             for relay, fault in zip(lost, faults):
                 relay.strike(fault, draw)
