@@ -37,7 +37,7 @@ def restart_all(world):
         node.hawser = HAWSER
     for phone in world.phones:
         phone.command[0] = HAWSER
-    world.start()
+    world.start().resume()
 
 
 def appoint(world, name, *options):
@@ -66,7 +66,7 @@ def revoked_clerk(make):
     recovery = clerk("invite", "dock-first", "--recovery").lines[0]["code"]
     for node in world.nodes:
         node.strike("kill", draw)
-    world.start()
+    world.start().resume()
 
     def race(name, delay):
         time.sleep(delay)

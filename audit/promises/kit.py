@@ -176,6 +176,12 @@ class World:
         self.relays.mend()
         return self
 
+    def resume(self):
+        """The operator says that a cold start was no restore, so earlier invitations count again."""
+        if any(node.awaits_operator() for node in self.nodes):
+            self.order("resume", "--keep-invitations")
+            wait_until(lambda: not any(node.awaits_operator() for node in self.nodes), "the hold has ended")
+
     def cut(self):
         self.relays.cable.send_signal(signal.SIGSTOP)
 

@@ -30,7 +30,7 @@ def restart_all(world):
         node.hawser = HAWSER
     for phone in world.phones:
         phone.command[0] = HAWSER
-    world.start()
+    world.start().resume()
 
 
 def gather(founder, name, *members):
