@@ -57,7 +57,10 @@ def outages(make):
     world.nodes[2].start()
     pages(world, "one is back", "Outage")
     world.start()
-    pages(world, "all are back")
+    holds = within(60, lambda: firing(world) == {"InvitationsHeld"})
+    expect("D30", "all are back: InvitationsHeld, and no other", holds, sorted(firing(world)))
+    world.resume()
+    pages(world, "the operator has answered")
 
 
 def swap(world, part, out, into=None):

@@ -159,7 +159,7 @@ def removals(make):
     check("by a restored device", restored, "remove", group, "t4")
     check("by a device that is behind in four groups", crowded, "remove", group, "t5")
     check("an admin, by one that was promoted in its backlog", promoted, "remove", group, "crowded")
-    check("by a device that has not seen its Welcome", invited, "remove", "north quay", "t6")
+    check("by a device that has not seen its Welcome", invited, "remove", group, "t6")
     assert within(30, lambda: paused.must("requests")[0]["request"]["paused"])
     check("in a request that has paused", paused, "remove", group, "t12")
     check("a leave", leaver, "leave", group)
