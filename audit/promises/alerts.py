@@ -106,6 +106,7 @@ def rolled_back(make):
     swap(world, "data", "abandoned", "newer")
     ana.say(group, "three")
     expect("D15", "with the newer disks back, the stopped group resumes", answer.code == 4 and ben.texts(group) == ["one", "two", "three"], answer)
+    world.resume()
     pages(world, "the newer disks are back")
 
 

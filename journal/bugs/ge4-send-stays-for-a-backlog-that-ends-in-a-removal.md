@@ -10,4 +10,4 @@ Found by: the independent test of the fixes to keys and seats at `ea4ca490`.
 
 **Fix.** The lookahead notes that it ended at the device's removal. Unless a later seat is on offer, the backlog is then left under a hold like any other.
 
-**Tests.** `a_backlog_that_ends_in_the_devices_removal_calls_for_no_rejoin`, and [`vb5_ge4_send_stays_for_a_backlog_that_ends_in_a_removal.py`](../../audit/bugs/signal/vb5_ge4_send_stays_for_a_backlog_that_ends_in_a_removal.py).
+**Tests.** `a_backlog_that_ends_in_the_devices_removal_calls_for_no_rejoin`, and [`ge4_send_stays_for_a_backlog_that_ends_in_a_removal.py`](../../audit/bugs/signal/ge4_send_stays_for_a_backlog_that_ends_in_a_removal.py).
