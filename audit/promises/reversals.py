@@ -308,7 +308,7 @@ def answers(make):
     world = make(THREE).start()
     ana, ben, group = talking(world)
     record = next(it["record"] for it in ben.read(group) if it["kind"] == "message")
-    codes = [ben.run("react", group, record, "x" * size, timeout=60).code for size in (33, 32)]
+    codes = [ben.run("react", group, record, "x" * size, timeout=60).code for size in (65, 64)]
     expect("D55", "`react` fails for a reaction that members would ignore", codes == [2, 0], codes)
 
     file, backup = world.folder / "file", world.folder / "backup"
