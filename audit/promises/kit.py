@@ -3,7 +3,7 @@
     audit/promises/NAME.py BINARIES [CASE...]
 
 Each check enters a network and mount namespace of its own, prints `held` or `BROKEN` for each
-statement, and exits 1 if any broke. KEEP=1 keeps the run's folder.
+statement, and exits 1 if any broke. A case that breaks keeps its folder if that has a history, and with KEEP=1 every case does.
 """
 
 import json
@@ -261,7 +261,7 @@ def main(*cases):
         if sys.argv[2:] and case.__name__ not in sys.argv[2:]:
             continue
         print(f"== {case.__name__}", flush=True)
-        folder, worlds = Path(tempfile.mkdtemp(prefix=f"hawser-{case.__name__}-")), []
+        folder, worlds, broken_before = Path(tempfile.mkdtemp(prefix=f"hawser-{case.__name__}-")), [], len(broken)
 
         def make(*arguments, **options):
             worlds.append(World(folder / str(len(worlds)), *arguments, **options))
@@ -283,5 +283,6 @@ def main(*cases):
                 note(kept, "restarts kept their votes")
             # KEEP=1 leaves the run's files to be examined. It is off because they take disk space.
             # Set it to trace a failure. The gain was not measured, and no journal entry covers it.
-            note(folder) if os.environ.get("KEEP") else shutil.rmtree(folder)
+            is_evidence = len(broken) > broken_before and any(folder.rglob("history.jsonl"))
+            note(folder) if is_evidence or os.environ.get("KEEP") else shutil.rmtree(folder)
     sys.exit(1 if broken else 2 if failed else 0)
