@@ -415,15 +415,20 @@ class Checker:
             numbers[device].append(n)
         for device, seat in group.seats.items():
             removals = seat.removed_in + [epoch for epoch, (_, gone) in group.changes.items() if device in gone]
-            before, hole = None, None
+            before, hole, since, arrived = None, None, None, []
             for n in sorted(numbers[device]):
                 message = group.messages[device, n]
                 if message.epoch is not None:
-                    if hole and not any(before < epoch <= message.epoch for epoch in removals):
+                    if hole and not any(since < epoch <= message.epoch for epoch in removals):
                         self.fail("P10", f"{device}'s number {hole} was dropped, though it kept its seat")
-                    before, hole = message.epoch, None
+                    before = since = message.epoch
+                    hole = None
+                    arrived.append(message)
                 # An old copy may still think that it is out of the group, and say so.
                 elif before is not None and not (message.abandoned or message.refused and seat.restored and removals):
+                    # What is queued goes on in the next seat, so it may arrive after the removal for which this was refused.
+                    saved = (it.epoch for it in arrived if not message.refused or it.seen_at <= message.sent_at)
+                    since = max(since if hole else 0, max(saved, default=0))
                     hole = n
 
     def check_wishes(self, group):

@@ -55,6 +55,9 @@ def blackbox(it, history):
     joiner = it.find("change", lambda event: event["added"])
     accepted = dict(removal, event="confirmed", t=0)
     stale = dict(read, device=stay[0]["device"], group=removal["group"], n=inf, epoch=removal["epoch"] - 1)
+    acks = {(seat(e), e["n"]): e["epoch"] for e in history if e["event"] == "ack"}
+    first_out = {seat(e): e["epoch"] or 0 for e in reversed(history) if e["event"] == "removed"}
+    amid = it.find("ack", lambda e: (seat(e), e["n"] - 1) in acks and acks.get((seat(e), e["n"] + 1), inf) < first_out.get(seat(e), inf))
 
     yield "an added device never joins", "P1", it.without(lambda e: seat(e) == (joiner["added"][0], joiner["group"]))
     yield "two commits for an epoch", "P3", it.swap(entry, dict(entry, commit="00"))
@@ -74,6 +77,7 @@ def blackbox(it, history):
     yield "a message is forged", "P9", it.swap(read, read, dict(read, n=inf))
     yield "a message comes twice", "P10", it.swap(read, read, read)
     yield "messages change places", "P10", [later if e is earlier else earlier if e is later else e for e in history]
+    yield "a member's message is refused", "P10", it.swallow(amid) + [dict(amid, event="refused")]
     yield "a send never ends", "P12", history + [dict(stay[0], event="send", n=inf, hash="00")]
 
 
