@@ -1181,3 +1181,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [The peak with collectors, and with edges](runs/the-peak-with-collectors-and-edges.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
+- [The long checks](runs/the-long-checks.md)

@@ -16,6 +16,7 @@ def story(make, label, days):
     # As when the hardware clocks hold local time, until NTP has stepped them.
     for node in world.nodes:
         node.clock.set(days)
+        node.clock.environment["HAWSER_FOLLOW_CLOCK_LEAPS"] = "no"
     start(*world.nodes)
     wait_until(lambda: all(it.awaits_operator() for it in world.nodes), "the relays wait")
     time.sleep(2), close_admin_port(world.nodes[2])
