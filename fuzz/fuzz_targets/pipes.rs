@@ -22,4 +22,6 @@ fn seed() {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| _ = hawser_relay::fuzzing::pipe(data));
+libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| {
+    hawser_relay::fuzzing::pipe(data);
+});
