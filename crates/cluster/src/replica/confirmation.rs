@@ -12,6 +12,7 @@
 use std::time::{Duration, Instant};
 
 use super::Replica;
+use super::delayed_ack::answer_due;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -213,7 +214,14 @@ impl Replica {
             answer.prefix = self.promise.prefix;
         }
         let envelope = Envelope { from: id, to: asked.from, term };
-        self.send_express(asked.from.node(), ShardItem::Confirmed(envelope, answer), context);
+        let due = match answer.round {
+            0 => context.now,
+            _ => answer_due(asked.from.node(), question, context),
+        };
+        if let Some(outbox) = context.outbox(asked.from.node(), Lane::Log) {
+            outbox.push_express(&Item::Replica(self.shard, ShardItem::Confirmed(envelope, answer)));
+            outbox.want_by(due);
+        }
     }
 
     /// Whether a question shows the entries up to `end` that this replica has had from a collector,

@@ -14,6 +14,7 @@ use super::Replica;
 use super::replication::LAG_BEATS;
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::promise::Question;
 
 /// The longest that a sync or an answer is put off, however slow commits are.
 const MOST: Duration = Duration::from_millis(20);
@@ -129,6 +130,14 @@ impl Replica {
             false => distance().is_some_and(|it| self.delayed_ack.is_beyond_the_majority(it)),
         }
     }
+}
+
+/// When to answer a leader's question. If that names collectors, the quorum is a round trip to them
+/// away. A neighbour's answer may spend half of that in waiting for an acknowledgement to ride on.
+pub(super) fn answer_due(leader: NodeId, question: &Question, context: &Context) -> Instant {
+    let distances = question.collectors.iter().map(|it| context.peers.get(&it.1)?.distance());
+    let nearest = distances.min().flatten().filter(|_| is_near(leader, context));
+    context.now + nearest.unwrap_or_default() / 2
 }
 
 pub(super) fn is_near(node: NodeId, context: &Context) -> bool {
