@@ -60,6 +60,13 @@ pub enum Event {
         /// What it sent.
         bytes: Bytes,
     },
+    /// A [bulletin](crate::Cluster::announce) has come. It can wait until the application wakes anyway.
+    Bulletin {
+        /// The node that sent it.
+        from: NodeId,
+        /// What it sent.
+        bytes: Bytes,
+    },
     /// A peer has come into touch, both ways, or fallen out of it. A closed log lane always shows.
     PeerChanged {
         /// The peer concerned.

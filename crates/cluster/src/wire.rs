@@ -33,6 +33,7 @@ pub(crate) const VERSION: u8 = 18;
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
     Datagram(Bytes),
+    Bulletin(Bytes),
     /// A committed list of nodes, for a peer that has an older one.
     NodeList(NodeList),
     /// Asks shard 0's leader to change the list of nodes.
@@ -234,8 +235,8 @@ impl Item {
                 let interval_cs = interval.as_millis().div_ceil(10) as u64;
                 out.varint(flags | interval_cs << 2);
             }
-            Self::Datagram(bytes) => {
-                out.byte(1);
+            Self::Datagram(bytes) | Self::Bulletin(bytes) => {
+                out.byte(if matches!(self, Self::Datagram(_)) { 1 } else { 35 });
                 out.bytes(bytes);
             }
             Self::NodeList(node_list) => {
@@ -278,6 +279,7 @@ impl Item {
             8 => Self::Leavers(input.list(Reader::node)?),
             15 => Self::Rewound(input.varint()?),
             18 => Self::Detour(Route { from: input.node()?, to: input.node()? }, input.bytes()?),
+            35 => Self::Bulletin(input.bytes()?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }

@@ -89,6 +89,7 @@ impl Cluster {
                     news |= self.clock.is_news(&node_heartbeat.clock);
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
+                Item::Bulletin(bytes) => context.events.push_back(Event::Bulletin { from, bytes }),
                 Item::NodeList(node_list) if self.shards[0].disowns(&node_list) => {}
                 Item::NodeList(node_list) => context.learn(&node_list),
                 Item::Rewound(session) => {

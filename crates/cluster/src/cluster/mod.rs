@@ -35,6 +35,7 @@ use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
 use crate::urgency::Urgency;
+use crate::wire::Item;
 
 /// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
 /// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
@@ -244,6 +245,14 @@ impl Cluster {
             self.context.now,
             gap,
         )
+    }
+
+    /// Tells every live peer a few bytes, on the next frame that goes to it anyway, and so within a
+    /// heartbeat. Bulletins keep their order, may overtake datagrams, and are lost as those are.
+    pub fn announce(&mut self, bulletin: Bytes) {
+        let item = Item::Bulletin(bulletin);
+        let live = self.context.peers.values_mut().filter(|peer| peer.live);
+        live.for_each(|peer| peer.outbox(Lane::Log).push_express(&item));
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.

@@ -212,6 +212,7 @@ pub(super) enum Command {
     Propose(Leadership, Bytes, Fence),
     Read(ShardId, u64, Urgency),
     Send(NodeId, Lane, Bytes),
+    Announce(Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.
     CompleteChanges(u64),

@@ -141,7 +141,9 @@ impl Handle {
                 self.make_room(*shard, data);
             }
             Event::Restore { shard, snapshot, .. } => self.make_room(*shard, snapshot),
-            Event::Received { from, bytes } if *from != self.id => {
+            Event::Received { from, bytes } | Event::Bulletin { from, bytes }
+                if *from != self.id =>
+            {
                 self.progress.datagram_bytes += weight(bytes);
             }
             Event::Leading(shard) => {
@@ -230,6 +232,11 @@ impl Handle {
         self.handed_bytes.entry(to).or_default()[lane as usize] += bytes.len() as u64;
         self.commands.push(Command::Send(to, lane, bytes));
         Ok(())
+    }
+
+    /// Tells every live peer a few bytes, within a heartbeat and with no frames of their own.
+    pub fn announce(&mut self, bulletin: Bytes) {
+        self.commands.push(Command::Announce(bulletin));
     }
 
     /// A link's queue, with the datagrams that are on their way to it.

@@ -193,6 +193,7 @@ impl Consensus {
     fn obey(&mut self, mut command: Command) {
         if let Command::Propose(_, bytes, _)
         | Command::Send(.., bytes)
+        | Command::Announce(bytes)
         | Command::SaveSnapshot(.., bytes) = &mut command
         {
             *bytes = stand_in::encode(self.versions(), std::mem::take(bytes));
@@ -208,6 +209,7 @@ impl Consensus {
                 let outcome = self.cluster.send(to, lane, bytes);
                 self.figures.unsent_datagrams += u64::from(outcome.is_err());
             }
+            Command::Announce(bytes) => self.cluster.announce(bytes),
             Command::SaveSnapshot(shard, index, snapshot) => {
                 self.shards[usize::from(shard.0)].snapshots += 1;
                 self.cluster.save_snapshot(shard, index, snapshot);
@@ -235,7 +237,8 @@ impl Consensus {
         while let Some(mut event) = self.cluster.poll_event() {
             if let Event::Applied { data: bytes, .. }
             | Event::Restore { snapshot: bytes, .. }
-            | Event::Received { bytes, .. } = &mut event
+            | Event::Received { bytes, .. }
+            | Event::Bulletin { bytes, .. } = &mut event
             {
                 *bytes = stand_in::decode(self.versions(), std::mem::take(bytes));
             }
@@ -251,7 +254,10 @@ impl Consensus {
             }
             if !matches!(
                 event,
-                Event::Applied { .. } | Event::Received { .. } | Event::Readable { .. }
+                Event::Applied { .. }
+                    | Event::Received { .. }
+                    | Event::Bulletin { .. }
+                    | Event::Readable { .. }
             ) {
                 self.peers = None;
             }
@@ -265,8 +271,8 @@ impl Consensus {
     fn report(&mut self, now: Now) -> Report {
         self.take_events();
         let health = Health::of(&self.cluster, now.instant);
-        let is_urgent =
-            std::mem::replace(&mut self.health, health) != health || !self.events.is_empty();
+        let has_news = self.events.iter().any(|it| !matches!(it, Event::Bulletin { .. }));
+        let is_urgent = std::mem::replace(&mut self.health, health) != health || has_news;
         self.serial += 1;
         if is_urgent {
             self.window.note_urgent(self.serial, self.clock.awake());

@@ -77,7 +77,7 @@ impl Window {
                 self.log_bytes += weight(data);
             }
             Event::Restore { snapshot, .. } => self.log_bytes += weight(snapshot),
-            Event::Received { bytes, .. } => {
+            Event::Received { bytes, .. } | Event::Bulletin { bytes, .. } => {
                 let waiting = self.datagram_bytes - self.progress.datagram_bytes;
                 if waiting >= DATAGRAM_BYTES || self.lag(awake) > DATAGRAM_TIMEOUT {
                     return false;

@@ -433,7 +433,9 @@ impl Node {
                     self.reroute(shard);
                 }
             }
-            Event::Received { from, bytes } => self.receive(from, bytes),
+            Event::Received { from, bytes } | Event::Bulletin { from, bytes } => {
+                self.receive(from, bytes);
+            }
             Event::PeerChanged { node, live } => {
                 tracing::info!(peer = node.0, live, "a peer's liveness changed");
                 self.sequencer.note_outage(self.now, node.0.into());

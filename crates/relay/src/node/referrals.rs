@@ -25,9 +25,7 @@ impl Node {
         let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
         self.stats.delivery_lag_ms = own.delay_ms.into();
         self.cluster.set_late(self.balance.is_recovering(self.now.instant));
-        for node in Vec::from_iter(self.others(true).map(|it| it.id)) {
-            _ = self.send(node, Datagram::Report(own));
-        }
+        self.announce(&Datagram::Report(own));
         let mut sites = self.sites(true);
         sites.extend(self.edge_sites());
         self.report_edges(own, &sites);

@@ -318,6 +318,11 @@ impl Node {
         nodes.into_iter().for_each(|to| _ = self.send(to, datagram()));
     }
 
+    /// Sends a routine report to every other live node, within a heartbeat.
+    pub(super) fn announce(&mut self, datagram: &Datagram) {
+        self.cluster.announce(datagram.encode().1);
+    }
+
     /// There is a new way to a shard's leader, and what was sent the old way may be lost.
     pub(super) fn reroute(&mut self, shard: u16) {
         let (senders, held) = self.traffic(shard).in_transit.take();

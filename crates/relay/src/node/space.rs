@@ -91,8 +91,7 @@ impl Node {
 
         let condition = self.condition(me);
         if self.space.is_report_due(self.now.instant, (space.level(), condition.clone())) {
-            let others = live.into_iter().filter(|node| *node != me);
-            others.for_each(|node| _ = self.send(node, Datagram::Space(space, condition.clone())));
+            self.announce(&Datagram::Space(space, condition));
         }
     }
 
