@@ -11,13 +11,14 @@ use crate::event::Event;
 use crate::expiry::ListExpiry;
 use crate::fetch_windows::FetchWindows;
 use crate::forwarders::Region;
+use crate::gathering::Gathering;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, Outbox};
 use crate::membership::majority;
 use crate::node_list::{Change, ChangeError, Node, NodeList, NodeState};
 use crate::participation::Participation;
 use crate::peer::Peer;
-use crate::placement::Placement;
+use crate::placement::{GATHERED, Placement};
 use crate::read_times::ReadTimes;
 use crate::readmission::ReadmissionKey;
 use crate::request::{Action, Request};
@@ -26,6 +27,9 @@ use crate::storage::{DiskError, Job};
 use crate::sync_times::SyncTimes;
 use crate::version::{FIRST_VERSION, Greeting};
 use crate::wire::{Item, NodeHeartbeat, ShardItem};
+
+/// With this many peers, packets are scarcer than milliseconds.
+const MANY_PEERS: usize = 12;
 
 pub(crate) struct Context {
     pub(crate) config: Config,
@@ -47,6 +51,7 @@ pub(crate) struct Context {
     pub(crate) expiry: ListExpiry,
     pub(crate) readmission_key: Option<ReadmissionKey>,
     pub(crate) placement: Placement,
+    pub(crate) gathering: Gathering,
     pub(crate) regions: Vec<Region>,
     /// What the operator asked this node for, until `node_list` records it or makes it void.
     pub(crate) requests: Vec<Request>,
@@ -116,6 +121,7 @@ impl Context {
             now,
             awake: Duration::ZERO,
             placement: Placement::new(&node_list, &config.homes, config.nodes_per_leader),
+            gathering: Gathering::default(),
             regions: Region::all(&node_list, config.id),
             expiry,
             readmission_key: None,
@@ -262,13 +268,28 @@ impl Context {
         }
     }
 
-    /// Goes by the least `nodes_per_leader` of this node and its live peers.
+    pub(crate) fn has_many_peers(&self) -> bool {
+        self.peers.len() >= MANY_PEERS
+    }
+
+    /// Whether this node would have each region's shards [gathered](crate::gathering).
+    pub(crate) fn would_gather(&self) -> bool {
+        self.gathering.is_wanted(self.awake)
+            && self.has_many_peers()
+            && self.config.nodes_per_leader > NonZeroU8::MIN
+    }
+
+    /// Goes by the least `nodes_per_leader` of this node and its live peers, unless all would gather.
     pub(crate) fn review_placement(&mut self) {
         let node_heartbeats =
             self.peers.values().filter(|peer| peer.live).filter_map(Peer::node_heartbeat);
         let theirs = node_heartbeats
+            .clone()
             .filter_map(|node_heartbeat| NonZeroU8::new(node_heartbeat.nodes_per_leader));
-        let least = theirs.fold(self.config.nodes_per_leader, Ord::min);
+        let least = match self.would_gather() && node_heartbeats.clone().all(|it| it.gathers) {
+            true => GATHERED,
+            false => theirs.fold(self.config.nodes_per_leader, Ord::min),
+        };
         if least != self.placement.nodes_per_leader() {
             self.placement = Placement::new(&self.node_list, &self.config.homes, least);
         }

@@ -13,7 +13,7 @@ pub const CROWDED: Duration = Duration::from_millis(4);
 
 /// With this much, its bytes are what the node is short of. A queue that has stood for three seconds
 /// no longer shows, so that is believed for as long.
-const FULL: Duration = Duration::from_millis(20);
+pub(crate) const FULL: Duration = Duration::from_millis(20);
 const FULL_HOLD: Duration = Duration::from_secs(3);
 
 /// The pace of the bulk lanes together, while the way out is crowded and for a while after.

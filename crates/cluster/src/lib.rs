@@ -56,6 +56,7 @@ mod fetch_windows;
 mod forwarders;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod gathering;
 mod ids;
 mod lane;
 mod log;

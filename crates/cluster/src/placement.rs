@@ -11,6 +11,9 @@ use std::num::NonZeroU8;
 use crate::ids::{NodeId, ShardId};
 use crate::node_list::{NodeList, NodeState};
 
+/// With this many nodes to a leader, a region's shards share one order, and so fail over together.
+pub(crate) const GATHERED: NonZeroU8 = NonZeroU8::MAX;
+
 pub(crate) struct Placement {
     orders: Vec<Vec<NodeId>>,
     nodes_per_leader: NonZeroU8,
@@ -22,6 +25,8 @@ impl Placement {
     /// rest follow in a scrambled order, home region first.
     pub(crate) fn new(node_list: &NodeList, homes: &[String], nodes_per_leader: NonZeroU8) -> Self {
         let order = |(shard, home): (usize, &String)| {
+            let is_model = |other: &String| nodes_per_leader == GATHERED && other == home;
+            let shard = homes.iter().position(is_model).unwrap_or(shard);
             let active =
                 node_list.nodes.values().filter(|(_, standing)| *standing == NodeState::Active);
             let locals: Vec<_> = active.filter(|(node, _)| node.region == *home).collect();

@@ -126,6 +126,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) catching_up: bool,
     /// Whether its disk is [slow to read](crate::read_times).
     pub(crate) slow_reads: bool,
+    /// Whether it would have each region's shards [gathered](crate::gathering).
+    pub(crate) gathers: bool,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -230,10 +232,12 @@ impl Item {
                 out.varint(node_heartbeat.tenure.id.into());
                 out.varint(node_heartbeat.tenure.writes);
                 out.varint(node_heartbeat.circle.into());
-                let NodeHeartbeat { catching_up, slow_reads, interval, .. } = *node_heartbeat;
-                let flags = u64::from(catching_up) | u64::from(slow_reads) << 1;
+                let NodeHeartbeat { catching_up, slow_reads, gathers, interval, .. } =
+                    *node_heartbeat;
+                let flags =
+                    u64::from(catching_up) | u64::from(slow_reads) << 1 | u64::from(gathers) << 2;
                 let interval_cs = interval.as_millis().div_ceil(10) as u64;
-                out.varint(flags | interval_cs << 2);
+                out.varint(flags | interval_cs << 3);
             }
             Self::Datagram(bytes) | Self::Bulletin(bytes) => {
                 out.byte(if matches!(self, Self::Datagram(_)) { 1 } else { 35 });
@@ -312,8 +316,9 @@ impl NodeHeartbeat {
             ..Self::default()
         };
         let bits = input.varint()?;
-        let interval = Duration::from_millis((bits >> 2).saturating_mul(10));
-        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, interval, ..head })
+        let interval = Duration::from_millis((bits >> 3).saturating_mul(10));
+        let [catching_up, slow_reads, gathers] = [1, 2, 4].map(|bit| bits & bit != 0);
+        Ok(Self { catching_up, slow_reads, gathers, interval, ..head })
     }
 }
 

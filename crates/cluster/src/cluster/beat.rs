@@ -34,6 +34,7 @@ impl Cluster {
         self.choose_links();
         self.give_up_silent_quorum();
         let others_serve = self.others_serve();
+        self.review_gathering();
         let context = &mut self.context;
         let timing = context.config.timing;
         for (&node, peer) in &mut context.peers {
@@ -104,6 +105,14 @@ impl Cluster {
         if self.shards[0].has_quorum_on(|node| peers.get(&node).is_some_and(is_silent)) {
             peers.values_mut().filter(|peer| is_silent(peer)).for_each(Peer::give_up);
         }
+    }
+
+    /// A node that is kept from running sees delays on its way out that are not its link's.
+    fn review_gathering(&mut self) {
+        let (leads, context) = (!self.has_handed_over(), &mut self.context);
+        let leads = leads && context.has_many_peers();
+        let delay = context.egress.delay().saturating_sub(context.slowness.starvation());
+        context.gathering.review(leads.then_some(delay), context.awake);
     }
 
     /// A node with too few neighbours to have a median compares itself with all its peers.
@@ -358,6 +367,7 @@ impl Cluster {
             lag: context.slowness.lag(),
             slow: context.slowness.shuns_work(),
             catching_up: self.is_catching_up,
+            gathers: context.would_gather(),
             slow_reads: context.read_times.is_slow(context.awake),
         };
         let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));

@@ -37,9 +37,8 @@ use crate::traffic::{PeerTraffic, TrafficMeter};
 use crate::urgency::Urgency;
 use crate::wire::Item;
 
-/// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
-/// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
-const MANY_PEERS: usize = 12;
+/// Among many peers, a busy log lane's datagrams wait up to this long for another frame to ride on.
+/// See journal/decisions/regions-forward-the-log.md.
 const DATAGRAM_GAP: Duration = Duration::from_millis(10);
 
 /// One node's replicas of every shard, and its links to its peers.
@@ -237,7 +236,7 @@ impl Cluster {
             self.context.events.push_back(Event::Received { from: to, bytes });
             return Ok(());
         }
-        let is_gathered = lane == Lane::Log && self.context.peers.len() >= MANY_PEERS;
+        let is_gathered = lane == Lane::Log && self.context.has_many_peers();
         let gap = if is_gathered { DATAGRAM_GAP } else { Duration::ZERO };
         let peer = self.context.peers.get_mut(&to).filter(|_| lane != Lane::Direct);
         peer.ok_or(SendError::Unreachable)?.outbox(lane).offer_datagram(
@@ -339,6 +338,12 @@ impl Cluster {
     /// keeps the shards that it has, but is the last to be given any.
     pub fn set_late(&mut self, is_late: bool) {
         self.context.slowness.is_late = is_late;
+    }
+
+    /// Says whether one node could lead all of a region's shards. If every node of over twelve says so,
+    /// one does, unless `nodes_per_leader` is 1. That saves most frames. Shards move when this changes.
+    pub fn set_light(&mut self, is_light: bool) {
+        self.context.gathering.is_light = is_light;
     }
 
     /// For an application on another thread: says how long the oldest event that it has not acted on

@@ -11,6 +11,5 @@ mod rack;
 mod relay_load;
 mod restart_markers;
 mod scenarios;
-#[expect(dead_code, reason = "the `round_trips` example prints more than the tests check")]
 mod wide_area;
 mod world;

@@ -234,6 +234,7 @@ pub(super) struct Progress {
     pub(super) time_limit: Option<Duration>,
     pub(super) is_storage_slow: bool,
     pub(super) is_late: bool,
+    pub(super) is_light: bool,
 }
 
 impl Progress {
@@ -248,6 +249,8 @@ impl Progress {
             time_limit: None,
             is_storage_slow: false,
             is_late: false,
+            // Any other word would have every shard move whenever a node restarts.
+            is_light: true,
         }
     }
 }

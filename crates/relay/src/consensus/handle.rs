@@ -19,6 +19,10 @@ use hawser_sequencer::Fence;
 /// A view that is older than this, by either of the machine's clocks, may predate a leap of time.
 const TIME_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// One leader in each region can serve this many devices at their peak, several times over. It goes by
+/// the population and not by the traffic, so that no surge has to wait for shards to move.
+const LIGHT_DEVICES: usize = 100_000;
+
 /// As of the events that have been polled.
 #[derive(Clone, Default)]
 struct Shard {
@@ -270,6 +274,14 @@ impl Handle {
     /// See [`hawser_cluster::Cluster::set_late`].
     pub fn set_late(&mut self, is_late: bool) {
         self.progress.is_late = is_late;
+    }
+
+    /// Says how many devices are enrolled. A federation that has once had many is not [light] again in
+    /// this process, so that shards do not move to and fro.
+    ///
+    /// [light]: hawser_cluster::Cluster::set_light
+    pub fn set_population(&mut self, devices: usize) {
+        self.progress.is_light &= devices < LIGHT_DEVICES;
     }
 
     /// Changes the votes, unless the list of nodes has changed since the events that were polled.

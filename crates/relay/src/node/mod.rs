@@ -546,6 +546,7 @@ impl Node {
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
+        self.cluster.set_population(self.sequencer.enrolled_devices());
         self.review_traffic();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);

@@ -29,6 +29,11 @@ impl Sequencer {
         times.max().unwrap_or(0)
     }
 
+    /// How many devices the directory has.
+    pub fn enrolled_devices(&self) -> usize {
+        self.state.directories().map(|it| it.device_count()).sum()
+    }
+
     /// The number of a group's next record, if this node knows of the group.
     pub fn head(&self, group: GroupId) -> Option<u64> {
         self.state.group(group).map(|group| group.next_record)

@@ -79,6 +79,10 @@ pub(crate) struct Appended {
 }
 
 impl Directory {
+    pub(crate) fn device_count(&self) -> usize {
+        self.devices.len()
+    }
+
     pub(crate) fn device(&self, id: DeviceId) -> Option<&Device> {
         self.devices.get(&id).map(Arc::as_ref)
     }
