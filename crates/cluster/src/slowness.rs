@@ -96,6 +96,12 @@ impl Slowness {
         self.lag
     }
 
+    /// How much delay on its way out a node may see for no fault of its link's: because it is kept from
+    /// running, or its neighbours are all late.
+    pub(crate) fn noise(&self) -> Duration {
+        self.starvation() + FACTOR * self.usual_link_delay
+    }
+
     /// A peer whose link has more delay than this stands out.
     pub(crate) fn link_delay_limit(&self) -> Duration {
         FACTOR * self.usual_link_delay + MARGIN

@@ -107,11 +107,10 @@ impl Cluster {
         }
     }
 
-    /// A node that is kept from running sees delays on its way out that are not its link's.
     fn review_gathering(&mut self) {
         let (leads, context) = (!self.has_handed_over(), &mut self.context);
         let leads = leads && context.has_many_peers();
-        let delay = context.egress.delay().saturating_sub(context.slowness.starvation());
+        let delay = context.egress.delay().saturating_sub(context.slowness.noise());
         context.gathering.review(leads.then_some(delay), context.awake);
     }
 
