@@ -310,6 +310,7 @@ impl Replica {
         let (term, heartbeat) = (message.term, HeartbeatFields::read(&message));
         let response = HeartbeatResponseFields::read(&message);
         let is_rejection = kind == MessageType::MsgAppendResponse && message.reject;
+        let hint = Position { term: message.log_term, index: message.reject_hint };
         self.node.step(message);
         self.dirty = true;
         self.observe_role(context);
@@ -319,6 +320,7 @@ impl Replica {
                 self.note_answer(from, response);
             }
             if is_rejection {
+                self.skip_probe(from, hint);
                 self.review_lag(from.node(), context);
             }
             if self.node.leader() == Some(from) {

@@ -205,6 +205,21 @@ impl Replica {
         nodes.into_iter().for_each(|node| self.review_lag(node, context));
     }
 
+    /// A follower may lack the last few entries of the previous term, as when an heir's election has
+    /// overtaken them. If its `hint` is in this log, it is streamed to from there. A probe would keep
+    /// new records from its devices until it had synced.
+    pub(super) fn skip_probe(&mut self, id: ReplicaId, hint: Position) {
+        let (log, lacked) = (self.node.log(), hint.index.saturating_add(1)..self.logged() + 1);
+        if self.follower(id).is_some()
+            && self.node.progress(id).is_some_and(|it| it.matched == 0)
+            && self.node.has(hint)
+            && hint.index >= log.base()
+            && log.is_within(lacked, SMALL_LAG_BYTES)
+        {
+            self.node.presume_match(id, hint.index);
+        }
+    }
+
     /// Decides whether a follower is far behind, and if so tells it how far to fetch.
     pub(super) fn review_lag(&mut self, node: NodeId, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };

@@ -92,7 +92,6 @@ fn assert_thin_links_cost_no_more_than_if_spread(seed: u64, entry_bytes: usize) 
         assert_eq!(leaders(&world).len(), SHARDS);
         world.measure(secs(2))
     });
-    eprintln!("XX {figures:?} against {spread:?}");
     let limit = spread.excess[1] * 5 / 4 + ms(10);
     assert!(figures.excess[1] < limit, "{figures:?} against {spread:?}");
 }
