@@ -137,6 +137,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [One leader a region would halve the frames at light load, and a turn visits only what has work](decisions/one-leader-a-region-at-light-load.md)
+- [A small federation has one leader a region, and routine items ride on other frames](decisions/a-small-federation-has-one-leader-a-region.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [Only busy relays rest, and fewer wake-ups save less than we thought](decisions/only-busy-relays-rest.md)

@@ -1,5 +1,7 @@
 # One leader a region would halve the frames at light load, and a turn visits only what has work
 
+Gathering and the reports have [since been built otherwise](a-small-federation-has-one-leader-a-region.md).
+
 ## The problem
 
 On `forty-light.toml`, forty relays spent 15 cores and 130 frames a message on 1,250 messages a second.
