@@ -53,6 +53,8 @@ Forty real relays on a host at a load average of 230 ended up spread, and we inf
 
 - A sole leader sends about 13 times the mean node's bytes at this load, where one of fifteen sent 7 times. Its packets are fewer: 22,400 a second in and out, against 26,300.
 - Its death stalls a third of the groups and not a fifteenth, for no longer.
+- It also codes all of its region's history, so coding afresh takes five times as long, for at most a twentieth of the full size's data. `hawser size` allows for both.
+- `replication.toml` has few devices, so it no longer shows how the peak's fifteen leaders share the sending. It was not run again.
 - A link that is full once keeps the shards spread for ten minutes.
 - A relay's report is up to a heartbeat older, and an idle node reads it at its next tick.
 

@@ -12,6 +12,7 @@ use hawser_protocol::wire::Retention;
 use serde::Serialize;
 
 use crate::config;
+use crate::consensus::LIGHT_DEVICES;
 use crate::gateway::Limits;
 use crate::node::FileLimits;
 
@@ -224,7 +225,11 @@ impl Demand {
         (now_ms - setting.held_from_ms(setting.hold_cutoff_ms(now_ms))) as f64 / 1000.0 + DAY_S
     }
 
+    /// A small federation of over twelve nodes has one in each region.
     fn leaders(&self) -> f64 {
+        if self.regions.iter().sum::<usize>() > 12 && self.devices < LIGHT_DEVICES as f64 {
+            return self.regions.len() as f64;
+        }
         let per_leader = config::Cluster::default().nodes_per_leader.get().into();
         self.regions.iter().map(|nodes| nodes.div_ceil(per_leader)).sum::<usize>() as f64
     }
@@ -289,6 +294,27 @@ mod tests {
         assert_eq!((history(1.0, 0.0) - history(0.0, 0.0)) / (RECORD_OVERHEAD_BYTES * DAY_S), 48.0);
         assert_eq!(history(0.0, 0.0) / DEVICE_DAY_KEY_BYTES, 785.0);
         assert_eq!((history(0.0, 1.0) - history(0.0, 0.0)) / PAGE_LOAD_KEY_BYTES, 785.0);
+    }
+
+    #[test]
+    fn a_small_federation_of_many_nodes_is_sized_for_one_leader_a_region() {
+        let leaders = |nodes, devices| {
+            let demand = Demand {
+                regions: vec![nodes; 3],
+                edges: Vec::new(),
+                devices,
+                page_loads: 0.0,
+                connections: 1.0,
+                peak_sends: 1.0,
+                mean_sends: 1.0,
+                message_bytes: 0.0,
+                recipients: 1.0,
+                retention: Duration::from_hours(48),
+                file_bytes: 0.0,
+            };
+            demand.leaders()
+        };
+        assert_eq!([leaders(13, 2e4), leaders(13, 2e6), leaders(4, 2e4)], [3.0, 15.0, 6.0]);
     }
 
     #[test]

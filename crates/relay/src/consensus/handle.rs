@@ -21,7 +21,7 @@ const TIME_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One leader in each region can serve this many devices at their peak, several times over. It goes by
 /// the population and not by the traffic, so that no surge has to wait for shards to move.
-const LIGHT_DEVICES: usize = 100_000;
+pub(crate) const LIGHT_DEVICES: usize = 100_000;
 
 /// As of the events that have been polled.
 #[derive(Clone, Default)]

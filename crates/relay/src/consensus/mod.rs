@@ -33,6 +33,7 @@ use hawser_sequencer::Now;
 use self::exchange::{Command, Health, LinkView, Peers, ShardView, View};
 pub use self::exchange::{Commands, Figures, Leadership, Merge, Report};
 pub use self::handle::Handle;
+pub(crate) use self::handle::LIGHT_DEVICES;
 use self::window::Window;
 pub use crate::clock::ClockWentBack;
 use crate::clock::LocalClock;
