@@ -12,7 +12,6 @@
 use std::time::{Duration, Instant};
 
 use super::Replica;
-use super::delayed_ack::answer_due;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -216,7 +215,7 @@ impl Replica {
         let envelope = Envelope { from: id, to: asked.from, term };
         let due = match answer.round {
             0 => context.now,
-            _ => answer_due(asked.from.node(), question, context),
+            _ => Self::answer_due(asked.from.node(), question, context),
         };
         if let Some(outbox) = context.outbox(asked.from.node(), Lane::Log) {
             outbox.push_express(&Item::Replica(self.shard, ShardItem::Confirmed(envelope, answer)));

@@ -80,6 +80,14 @@ impl Replica {
         context.now + if may_delay_ack { spare } else { Duration::ZERO }
     }
 
+    /// When to answer a leader's question. If that names collectors, the quorum is a round trip to them
+    /// away. A neighbour's answer may spend half of that in waiting for an acknowledgement to ride on.
+    pub(super) fn answer_due(leader: NodeId, question: &Question, context: &Context) -> Instant {
+        let distances = question.collectors.iter().map(|it| context.peers.get(&it.1)?.distance());
+        let nearest = distances.min().flatten().filter(|_| is_near(leader, context));
+        context.now + nearest.unwrap_or_default() / 2
+    }
+
     /// When a leader should send a follower the entries that are new now, or a forwarder pass them
     /// on. It spends half as much.
     pub(super) fn append_due(&self, follower: NodeId, context: &Context) -> Instant {
@@ -130,14 +138,6 @@ impl Replica {
             false => distance().is_some_and(|it| self.delayed_ack.is_beyond_the_majority(it)),
         }
     }
-}
-
-/// When to answer a leader's question. If that names collectors, the quorum is a round trip to them
-/// away. A neighbour's answer may spend half of that in waiting for an acknowledgement to ride on.
-pub(super) fn answer_due(leader: NodeId, question: &Question, context: &Context) -> Instant {
-    let distances = question.collectors.iter().map(|it| context.peers.get(&it.1)?.distance());
-    let nearest = distances.min().flatten().filter(|_| is_near(leader, context));
-    context.now + nearest.unwrap_or_default() / 2
 }
 
 pub(super) fn is_near(node: NodeId, context: &Context) -> bool {
