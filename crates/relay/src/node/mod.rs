@@ -438,7 +438,9 @@ impl Node {
                     self.reroute(shard);
                 }
             }
-            Event::Received { from, bytes } => self.receive(from, bytes),
+            Event::Received { from, bytes } | Event::Bulletin { from, bytes } => {
+                self.receive(from, bytes);
+            }
             Event::PeerChanged { node, live } => {
                 tracing::info!(peer = node.0, live, "a peer's liveness changed");
                 self.sequencer.note_outage(self.now, node.0.into());
@@ -550,6 +552,7 @@ impl Node {
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
+        self.cluster.set_population(self.sequencer.enrolled_devices());
         self.review_traffic();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);
