@@ -1,14 +1,18 @@
 //! When a device acknowledges, and when a relay stops waiting for that.
 //!
 //! A device declares a `max_ack_delay` of a second, and uses it only where the relay has said so.
+//! That delay, like QUIC's probe timeout, runs from the latest packet, so one acknowledgement covers
+//! several seconds of a steady stream.
 //! A lost packet then shows when the next one arrives, which on a busy connection is soon.
 //! QUIC's own probe timeout includes that second. So wherever the relay has asked for a prompt
 //! acknowledgement, it sends a tail loss probe of its own (as in RFC 8985).
 
 use std::time::{Duration, Instant};
 
-/// The longest that a device delays an acknowledgement.
-pub(super) const DELAY: Duration = Duration::from_secs(1);
+/// The longest that a device delays an acknowledgement after the latest packet, and about the
+/// longest after the first.
+const DELAY: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(4);
 /// What it declares, which allows for a late timer.
 pub(super) const DECLARED_DELAY: Duration = Duration::from_millis(1100);
 /// The most bytes of packets that it leaves unacknowledged meanwhile.
@@ -29,7 +33,7 @@ pub enum Ack {
     /// As usual in QUIC: after two packets or 25 ms.
     #[default]
     Prompt,
-    /// Within a second, or at once if anything is missing.
+    /// Within a second of the last such chunk, or at once if anything is missing.
     Delayed,
 }
 
@@ -37,17 +41,20 @@ pub enum Ack {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Held {
     pub(super) until: Instant,
+    since: Instant,
     bytes: usize,
 }
 
 impl Held {
     pub(super) fn new(now: Instant) -> Self {
-        Self { until: now + DELAY, bytes: 0 }
+        Self { until: now + DELAY, since: now, bytes: 0 }
     }
 
     /// Covers one more packet, unless that is too much.
-    pub(super) fn and(self, bytes: usize) -> Option<Self> {
-        Some(Self { bytes: self.bytes + bytes, ..self }).filter(|it| it.bytes < DELAYED_BYTES)
+    pub(super) fn and(self, now: Instant, bytes: usize) -> Option<Self> {
+        let (until, bytes) = (now + DELAY, self.bytes + bytes);
+        let has_room = bytes < DELAYED_BYTES && now < self.since + LONGEST_DELAY;
+        has_room.then_some(Self { until, bytes, ..self })
     }
 }
 
@@ -109,5 +116,23 @@ mod tests {
             })
         });
         assert_eq!(busy, [true, false, true, false]);
+    }
+
+    /// The acknowledgements of a hundred packets of 300 bytes, which come this far apart.
+    fn acknowledgements(gap_ms: u64) -> usize {
+        let (start, mut held) = (Instant::now(), None::<Held>);
+        let count = |packet| {
+            let now = start + Duration::from_millis(packet * gap_ms);
+            let was_due = held.take_if(|it| it.until <= now).is_some();
+            held = held.unwrap_or(Held::new(now)).and(now, 300);
+            assert!(held.is_none_or(|it| it.until < now + DECLARED_DELAY));
+            usize::from(was_due) + usize::from(held.is_none())
+        };
+        (0..100).map(count).sum()
+    }
+
+    #[test]
+    fn a_steady_stream_is_acknowledged_every_few_seconds_and_its_end_within_the_declared_delay() {
+        assert_eq!([200, 800, 1500].map(acknowledgements), [4, 16, 99]);
     }
 }

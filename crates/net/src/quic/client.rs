@@ -249,7 +249,7 @@ impl State {
             self.goodput.note_packet(now, lost + u64::from(follows_gap), is_busy);
         }
         let may_wait = has_advanced && self.reassembler.ack() == Ack::Delayed;
-        self.held = held.filter(|_| may_wait && !self.owes_ack).and_then(|held| held.and(len));
+        self.held = held.filter(|_| may_wait && !self.owes_ack).and_then(|held| held.and(now, len));
         self.owes_ack = self.held.is_none();
     }
 

@@ -12,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use quinn_proto::{DatagramEvent, Endpoint, EndpointEvent};
 use quinn_udp::RecvMeta;
 
-use super::acks::{Ack, Probe, WriteRate};
+use super::acks::{Ack, LONGEST_DELAY, Probe, WriteRate};
 use super::config::{self, FROM_DEVICE_BYTES, FROM_RELAY_BYTES, MOST_TRANSMITS};
 use super::congestion;
 use super::live_ids::{self, Claim};
@@ -253,7 +253,8 @@ impl Listener {
         let (now, limit) = (Instant::now(), self.peers.silence_limit);
         let Peer { stream, probe, answer_by, .. } = self.peers.get(key);
         if !chunks.is_empty() {
-            *answer_by = answer_by.or(limit.map(|limit| now + limit));
+            let delay = if ack == Ack::Delayed { LONGEST_DELAY } else { Duration::ZERO };
+            *answer_by = answer_by.or(limit.map(|limit| now + delay + limit));
         }
         fit_send_window(&mut stream.connection);
         stream.write(Bytes::copy_from_slice(chunks));
