@@ -20,7 +20,10 @@ const REGIONAL_TARGET: Duration = Duration::from_millis(50);
 const REVIEW: Duration = Duration::from_millis(100);
 /// Delay alone leaves each connection this many writes a second, and the node that many.
 const FLOOR: (f64, f64) = (0.5, 10_000.0);
-/// The same once packets are lost. Each connection is then still written to every few seconds.
+/// What a connection over QUIC is left besides. Its writes are then held for under a second, and fill
+/// a packet. A longer hold would save few packets, and cost an acknowledgement for each write.
+const QUIC_FLOOR: f64 = 1.0;
+/// The floor once packets are lost. Each connection is then still written to every few seconds.
 const OVERFLOW_FLOOR: (f64, f64) = (0.25, 300.0);
 /// A queue is standing once this many reviews in a row have found it.
 const STANDING: u32 = 3;
@@ -55,8 +58,21 @@ pub struct Signals {
     pub spent: u64,
     /// How many connections the gateways have.
     pub connections: usize,
+    /// How many of those are over QUIC.
+    pub quic_connections: usize,
     /// The longest that a record has waited in them since the last signals.
     pub lag: Duration,
+}
+
+impl Signals {
+    /// The least limit for delay alone, and once packets are lost.
+    fn floors(&self) -> (f64, f64) {
+        let (all, quic) = (self.connections as f64, self.quic_connections as f64);
+        (
+            FLOOR.1.max(FLOOR.0 * all + QUIC_FLOOR * quic),
+            OVERFLOW_FLOOR.1.max(OVERFLOW_FLOOR.0 * all),
+        )
+    }
 }
 
 /// The machine's totals of packets.
@@ -129,11 +145,11 @@ impl Controller {
             signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
         );
         let has_queue = delay > 1.0;
-        let floor = |(each, all): (f64, f64)| all.max(each * signals.connections as f64);
-        let counters = (has_queue || self.rate > floor(FLOOR)).then(read_counters);
+        let (floor, overflow_floor) = signals.floors();
+        let counters = (has_queue || self.rate > floor).then(read_counters);
         let readings = std::mem::replace(&mut self.counters, counters).zip(counters);
         let dropped = readings.map_or(0, |(old, new)| new.dropped.saturating_sub(old.dropped));
-        let resent = readings.filter(|_| self.rate > floor(FLOOR)).map_or(0, |(old, new)| {
+        let resent = readings.filter(|_| self.rate > floor).map_or(0, |(old, new)| {
             let again = new.retransmitted.saturating_sub(old.retransmitted);
             self.retransmissions.excess(new.sent.saturating_sub(old.sent), again)
         });
@@ -147,7 +163,7 @@ impl Controller {
         self.empty = if delay <= EMPTY.1 { self.empty.saturating_add(1) } else { 0 };
         let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
 
-        let demand = self.rate.max(floor(FLOOR));
+        let demand = self.rate.max(floor);
         let lag = std::mem::take(&mut self.lag);
         let ceiling = self.ceiling.review(demand, dropped + resent, lag);
         self.delays.rotate_right(1);
@@ -156,7 +172,7 @@ impl Controller {
         let delay =
             if lag > LONG_WAIT { self.delays.into_iter().fold(delay, f64::min) } else { delay };
         // Retransmissions go on for a while after the drops that the ceiling has already answered.
-        let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor(FLOOR);
+        let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor;
         let loss = if is_recovering { 0.0 } else { loss };
         let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
@@ -177,9 +193,9 @@ impl Controller {
             false => HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0)),
         };
         let change = (GAIN * (1.0 - delay) + haste - loss).clamp(STEP.0, STEP.1);
-        let least = floor(if loss > 0.0 || self.has_overflowed { OVERFLOW_FLOOR } else { FLOOR });
+        let least = if loss > 0.0 || self.has_overflowed { overflow_floor } else { floor };
         let limit = least.max(ceiling.min(from * (1.0 + change)));
-        self.has_overflowed = limit < floor(FLOOR);
+        self.has_overflowed = limit < floor;
         self.limit = (limit < SLACK * demand).then_some(limit);
         self.in_force = self.limit.map(|limit| least.max(limit * (1.0 - shed.min(MOST_SHED))));
         self.in_force
@@ -293,6 +309,31 @@ mod tests {
     fn delay_does_not_take_the_limit_below_the_floor_even_if_phones_lose_packets() {
         assert_eq!(least(&limits(|_| 80, |_| 0.0)), FLOOR.1);
         assert_eq!(least(&limits(|_| 80, |_| 0.03)), FLOOR.1);
+    }
+
+    /// A host's pauses made a VM drop about this many, however little it wrote.
+    #[test]
+    fn steady_drops_leave_each_connection_over_quic_more_than_a_write_a_second() {
+        let least = [0, 15_000].map(|quic_connections| {
+            let (mut controller, start) = (Controller::default(), Instant::now());
+            let (mut limit, mut counters, mut spent) = (75_000.0, PacketCounters::default(), 0);
+            for review in 0..600 {
+                spent += limit as u64 / 10;
+                counters.dropped += if review % 20 == 0 { 1000 } else { 0 };
+                let (egress_delay, connections) = (2 * EGRESS_TARGET, 15_000);
+                let signals = Signals {
+                    egress_delay,
+                    spent,
+                    connections,
+                    quic_connections,
+                    ..<_>::default()
+                };
+                let now = start + REVIEW * review;
+                limit = controller.review(now, signals, || counters).unwrap_or(limit);
+            }
+            limit
+        });
+        assert_eq!(least, [10_000.0, 22_500.0]);
     }
 
     #[test]

@@ -59,6 +59,8 @@ pub trait Machine {
 pub struct GatewayLoad {
     /// Their open connections.
     pub connections: usize,
+    /// How many of those are over QUIC.
+    pub quic_connections: usize,
     /// How many more they may have. `None` unless devices are balanced with other nodes'.
     pub room: Option<usize>,
     /// All that their budgets have ever spent.
@@ -137,10 +139,11 @@ impl Round {
         &mut self,
         now: Instant,
         node: &mut Node,
-        GatewayLoad { connections, room, spent, worst_lag, is_any_stuck, .. }: GatewayLoad,
+        load: GatewayLoad,
         backpressure: &Backpressure,
         machine: &mut impl Machine,
     ) {
+        let GatewayLoad { connections, room, spent, worst_lag, is_any_stuck, .. } = load;
         let egress_delay = node.cluster().egress_delay();
         node.set_link_shared(self.controller.is_busy());
         let is_stalled = node.cluster().stall().is_some();
@@ -151,6 +154,7 @@ impl Round {
             regional_delay,
             spent,
             connections,
+            quic_connections: load.quic_connections,
             lag: worst_lag,
         };
         let limit = self.controller.review(now, signals, || machine.packet_counters());

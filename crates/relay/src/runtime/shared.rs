@@ -189,7 +189,9 @@ impl Shared {
         for post in &self.gateways {
             let usual_lag = Duration::from_micros(post.lag_us.load(Ordering::Relaxed));
             let worst_lag = Duration::from_micros(post.worst_lag_us.swap(0, Ordering::Relaxed));
-            load.connections += post.taken(Resource::Connections);
+            let [sockets, connections] = Resource::ALL.map(|it| post.taken(it));
+            load.connections += connections;
+            load.quic_connections += connections.saturating_sub(sockets);
             load.spent += post.spent.load(Ordering::Relaxed);
             load.usual_lag = load.usual_lag.max(usual_lag);
             let silence = post.silence();

@@ -259,6 +259,7 @@ impl Thread {
             is_stalled: !is_serving,
             spent: load.spent,
             connections: load.connections,
+            quic_connections: load.quic_connections,
             lag: load.worst_lag,
         };
         let limit = self.controller.review(now, signals, || self.host.packet_counters());
