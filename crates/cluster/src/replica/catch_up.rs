@@ -3,6 +3,7 @@
 //! It fetches from its neighbours. If none has the next entry, one node of the region *imports* it
 //! from another region, and the rest fetch it from that one and from each other. Each shard prefers a
 //! different importer. So what a whole region has missed crosses the wide area about once.
+//! It imports likewise while few of the region are current, as the rest would overload those few.
 //! A snapshot is fetched in the same way, but only if no node has the entries, or a neighbour took one.
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ use crate::wire::fetch::Holding;
 const LINGER_BEATS: u8 = 3;
 /// In this many heartbeats, its neighbours have had time to receive an entry and to say so.
 const PATIENCE_BEATS: usize = 2;
+/// The most nodes of a region that may be fetching for each one that is not, if they fetch from those.
+const FETCHERS_EACH: usize = 2;
 /// A node that is this many heartbeats behind on one shard fetches them all, until none is far behind.
 pub(super) const LONG_LAG_BEATS: usize = 3 * LAG_BEATS;
 
@@ -135,9 +138,8 @@ impl CatchUp {
         let sources = match need.begun_from.filter(|it| is_there(it) && !is_hung(it)) {
             Some(node) => vec![node],
             None => {
-                let sources = self.sources(need, context);
-                let is_far = sources.first().is_some_and(|node| !context.is_neighbour(*node));
-                if is_far && self.has_better_importer(need, context) {
+                let (sources, is_import) = self.sources(need, context);
+                if is_import && self.has_better_importer(need, context) {
                     return None;
                 }
                 sources
@@ -155,13 +157,14 @@ impl CatchUp {
         Some(node)
     }
 
-    /// The peers of the best kind that have what is needed.
-    fn sources(&self, Need { next, .. }: Need, context: &Context) -> Vec<NodeId> {
+    /// The peers of the best kind that have what is needed, and whether to ask one is to import.
+    fn sources(&self, Need { next, .. }: Need, context: &Context) -> (Vec<NodeId>, bool) {
+        let is_crowded = self.is_region_behind(context);
         let ahead = self.holdings.iter().filter(|(_, (_, it))| it.last >= next);
         let costs = ahead.filter(|(node, _)| context.is_live(**node)).map(|(&node, (_, it))| {
             let is_trimmed = it.base >= next;
             // A neighbour that is fetching and has a later snapshot will never import these entries.
-            let is_near = context.is_neighbour(node);
+            let is_near = context.is_neighbour(node) && (it.is_fetching || !is_crowded);
             let is_last_resort = is_trimmed && !(is_near && it.is_fetching);
             let is_slow = is_slow(node, context);
             ((reads_slowly(node, context), is_last_resort, is_slow, !is_near, is_trimmed), node)
@@ -170,7 +173,14 @@ impl CatchUp {
             true => costs.clone().map(|(cost, _)| cost).min().unwrap_or_default(),
             false => Default::default(),
         };
-        costs.filter(|(cost, _)| *cost == least).map(|(_, node)| node).collect()
+        let (.., is_import, _) = least;
+        (costs.filter(|(cost, _)| *cost == least).map(|(_, node)| node).collect(), is_import)
+    }
+
+    fn is_region_behind(&self, context: &Context) -> bool {
+        let near = self.holdings.iter().filter(|(node, _)| context.is_neighbour(**node));
+        let fetching = near.clone().filter(|(_, (_, it))| it.is_fetching).count();
+        1 + fetching > FETCHERS_EACH * (near.count() - fetching)
     }
 
     /// A neighbour is waited for unless it is further behind this node than this is behind the leader.
@@ -190,8 +200,11 @@ fn reads_slowly(node: NodeId, context: &Context) -> bool {
     context.peers.get(&node).and_then(Peer::node_heartbeat).is_some_and(|it| it.slow_reads)
 }
 
+/// A node that is catching up calls itself slow for that alone, though its link may be idle.
 fn is_slow(node: NodeId, context: &Context) -> bool {
     let word = context.peers.get(&node).and_then(Peer::node_heartbeat);
     let word = word.filter(|_| context.was_heard_lately(node));
-    word.is_none_or(|it| it.slow || it.link_delay > context.slowness.link_delay_limit())
+    word.is_none_or(|it| {
+        it.slow && !it.catching_up || it.link_delay > context.slowness.link_delay_limit()
+    })
 }

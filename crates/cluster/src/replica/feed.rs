@@ -196,10 +196,8 @@ impl Feed {
 
     pub(super) fn beat(&mut self, raft: &RaftNode, context: &mut Context) {
         self.overdue.expire(context.now);
-        if self.catch_up.is_fetching() {
-            // Fetching stops short of a payload that is expected, and one this old may never come.
-            self.overdue.forget_up_to(self.catch_up.past_end(LAG_BEATS));
-        }
+        // Fetching stops short of a payload that is expected, and one this old may never come.
+        self.overdue.forget_up_to(self.catch_up.past_end(LAG_BEATS));
         self.catch_up.beat(self.reassembly.announced, self.reassembly.commit, context);
         match self.catch_up.is_fetching() {
             true => self.tell_holding(|_| true, false, raft, context),

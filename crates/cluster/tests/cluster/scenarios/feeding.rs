@@ -83,6 +83,32 @@ fn check_a_regions_return(mut links: CappedLinks, usual: f64) {
     assert!(crossings < 1.6 && waits[1] < ms(250), "{crossings} crossings, {waits:?}");
 }
 
+/// All of a region but node 26 are starved of their links for 5 s, and three are thin for good.
+/// Each calls itself late while it is behind, as a relay does.
+#[test]
+fn a_region_that_has_fallen_behind_catches_up_without_overloading_its_one_current_node() {
+    let (mut links, region) = (CappedLinks::new(1, 12, 4.0), 14..26);
+    region.clone().for_each(|id| links.set_capacity(id, 0.2));
+    links.run(secs(5));
+    for id in region.clone() {
+        links.set_capacity(id, if [14, 19, 23].contains(&id) { 2.0 } else { 4.0 });
+    }
+    links.set_capacity(26, 3.0);
+    links.take_outcome();
+    let serving = |it: &CappedLinks| it.clusters.values().filter(|it| it.serving()).count();
+    let has_recovered = (1..=16).any(|second| {
+        for cluster in links.clusters.range_mut(region.clone()).map(|it| it.1) {
+            cluster.set_late(!cluster.serving());
+        }
+        links.run(secs(1));
+        println!("after {second} s, {} serve", serving(&links));
+        serving(&links) >= 37
+    });
+    let crossings = links.take_outcome().crossings();
+    println!("{crossings} crossings");
+    assert!(has_recovered && crossings < 4.5, "{} serve, {crossings} crossings", serving(&links));
+}
+
 #[test]
 fn a_snapshot_that_a_whole_region_needs_crosses_about_once() {
     const SNAPSHOT_BYTES: usize = 8 << 20;
