@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, Sender, select};
 use hawser_archive::FileDisk;
 use hawser_cluster::{DirectLinks, DirectSender};
 
+use super::allocator::collecting;
 use super::job_queue::JobQueue;
 use super::shared::{NodeMail, Shared};
 use super::threads::Threads;
@@ -21,6 +22,9 @@ const DISK_THREADS: usize = 16;
 const DECODING_THREADS: usize = 2;
 /// The most inputs that are taken before their outputs are passed on.
 const ROUND_INPUTS: usize = 256;
+/// A thread that has had so many inputs in this time begins rounds no more often. Several datagrams
+/// for one keeper then share a packet, and its acknowledgement.
+const BUSY: (usize, Duration) = (16, Duration::from_millis(4));
 
 /// However idle the history's thread is, it begins a round this often.
 const ROUND_GAP: Duration = Duration::from_secs(1);
@@ -63,7 +67,7 @@ pub(super) fn start(
         for _ in 0..count {
             let (jobs, disk, results) = (queue.jobs(), disk.clone(), sender.clone());
             threads.spawn(name, move |shared| {
-                let jobs = jobs.take_while(|_| !shared.is_stopped());
+                let jobs = collecting(jobs).take_while(|_| !shared.is_stopped());
                 // Here and below, a channel closes only when the relay is stopping.
                 jobs.for_each(|job| drop(results.send(Input::Done(job.run(&*disk)))));
                 Ok(())
@@ -102,7 +106,14 @@ fn run(
     ports: &Ports,
     shared: &Shared,
 ) {
+    let (mut since, mut taken) = (Instant::now(), 0);
     while !shared.is_stopped() {
+        if taken >= BUSY.0 && inputs.len() < ROUND_INPUTS {
+            std::thread::sleep(BUSY.1.saturating_sub(since.elapsed()));
+        }
+        if since.elapsed() >= BUSY.1 {
+            (since, taken) = (Instant::now(), 0);
+        }
         let timer = history.deadline().map_or_else(crossbeam_channel::never, crossbeam_channel::at);
         let first = select! {
             recv(inputs) -> input => input.ok(),
@@ -114,6 +125,7 @@ fn run(
         history.handle_time(Instant::now());
         for input in first.into_iter().chain(inputs.try_iter()).take(ROUND_INPUTS) {
             history.handle_input(input);
+            taken += 1;
         }
         let (mut datagrams, mut updates) = (Vec::new(), Vec::new());
         while let Some(output) = history.poll() {
