@@ -130,6 +130,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
+- [Devices acknowledge less often, so that records wait less](decisions/fewer-acknowledgements-and-a-higher-floor.md)
 - [One slow machine must not make the tail](decisions/one-slow-machine.md)
 - [Messages gather for a device that nobody is watching](decisions/unwatched-messages-gather.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
@@ -145,6 +146,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
+- [A region that has fallen behind imports the log, and spares its last current node](decisions/a-region-that-is-behind-imports.md)
 - [When every relay is full, idle devices give way](decisions/full-relays-evict-idle-devices.md)
 - [Writes do not slow down for a region with a thin link](decisions/writes-slow-down-for-a-thin-region.md)
 - [A restart reads each entry alone, on all cores, and replays a bounded log](decisions/restarts-under-load.md)
