@@ -33,7 +33,7 @@ The table is for seed 1, over the next 16 s, and each row adds to the one above.
 | And 3 | 15 s | | |
 | And 4 | 6 s | | |
 
-The last change is the least sure. Seeds 2 and 3 took over 12 s and 6 s without it, and 6 s and 10 s with it. What was missed crosses the wide area four or five times, where a region that was switched off takes it 1.3 times.
+The last change is the least sure. Seeds 2 and 3 took 13 s and 6 s without it, and 6 s and 10 s with it. What was missed crosses the wide area four or five times, where a region that was switched off takes it 1.3 times.
 
 ## Wrong guesses
 

@@ -16,7 +16,7 @@ This is one relay of middling speed, from 70 to 110 s of the peak at `a7310dc6`,
 
 Handshakes and pings are nothing. Records waited 4.1 s, with heartbeats only 6 ms late.
 
-- **Every busy relay dropped 200 to 1,100 packets a second,** but for two, however little it wrote. We infer that hosts' pauses overflow the tunnel's queue. The ceiling took that for its own doing, and sat at the floor.
+- **Most busy relays dropped 200 to 900 packets a second,** however little they wrote. We infer that hosts' pauses overflow the tunnel's queue. The ceiling took that for its own doing, and sat at the floor.
 - **Such a hold saves next to nothing.** A device's records fill a packet in 0.7 s. The 31 MB take 27,000 packets at any hold.
 - **A shorter hold cost acknowledgements.** With a write to each device every second, each sent one a second. Relays that wrote more often received 21,000 to 27,000 packets a second.
 
