@@ -54,7 +54,13 @@ impl Pair {
 
     /// The relay has not sent its first flight yet.
     fn accepted() -> Self {
-        let ((server, dialer), any) = (tls(), "127.0.0.1:0".parse().unwrap());
+        let mut pair = Self::dialling(tls());
+        pair.until(|it| it.key.is_some());
+        pair
+    }
+
+    fn dialling((server, dialer): (ServerConfig, Dialer)) -> Self {
+        let any = "127.0.0.1:0".parse().unwrap();
         let mut listener = Listener::bind(any, server, b"secret").unwrap();
         let table = ResetTable::new(tempfile::tempfile().unwrap());
         listener.set_reset_table(Some(table.clone()));
@@ -63,21 +69,7 @@ impl Pair {
         let client = dialer.dial(path.local_addr().unwrap(), "relay").unwrap();
         let ((key, down, up, reorder, has_ended, failure), loses) =
             (Default::default(), Box::new(|_| false));
-        let mut pair = Self {
-            listener,
-            key,
-            table,
-            path,
-            loses,
-            client,
-            down,
-            up,
-            reorder,
-            has_ended,
-            failure,
-        };
-        pair.until(|it| it.key.is_some());
-        pair
+        Self { listener, key, table, path, loses, client, down, up, reorder, has_ended, failure }
     }
 
     fn turn(&mut self) {
@@ -258,6 +250,18 @@ fn a_restarted_relay_resets_its_predecessors_connections() {
     pair.client.send(b"ping");
     pair.until(|it| it.failure.is_some());
     assert_eq!(pair.failure.unwrap().kind(), io::ErrorKind::ConnectionReset);
+}
+
+/// Bug QR1. The kernel moves a device to another listener whenever one joins or leaves the port.
+#[test]
+fn a_dial_that_one_listener_has_answered_is_finished_by_another() {
+    let (server, dialer) = tls();
+    let mut pair = Pair::dialling((server.clone(), dialer));
+    pair.until(|it| it.client.heard().is_some());
+    assert!(pair.key.is_none());
+    pair.listener = Listener::bind(pair.listener.address(), server, b"secret").unwrap();
+    pair.until(|it| it.key.is_some());
+    pair.deliver(b"challenge", Ack::Prompt);
 }
 
 /// Bug O11.

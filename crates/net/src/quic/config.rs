@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::hkdf;
 use quinn_proto::coding::Codec;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::transport_parameters::TransportParameters;
@@ -42,8 +43,10 @@ fn transport() -> TransportConfig {
     transport
 }
 
+/// Any listener with the same `secret` takes this one's Retry tokens. A device ignores a second Retry.
 pub(super) fn server(
     tls: rustls::ServerConfig,
+    secret: &[u8],
     congestion: Arc<congestion::Factory>,
 ) -> io::Result<ServerConfig> {
     let mut transport = transport();
@@ -52,7 +55,8 @@ pub(super) fn server(
         .receive_window(FROM_STRANGER_BYTES.into())
         .congestion_controller_factory(congestion);
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
-    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    let token_key = hkdf::Salt::new(hkdf::HKDF_SHA256, b"hawser retry token").extract(secret);
+    let mut config = ServerConfig::new(Arc::new(tls), Arc::new(token_key));
     config.transport_config(transport.into()).migration(false).incoming_buffer_size(WAITING_BYTES);
     Ok(config)
 }

@@ -115,11 +115,11 @@ struct Peer {
 
 impl Listener {
     /// Listens as [`listen`](crate::listen) does. A later process that has the same `secret` can
-    /// reset this one's connections.
+    /// reset this one's connections, and finish the dials that this one has answered.
     pub fn bind(address: SocketAddr, tls: rustls::ServerConfig, secret: &[u8]) -> io::Result<Self> {
         let (udp, (resets, config)) = (socket::bind_shared(address)?, Resets::new(secret));
         let congestion = Arc::<congestion::Factory>::default();
-        let server = config::server(tls, congestion.clone())?;
+        let server = config::server(tls, secret, congestion.clone())?;
         let endpoint = Endpoint::new(config.into(), Some(server.into()), false, None);
         let (all, timers, queue, events, counts, silence_limit) = Default::default();
         Ok(Self {

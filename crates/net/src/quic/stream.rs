@@ -172,7 +172,7 @@ mod tests {
             let client = client.with_safe_default_protocol_versions().unwrap();
             let client = config::client(client.with_root_certificates(roots).with_no_client_auth());
 
-            let server = Some(config::server(server, Arc::default()).unwrap().into());
+            let server = Some(config::server(server, b"secret", Arc::default()).unwrap().into());
             let [mut device, relay] =
                 [None, server].map(|it| Endpoint::new(Arc::default(), it, false, None));
             let stream =
