@@ -33,6 +33,7 @@ pub(crate) const VERSION: u8 = 18;
 pub(crate) enum Item {
     NodeHeartbeat(NodeHeartbeat),
     Datagram(Bytes),
+    Bulletin(Bytes),
     /// A committed list of nodes, for a peer that has an older one.
     NodeList(NodeList),
     /// Asks shard 0's leader to change the list of nodes.
@@ -125,6 +126,8 @@ pub(crate) struct NodeHeartbeat {
     pub(crate) catching_up: bool,
     /// Whether its disk is [slow to read](crate::read_times).
     pub(crate) slow_reads: bool,
+    /// Whether it would have each region's shards [gathered](crate::gathering).
+    pub(crate) gathers: bool,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -229,13 +232,15 @@ impl Item {
                 out.varint(node_heartbeat.tenure.id.into());
                 out.varint(node_heartbeat.tenure.writes);
                 out.varint(node_heartbeat.circle.into());
-                let NodeHeartbeat { catching_up, slow_reads, interval, .. } = *node_heartbeat;
-                let flags = u64::from(catching_up) | u64::from(slow_reads) << 1;
+                let NodeHeartbeat { catching_up, slow_reads, gathers, interval, .. } =
+                    *node_heartbeat;
+                let flags =
+                    u64::from(catching_up) | u64::from(slow_reads) << 1 | u64::from(gathers) << 2;
                 let interval_cs = interval.as_millis().div_ceil(10) as u64;
-                out.varint(flags | interval_cs << 2);
+                out.varint(flags | interval_cs << 3);
             }
-            Self::Datagram(bytes) => {
-                out.byte(1);
+            Self::Datagram(bytes) | Self::Bulletin(bytes) => {
+                out.byte(if matches!(self, Self::Datagram(_)) { 1 } else { 35 });
                 out.bytes(bytes);
             }
             Self::NodeList(node_list) => {
@@ -278,6 +283,7 @@ impl Item {
             8 => Self::Leavers(input.list(Reader::node)?),
             15 => Self::Rewound(input.varint()?),
             18 => Self::Detour(Route { from: input.node()?, to: input.node()? }, input.bytes()?),
+            35 => Self::Bulletin(input.bytes()?),
             tag => Self::Replica(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }
@@ -310,8 +316,9 @@ impl NodeHeartbeat {
             ..Self::default()
         };
         let bits = input.varint()?;
-        let interval = Duration::from_millis((bits >> 2).saturating_mul(10));
-        Ok(Self { catching_up: bits & 1 != 0, slow_reads: bits & 2 != 0, interval, ..head })
+        let interval = Duration::from_millis((bits >> 3).saturating_mul(10));
+        let [catching_up, slow_reads, gathers] = [1, 2, 4].map(|bit| bits & bit != 0);
+        Ok(Self { catching_up, slow_reads, gathers, interval, ..head })
     }
 }
 

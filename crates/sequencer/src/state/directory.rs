@@ -84,6 +84,10 @@ impl Directory {
         self.lists.is_empty()
     }
 
+    pub(crate) fn device_count(&self) -> usize {
+        self.devices.len()
+    }
+
     pub(crate) fn device(&self, id: DeviceId) -> Option<&Device> {
         self.devices.get(&id).map(Arc::as_ref)
     }
