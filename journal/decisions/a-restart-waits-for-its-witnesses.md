@@ -45,3 +45,16 @@ Queued messages fail with a reason, and are not carried over. Replies and reacti
 The authority signs the file, so a restore checks one signature and not three for each person. The backup is one relay's word, as a snapshot is: checking signatures would not show a revocation that it had left out.
 
 Last-resort key packages are saved, or a restart could seat only those who had connected since.
+
+Restoring an account's endings without having the leaders acknowledge them was a mistake: no restored device's new key packages were then confirmed. The test on real relays found it.
+
+## Two million people
+
+[`examples/backup.rs`](../../crates/cli/examples/backup.rs) made a file of 2,000,000 people with one device each, and 100,000 groups of 100: 2.40 GB. It was restored once, into three relays with three shards on one machine of 32 cores, which other work held at a load of 140 to 190. The build was the `dev` profile. The file and two relays' data were on a `tmpfs`, and the third's on a disk.
+
+| | Wall time | The command's CPU |
+|---|---|---|
+| `admin restore` | 103 s | 35 s |
+| `admin backup` of the result, which had as many accounts and groups | 61 s | 28 s |
+
+The two relays that were measured each used 64 s of CPU up to the end of the restore, and 4.3 GB of memory at most. Each of the three had 2.3 GB of data, and no leader changed. No device was connected, and the load of two million reporting their frozen groups was not measured.
