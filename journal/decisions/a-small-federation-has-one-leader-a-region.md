@@ -26,7 +26,7 @@ The light load is 1,250 messages a second on a pulse of 10 ms, and the peak 150,
 **The fewest.** A leader's pulse needs 23 questions, as many witnesses, 11 distant answers, 12 payloads, 13 appends, 26 acknowledgements and 39 commit notices, which is 147. Each is on the way to a commit or to a delivery, so putting it off costs that time.
 Three leaders and the heartbeats then make 59,000 a second. We are at 73,000, mostly because one leader's shards do not all commit in the same half millisecond.
 
-**Processor time follows the frames.** In `perf` on five of forty real relays, the consensus thread had 68% of the samples, the node's 16% and the log's 7%. That was at a load average of 240, with few phones.
+**Most processor time is spent on frames.** In `perf` on five of forty real relays, the consensus thread had 68% of the samples, the node's 16% and the log's 7%. That was at a load average of 240, with few phones.
 Of consensus, 29% was the kernel, and no function of ours had over 5%. That one counts a quorum of confirmations.
 
 ## What was built
@@ -37,6 +37,19 @@ Of consensus, 29% was the kernel, and no function of ours had over 5%. That one 
 - **Reports of load and space are *bulletins*.** They ride on any frame, and do not wake the node's thread. By arithmetic that saves forty relays 7,800 frames a second, and each up to 195 wake-ups. It was not measured alone.
 
 **Gathering does nothing for a full-size federation.** Its fifteen leaders are needed, and it has the other two gains only.
+
+## On real relays
+
+These are three alternating runs of `forty-light.toml` over WebSocket, on 32 quiet cores, with the phones' habits off. Every promise held. The new build has collectors and the round's other changes too.
+
+| | `f1688e7b` | `6e5fe434` |
+|---|---|---|
+| Excess p50, ms | 103, 104, 100 | 21.8, 20.5, 21.0 |
+| Excess p99, ms | 203, 151, 157 | 43.7, 34.2, 34.4 |
+| Relays' CPU, s | 703, 718, 718 | 554, 517, 533 |
+| Frames, millions | 6.99, 7.11, 7.08 | 3.11, 3.13, 3.13 |
+
+That is 0.44 of the frames and 0.75 of the processor time, or 0.79 in the worst pair. The busiest node sent 11 times the mean.
 
 ## When to gather
 
