@@ -51,6 +51,13 @@ These are three alternating runs of `forty-light.toml` over WebSocket, on 32 qui
 
 That is 0.44 of the frames and 0.75 of the processor time, or 0.79 in the worst pair. The busiest node sent 11 times the mean.
 
+**Long round trips** were measured in virtual time, by `every_home_has_little_excess_at_round_trips_of_up_to_300_ms`. Nine nodes had round trips of 190, 250 and 300 ms, of 10, 290 and 300, or of 300 alone, and up to 1 ms of jitter.
+From every home, the excess from proposing to applying was 4.2 to 4.3 ms at the median, and at most 6.5. The wait for the pulse and the last hop come on top.
+Real relays were tried only at a load average of 75 to 270, where the median was 117 to 166 ms and the phones themselves were up to 170 ms late. That shows nothing either way.
+
+**Nine relays gain little.** Lazy answers and bulletins save them under a tenth of their frames, by arithmetic, and harbor-day was not timed with these.
+With few phones and 2,000 messages a second, their time was 53% consensus, 16% the node's thread, 16% the log's and 15% gateways. No function of ours had over 1% of consensus, so there is no quick cut there.
+
 ## When to gather
 
 | Rule | Result |

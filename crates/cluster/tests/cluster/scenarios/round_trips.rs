@@ -31,6 +31,28 @@ fn a_fenced_entry_takes_one_round_trip_from_every_home() {
     }
 }
 
+/// Shard 0 alone is led, and each region takes a turn at being its home. `--nocapture` shows the figures.
+#[test]
+fn every_home_has_little_excess_at_round_trips_of_up_to_300_ms() {
+    const LAYOUTS: [&[u64]; 7] = [
+        &[190, 300, 250],
+        &[190, 250, 300],
+        &[300, 250, 190],
+        &[10, 290, 300],
+        &[10, 300, 290],
+        &[290, 300, 10],
+        &[300, 300, 300],
+    ];
+    for round_trips in LAYOUTS {
+        let mut world = WideArea::serving(1, Layout { round_trips, ..NINE }, 1);
+        (world.pulse, world.hardware.weather.jitter) = (ms(5), ms(1));
+        world.run(secs(1));
+        let figures = world.measure(secs(2));
+        println!("{round_trips:?}: {figures:?}");
+        assert!(figures.excess[0] < ms(10), "{round_trips:?}: {figures:?}");
+    }
+}
+
 #[test]
 fn every_entry_of_an_even_list_takes_one_round_trip_even_while_the_voters_change() {
     let mut world = WideArea::serving(1, Layout { regions: &[4, 3, 3], ..NINE }, 1);
