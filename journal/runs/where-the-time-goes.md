@@ -5,6 +5,7 @@
 One machine cannot hold the peak's 600,000 connections, and its loopback never fills.
 
 1. Where does a message's time go at the whole peak on forty relays, and why are the last ones last? Does the drain end with nothing owed?
+2. What do the fixes that this leads to gain, on forty relays alone and with edges?
 
 ## The method
 
