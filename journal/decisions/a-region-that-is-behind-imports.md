@@ -18,7 +18,6 @@ When traffic ended, most shards lacked the very same number of entries on differ
 1. **While over two thirds of a region are fetching a shard, the others count as distant.** One importer asks them or another region, and the rest ask the importer and each other.
 2. **A node that is catching up is not shunned as a source for calling itself slow.** A relay calls itself that whenever its devices are late, which they all are then. Each of the twelve would otherwise import for itself.
 3. **A payload that has been expected for a second is fetched,** even if nothing else is. Its timeout is twice the recent waits, so five seconds of congestion left single shards stuck for up to 20 s afterwards. The simulator showed this, and the VMs did not.
-4. **An importer that takes in under 1.5 times the log for 1.5 s stands down,** for as long as all but two of its region would take to try. The region serves again only when every shard is current, so its thinnest importer set the pace.
 
 ## In the simulator
 
@@ -31,13 +30,17 @@ The table is for seed 1, over the next 16 s, and each row adds to the one above.
 | 1, with late nodes | Never: 31 serve | 0.45 s, with some shards 13 s behind | 25.3 |
 | And 2 | Never: 35 serve | 0.77 s, with some 20 s behind | 4.6 |
 | And 3 | 15 s | | |
-| And 4 | 6 s | | |
 
-The last change is the least sure. Seeds 2 and 3 took 13 s and 6 s without it, and 6 s and 10 s with it. What was missed crosses the wide area four or five times, where a region that was switched off takes it 1.3 times.
+Seeds 2 and 3 took 13 s and 6 s. What was missed crosses the wide area about four times, where a region that was switched off takes it 1.3 times.
+
+## Built and rejected: slow importers stand down
+
+A region serves again only when every shard is current, so its thinnest importer sets the pace. In [this patch](../tried/slow-importers-stand-down.patch), one that takes in under 1.5 times the log for 1.5 s leaves the work to the next.
+The three seeds took 6, 6 and 10 s. But a region that had been switched off then did not all serve within 12 s, and one with a thin way in failed its test too. We suppose that importers which were doing all that they could kept replacing each other.
 
 ## Wrong guesses
 
-- **That thin importers were why single shards stuck.** We built 4 first, and it changed nothing at all. Those shards were waiting for payloads, and fetching nothing. It paid only after 3.
+- **That thin importers were why single shards stuck.** We built that patch first, and it changed nothing at all. Those shards were waiting for payloads, and fetching nothing.
 - **That pausing the twelve would reproduce it.** They still counted as serving when the scene first looked.
 
 ## Not built

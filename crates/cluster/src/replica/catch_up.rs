@@ -4,7 +4,6 @@
 //! from another region, and the rest fetch it from that one and from each other. Each shard prefers a
 //! different importer. So what a whole region has missed crosses the wide area about once.
 //! It imports likewise while few of the region are current, as the rest would overload those few.
-//! An importer that gains too little on the leader stands down, as the whole region waits for it.
 //! A snapshot is fetched in the same way, but only if no node has the entries, or a neighbour took one.
 
 use std::collections::BTreeMap;
@@ -22,9 +21,6 @@ const LINGER_BEATS: u8 = 3;
 const PATIENCE_BEATS: usize = 2;
 /// The most nodes of a region that may be fetching for each one that is not, if they fetch from those.
 const FETCHERS_EACH: usize = 2;
-/// An importer is judged after each so many heartbeats. It should have taken in that many times what
-/// was logged meanwhile.
-const TRIAL: (usize, f64) = (15, 1.5);
 /// A node that is this many heartbeats behind on one shard fetches them all, until none is far behind.
 pub(super) const LONG_LAG_BEATS: usize = 3 * LAG_BEATS;
 
@@ -45,10 +41,6 @@ pub(super) struct CatchUp {
     awaited: Option<u64>,
     /// Whether the last answer held all that was asked for, and no later one is overdue.
     is_within_one_fetch: bool,
-    /// While it imports: the heartbeats since it was last judged, and how far it had got by then.
-    trial: Option<(usize, u64)>,
-    /// For how many more heartbeats it leaves importing to others.
-    resting_beats: usize,
 }
 
 /// What a follower lacks.
@@ -79,10 +71,7 @@ impl CatchUp {
 
     pub(super) fn can_import(&self, context: &Context) -> bool {
         let since = context.now.checked_sub(context.config.timing.touch_timeout());
-        self.is_fetching()
-            && self.progressed > since
-            && !context.disk_is_slow
-            && self.resting_beats == 0
+        self.is_fetching() && self.progressed > since && !context.disk_is_slow
     }
 
     pub(super) fn note_progress(&mut self, now: Instant) {
@@ -135,20 +124,6 @@ impl CatchUp {
         self.holdings.retain(|_, (at, _)| context.now < *at + lifetime);
     }
 
-    /// Must follow each [`beat`](Self::beat). An importer rests while the others have their trials,
-    /// but for two, so that one is left if the wide area is too thin for any to pass.
-    pub(super) fn judge_import(&mut self, received: u64, is_snapshot: bool, context: &Context) {
-        self.resting_beats = self.resting_beats.saturating_sub(1);
-        let is_behind = received < self.past_end(LAG_BEATS) && !is_snapshot;
-        self.trial = self.trial.filter(|_| is_behind).map(|(beats, from)| (beats + 1, from));
-        if let Some((_, from)) = self.trial.take_if(|(beats, _)| *beats == TRIAL.0) {
-            let logged = self.ends[0].saturating_sub(self.ends[TRIAL.0]);
-            if (received.saturating_sub(from) as f64) < TRIAL.1 * logged as f64 {
-                self.resting_beats = TRIAL.0 * context.own_region().len().saturating_sub(2);
-            }
-        }
-    }
-
     /// Where the log ends on each peer that is fetching.
     pub(super) fn fetchers_ends(&self) -> impl Iterator<Item = u64> {
         self.holdings.values().filter(|(_, it)| it.is_fetching).map(|(_, it)| it.last)
@@ -166,9 +141,6 @@ impl CatchUp {
                 let (sources, is_import) = self.sources(need, context);
                 if is_import && self.has_better_importer(need, context) {
                     return None;
-                }
-                if is_import && self.resting_beats == 0 {
-                    self.trial.get_or_insert((0, need.next - 1));
                 }
                 sources
             }
@@ -217,7 +189,7 @@ impl CatchUp {
         let region = context.own_region();
         let first = usize::from(need.shard.0) % region.len().max(1);
         let order = region[first..].iter().chain(&region[..first]);
-        order.take_while(|node| **node != context.config.id || self.resting_beats > 0).any(|node| {
+        order.take_while(|node| **node != context.config.id).any(|node| {
             let holding = self.holdings.get(node).filter(|_| !is_slow(*node, context));
             holding.is_some_and(|(_, it)| it.can_import && (least..need.next).contains(&it.last))
         })

@@ -199,8 +199,6 @@ impl Feed {
         // Fetching stops short of a payload that is expected, and one this old may never come.
         self.overdue.forget_up_to(self.catch_up.past_end(LAG_BEATS));
         self.catch_up.beat(self.reassembly.announced, self.reassembly.commit, context);
-        let is_snapshot = self.download.source().is_some();
-        self.catch_up.judge_import(self.reassembly.received(raft), is_snapshot, context);
         match self.catch_up.is_fetching() {
             true => self.tell_holding(|_| true, false, raft, context),
             false => self.download = Download::default(),

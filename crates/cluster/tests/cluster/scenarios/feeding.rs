@@ -96,17 +96,16 @@ fn a_region_that_has_fallen_behind_catches_up_without_overloading_its_one_curren
     links.set_capacity(26, 3.0);
     links.take_outcome();
     let serving = |it: &CappedLinks| it.clusters.values().filter(|it| it.serving()).count();
-    let took_s = (1..=10).find(|_| {
+    let has_recovered = (1..=20).any(|second| {
         for cluster in links.clusters.range_mut(region.clone()).map(|it| it.1) {
             cluster.set_late(!cluster.serving());
         }
         links.run(secs(1));
+        println!("after {second} s, {} serve", serving(&links));
         serving(&links) >= 37
     });
-    // If each fetched what it had missed across the wide area, that would be twelve.
-    let took_s = f64::from(took_s.expect("it stayed behind"));
-    let crossings = (links.take_outcome().crossings() - 2.0) * took_s / 5.0;
-    assert!(crossings < 7.0, "{crossings} crossings");
+    let crossings = links.take_outcome().crossings();
+    assert!(has_recovered && crossings < 6.0, "{} serve, {crossings} crossings", serving(&links));
 }
 
 #[test]
