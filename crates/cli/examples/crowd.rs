@@ -1,7 +1,7 @@
-//! A group of 8,000 in which to measure the web app. `web/tests/speed.measure.ts` runs it.
+//! A group of 8,000, or of any size, in which to measure the web app. `web/tests/speed.measure.ts` runs it.
 //!
-//! Usage: `crowd FEDERATION_DIR`, with relays that have `web.plain` set. The group is dealt whole,
-//! and 25 of its members stay connected. They obey `add PERSON`, `rotate COUNT` and `say COUNT`, one a
+//! Usage: `crowd FEDERATION_DIR [MEMBERS]`, with relays that have `web.plain` set. The group is dealt whole,
+//! less the one member who is to join, and 25 of its members stay connected. They obey `add PERSON`, `rotate COUNT` and `say COUNT`, one a
 //! line, and a line is printed when each is done.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use hawser_protocol::{AccountId, GroupId, Identity, PATH, Terms};
 use hawser_relay::federation::{self, Federation};
 use tungstenite::{Error, Message, WebSocket};
 
-const MEMBERS: u32 = 8000;
+const MEMBERS: usize = 8000;
 const AWAKE: usize = 25;
 
 struct Member {
@@ -34,7 +34,11 @@ struct Crowd {
 }
 
 fn main() -> Result<()> {
-    let mut crowd = Crowd::found(std::env::args().nth(1).context("name a federation")?.into())?;
+    let mut args = std::env::args().skip(1);
+    let dir = args.next().context("name a federation")?;
+    let size = args.next().map_or(Ok(MEMBERS), |it| it.parse())?;
+    anyhow::ensure!(size >= 2 * AWAKE, "a crowd has at least {} members", 2 * AWAKE);
+    let mut crowd = Crowd::found(dir.into(), size)?;
     let (sender, orders) = mpsc::channel();
     std::thread::spawn(move || {
         std::io::stdin().lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
@@ -51,7 +55,7 @@ fn main() -> Result<()> {
 }
 
 impl Crowd {
-    fn found(dir: PathBuf) -> Result<Self> {
+    fn found(dir: PathBuf, size: usize) -> Result<Self> {
         let (file, rng) = (Federation::load(&dir.join(federation::FILE))?, &mut rand::rng());
         let (authority, federation) =
             (federation::load_authority(&dir, &file)?, file.for_devices());
@@ -61,7 +65,7 @@ impl Crowd {
             let invitation = authority.invite(federation.clone(), terms, rng)?;
             Ok(Identity::enrol(&invitation, SigningKey::generate(rng))?)
         };
-        let identities = (1..MEMBERS).map(enrol).collect::<Result<Vec<_>>>()?;
+        let identities = (1..size).map(enrol).collect::<Result<Vec<_>>>()?;
         let group = GroupId::random(0, rng);
         let order = Order {
             group_id: &group.to_bytes(),
@@ -87,7 +91,7 @@ impl Crowd {
             crowd.settle()?;
             crowd.members.clear();
         }
-        for leaf in (0..identities.len()).step_by(MEMBERS as usize / AWAKE) {
+        for leaf in (0..identities.len()).step_by(size / AWAKE) {
             let (identity, keys) = (identities[leaf].clone(), deal.member(LeafIndex(leaf as u32)));
             let mut device =
                 Device::new(identity, federation.clone(), config.clone(), rand::random());

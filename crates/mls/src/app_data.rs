@@ -51,7 +51,7 @@ fn shared_bits(one: &Key, other: &Key) -> u32 {
 impl AppData {
     /// The most entries in a tree that is decoded, which bounds the work of hashing it. The
     /// application must accept no commit that leads to more.
-    pub const ENTRIES: usize = 1 << 17;
+    pub const ENTRIES: usize = 1 << 18;
 
     /// How many entries it has.
     pub fn len(&self) -> usize {

@@ -12,7 +12,7 @@ pub const DEFAULT_RETENTION_MS: u64 = 30 * DAY_MS;
 pub const CURRENT_EPOCH: u64 = u64::MAX - 1;
 
 /// The largest frame, either way. A tree of [`TREE_BYTES`] fits in one.
-pub const FRAME_BYTES: usize = 15 << 20;
+pub const FRAME_BYTES: usize = TREE_BYTES + (1 << 20);
 
 /// The largest record. The gate takes none that would not fit in a frame.
 pub const RECORD_BYTES: usize = FRAME_BYTES - (1 << 10);
@@ -31,13 +31,14 @@ pub const EPOCH_RECOVERY_BYTES: usize = 12 << 10;
 pub const GAP_NOTE_BYTES: usize = 64 << 10;
 
 /// The largest Commit. Its record, which also lists whom it adds and removes, fits in a frame.
-pub const COMMIT_BYTES: usize = 12 << 20;
+pub const COMMIT_BYTES: usize = 768 * GROUP_MEMBERS;
 
 /// The most authenticated data in a commit, besides the warrants for its removals.
 pub const COMMIT_DATA_BYTES: usize = 1 << 10;
 
 /// The most warrants, by size, in one Turn or departure. Any one Removal fits, as an Ask is smaller.
-pub const WARRANT_BYTES: usize = 1 << 20;
+pub const WARRANT_BYTES: usize = 64 * GROUP_MEMBERS;
+const _: () = assert!(ASK_BYTES < WARRANT_BYTES);
 
 /// A Removal may name twice as many devices as it adds to those that are going, and this many more.
 /// That leaves room for those that others have removed while it was on its way.
@@ -49,8 +50,11 @@ pub const CONTEXT_BYTES: usize = GROUP_INFO_BYTES / 2;
 /// The largest GroupInfo.
 pub const GROUP_INFO_BYTES: usize = 64 << 10;
 
-/// The most devices in one group.
-pub const GROUP_MEMBERS: usize = 16_384;
+/// The most devices in one group: 8,000 people with four each. Every size that grows with a group
+/// derives from it. Members judge commits by it too, so raising it changes the protocol's version.
+pub const GROUP_MEMBERS: usize = 32_768;
+const _: () = assert!(GROUP_MEMBERS.is_power_of_two(), "the rules also bound a tree by its depth");
+const _: () = assert!(GROUP_MEMBERS < hawser_mls::MAX_LEAVES as usize);
 
 /// How many entries a group's roll may store without counting against [`GROUP_MEMBERS`].
 pub const SPARE_ROLL_ENTRIES: usize = 2048;
@@ -72,7 +76,7 @@ pub const LEAF_OVERHEAD_BYTES: usize = 384;
 pub const CREDENTIAL_BYTES: usize = 320;
 
 /// The largest tree. [`GROUP_MEMBERS`] devices always fit.
-pub const TREE_BYTES: usize = 14 << 20;
+pub const TREE_BYTES: usize = 896 * GROUP_MEMBERS;
 
 /// How long after its invitation's expiry a device may still wait for a member to come online and seat it.
 pub const SEATING_GRACE_MS: u64 = 30 * DAY_MS;
@@ -121,7 +125,7 @@ pub const OFFERS_FROM_STRANGERS: usize = 256;
 pub const OFFERS_PER_STRANGER: usize = 16;
 
 /// The largest Ask. It has room to remove [`GROUP_MEMBERS`] devices, and their owners.
-pub const ASK_BYTES: usize = 768 << 10;
+pub const ASK_BYTES: usize = 48 * GROUP_MEMBERS;
 
 /// The most fields in one request, each item of a list counting as one.
 pub const REQUEST_FIELDS: usize = 2 * GROUP_MEMBERS + 1024;

@@ -165,7 +165,7 @@ pub fn judge_addition(group: &PublicGroup, addition: &Addition) -> Result<(), De
 /// Checks a group that is new to the caller, and returns its id and policy.
 pub fn judge_group(group: &PublicGroup) -> Result<(GroupId, Policy), Denial> {
     if 1 << group.depth() > GROUP_MEMBERS {
-        return Err(Reason::TooLarge.because(format!("a group holds {GROUP_MEMBERS} devices")));
+        return Err(places::no_room());
     }
     let id = GroupId::try_from(group.group_id()).map_err(|e| Reason::Invalid.because(e))?;
     let policy = Policy::of(group.extensions())?;

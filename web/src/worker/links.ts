@@ -10,7 +10,7 @@ export type Arrival = Uint8Array | "part" | null;
 export type Report = (link: number, arrival: Arrival) => void;
 
 /** The protocol's limit. Without one, a relay could send pieces of one frame until memory ran out. */
-const FRAME_BYTES = 15 << 20;
+const FRAME_BYTES = 29 << 20;
 
 export class Links {
   private open = new Map<number, WebSocket>();

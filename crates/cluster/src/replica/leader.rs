@@ -21,8 +21,8 @@ use crate::event::Event;
 use crate::ids::{NodeId, ReplicaId};
 use crate::storage::DiskError;
 
-/// The largest entry that can be proposed: 16 MiB, and room for the application's envelope.
-pub const MAX_ENTRY_BYTES: usize = 17 << 20;
+/// The largest entry that can be proposed: 32 MiB, and room for the application's envelope.
+pub const MAX_ENTRY_BYTES: usize = 33 << 20;
 
 /// Why a proposal was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -18,6 +18,7 @@ mod escrow;
 mod files;
 mod forks;
 mod format;
+mod full_groups;
 mod full_relays;
 mod histories;
 mod identity;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use hawser_mls::{PublicGroup, ValidatedCommit};
 
-use crate::limits::ROLL_ENTRIES;
+use crate::limits::{GROUP_MEMBERS, ROLL_ENTRIES};
 use crate::refusal::Denial;
 use crate::roll::{Place, Roll, Settlement};
 use crate::trust::Trust;
@@ -142,8 +142,9 @@ pub(super) fn verify_reservations(trust: &Trust, data: &[u8]) -> Result<(), Deni
     Ok(())
 }
 
-fn no_room() -> Denial {
-    Reason::TooLarge.because("the group has no room for so many people")
+pub(super) fn no_room() -> Denial {
+    Reason::TooLarge
+        .because(format!("the group has no room: it can hold {GROUP_MEMBERS} devices in all"))
 }
 
 /// They have been [verified](verify_reservations).

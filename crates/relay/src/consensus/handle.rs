@@ -14,7 +14,11 @@ use hawser_sequencer::Now;
 use super::exchange::{
     Command, Commands, Figures, Health, Leadership, Progress, Report, View, weight,
 };
+use hawser_protocol::limits::FRAME_BYTES;
 use hawser_sequencer::Fence;
+
+// The cluster knows nothing of groups. An entry holds the largest record or tree, and what comes with it.
+const _: () = assert!(FRAME_BYTES + FRAME_BYTES / 8 <= MAX_ENTRY_BYTES);
 
 /// A view that is older than this, by either of the machine's clocks, may predate a leap of time.
 const TIME_TIMEOUT: Duration = Duration::from_secs(1);

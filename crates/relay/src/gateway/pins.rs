@@ -1,7 +1,7 @@
 //! The memory that unread records and trees keep alive, for everybody together.
 //!
 //! One session takes only so many, but there may be thousands of sessions. Readers of one group share
-//! its records, and a whole crowd may honestly wait for one of 12 MiB, so a large one counts once.
+//! its records, and a whole crowd may honestly wait for one of 24 MiB, so a large one counts once.
 //! Over that budget, whoever holds most loses a session. Small records are too many to tell apart, so
 //! each counts for each reader. Over that budget nobody is cut off, but queues are kept short, and
 //! readers fall back on history.

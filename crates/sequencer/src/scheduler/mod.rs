@@ -36,6 +36,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_protocol::limits::COMMIT_BYTES;
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Addition, Message, Reason, Removal, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId};
@@ -78,7 +79,7 @@ const LEASE_PER_OPERATION: Duration = Duration::from_micros(200);
 /// Reseating a member costs as much as this many encryptions, its key package's journey included.
 const RESEAT_OPERATIONS: usize = 8;
 /// The most key packages, by size, in one reseat. Members beyond that rejoin by themselves.
-const RESEAT_BYTES: usize = 8 << 20;
+const RESEAT_BYTES: usize = COMMIT_BYTES / 3 * 2;
 /// How long a removal waits for a reseat that too few have asked for to be believed.
 const DOUBTFUL_RESEAT: Duration = Duration::from_secs(1);
 /// How many of each node's online members are remembered as able to commit a removal.

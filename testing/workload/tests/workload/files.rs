@@ -10,7 +10,7 @@ use crate::load;
 fn every_shipped_workload_parses() {
     for name in
         "ailments blackout catch-up decay edges failover flapping harbor-day minority minority-worst \
-        morning peak smoke storm huge-groups tiny-groups short-connections"
+        morning peak smoke storm huge-groups tiny-groups short-connections storm-24k decay-24k catch-up-24k"
             .split(' ')
     {
         load(name, &[]).unwrap();

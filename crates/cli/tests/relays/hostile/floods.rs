@@ -127,7 +127,7 @@ fn measure_that_a_frame_of_many_requests_of_empty_items_does_not_swell() {
         while !matches!(eve.line.wait(), None | Some(Kind::Refusal(_))) {}
     });
     // The frame itself, and the 48 MiB of requests that may wait for the node's thread.
-    assert!(grown < 2 * 15 + 48 + 64, "one frame of 15 MiB took {grown} MiB");
+    assert!(grown < 2 * 29 + 48 + 64, "one frame of 29 MiB took {grown} MiB");
 }
 
 #[test]
@@ -234,8 +234,8 @@ fn measure_that_one_persons_unfinished_frames_do_not_keep_out_a_large_commit() {
     let answer = Some((Subject::Commit, Reason::NotAMember));
     assert_eq!(offer(), answer);
 
-    // Eight connections of each device to each of the two gateways, which hold 240 MiB each.
-    let bytes = [header(FRAME_BYTES), vec![0; 16 * FRAME_BYTES / (8 * PERSON_DEVICES)]].concat();
+    // Eight connections of each device to each of the two gateways, which hold 232 MiB each.
+    let bytes = [header(FRAME_BYTES), vec![0; 8 * FRAME_BYTES / (8 * PERSON_DEVICES)]].concat();
     let devices = household(&fleet, "eve", PERSON_DEVICES);
     eventually("the others to go", || (fleet.metric(0, "connections") == 1).then_some(()));
     let lines = devices.iter().flat_map(|who| [who; 16]).map(|who| greeted(&fleet, 0, who));

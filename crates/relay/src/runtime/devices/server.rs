@@ -45,7 +45,7 @@ const WRITES_UNHEARD: usize = 128;
 const READ_BYTES: usize = 64 << 10;
 const LIVE_READ_BYTES: usize = 8 << 10;
 /// Memory for frames that are not whole yet, from strangers and from greeted devices.
-const PARTIAL_BYTES: [usize; 2] = [32 << 20, 16 * FRAME_BYTES];
+const PARTIAL_BYTES: [usize; 2] = [32 << 20, 8 * FRAME_BYTES];
 
 struct Slot {
     connection: Connection,
