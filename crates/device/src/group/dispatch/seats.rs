@@ -95,11 +95,12 @@ impl Group {
         }
         let enter = match (self.standing.membership(), self.seats.first_offer()) {
             (Membership::Member(member), _) if member.metadata.creating => {
+                // A large tree uses up the device's share of a relay, which then refuses what is behind it.
+                self.feed.send_cursor(cx);
                 if self.seats.ask() {
                     cx.device.output.request(member.creation(group).into());
                 }
                 // Only the group's first record stops the timer. A Head answers the Follow alone.
-                self.feed.send_cursor(cx);
                 return cx.device.arm(&mut self.feed.repeat);
             }
             // No commit has come since the records that were skipped, so the Entry must tell.
