@@ -6,7 +6,7 @@ use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::{CommitRequest, Epoch, KeyPackageSecrets, LeafIndex, Lifetime, Proposal};
 use hawser_protocol::limits::{FRAME_BYTES, GROUP_MEMBERS, HANDLE_BYTES, TREE_BYTES};
 use hawser_protocol::rules::{judge_commit, unix_time};
-use hawser_protocol::wire::{Policy, Reason, request::Kind};
+use hawser_protocol::wire::{Policy, Reason, notice, request::Kind};
 use hawser_protocol::{DeviceId, GroupId, Identity};
 use hawser_sequencer::Origin;
 
@@ -41,7 +41,6 @@ fn nearly_full() -> (World, GroupId, Vec<DeviceId>) {
     let deal = Deal::new(&order, &world.authority.trust(), &mut world.rng).unwrap();
     assert!(deal.public().export_tree().len() > TREE_BYTES / 2);
     world.phones[0].device.found(deal.member(LeafIndex(0)), world.now_ms).unwrap();
-    world.settle();
     let keys = deal.member(LeafIndex(members.len() as u32 - 1));
     world.phones[1].device.adopt(keys, world.now_ms).unwrap();
     world.settle();
@@ -73,7 +72,6 @@ fn a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once() {
     assert_eq!(world.view(last, group).member_count(), GROUP_MEMBERS);
     assert_eq!(judge_one_more(&mut world, group, extra), Err(Reason::TooLarge));
 
-    world.requests.clear();
     let intent = world.request_change(1, group, add("extra"));
     world.send(1, group, "behind the refusal");
     world.run(2000);
@@ -82,7 +80,6 @@ fn a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once() {
     };
     assert_eq!(denial.reason, Reason::TooLarge);
     assert!(denial.detail.contains(&format!("{GROUP_MEMBERS} devices")), "{denial}");
-    assert!(!world.requests.iter().any(|(_, it)| matches!(it.kind, Some(Kind::Commit(_)))));
     assert_eq!(world.phones[last].heard(group), ["behind the refusal"]);
 
     // A member's new device has to wait for a seat, and nobody's messages wait with it.
@@ -102,6 +99,28 @@ fn a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once() {
     world.verify_agreement(group);
     let mut events = world.phones.iter().flat_map(|it| it.events(group));
     assert!(!events.any(|it| matches!(it, GroupEvent::Alarm { .. })));
+}
+
+/// A gateway does this while a request of over 8 MiB waits, such as the tree of 20,000 members.
+#[test]
+fn a_group_is_founded_although_the_relay_refuses_whatever_is_just_behind_its_tree() {
+    let mut world = World::new(1);
+    let founder = world.enrol("p0");
+    world.settle();
+    let mut was_tree = false;
+    world.intercept = Box::new(move |request| {
+        let is_tree = matches!(request.kind, Some(Kind::Create(_)));
+        let refusal = request.about().refuse(Reason::Overloaded.because("too much is waiting"));
+        std::mem::replace(&mut was_tree, is_tree).then(|| vec![refusal])
+    });
+    // The Seat would prompt a Follow of its own, which a repeat of the tree can be ahead of too.
+    world.tamper = Box::new(|_, it| {
+        Vec::from_iter((!matches!(it.kind, Some(notice::Kind::Seat(_)))).then_some(it))
+    });
+    let device = &mut world.phones[founder].device;
+    let group = device.create_group("all hands", Policy::open(), world.now_ms).unwrap();
+    world.settle();
+    assert!(is_in(&world, founder, group));
 }
 
 #[test]

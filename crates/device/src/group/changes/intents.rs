@@ -346,15 +346,20 @@ impl Intents {
     }
 
     /// Something that carried these intents was refused for good. Returns the devices to give up.
+    /// A lone addition of more devices than the group has `room` for is not tried again.
     pub(in crate::group) fn strike(
         &mut self,
         carried: &[IntentId],
         denial: &Denial,
+        room: usize,
         cx: &mut Scope,
     ) -> Vec<DeviceId> {
         let mut hopeless = Vec::new();
         let judge = |intent: &mut Pending, _: &[Pending]| {
-            intent.strikes = intent.strikes.saturating_add(carried.contains(&intent.id).into());
+            intent.strikes = intent.strikes.saturating_add(match &intent.aim {
+                IntentKind::Add(it) if carried == [intent.id] && it.devices.len() > room => STRIKES,
+                _ => carried.contains(&intent.id).into(),
+            });
             match &intent.aim {
                 _ if intent.strikes < STRIKES => None,
                 IntentKind::Add(entrants) => {

@@ -98,7 +98,8 @@ impl Answers<'_> {
         denial: &Denial,
         cx: &mut Scope,
     ) {
-        for device in self.intents.strike(carried, denial, cx) {
+        let room = self.roster.and_then(|it| it.roll().room()).unwrap_or(usize::MAX);
+        for device in self.intents.strike(carried, denial, room, cx) {
             self.give_up(device, denial.clone(), cx);
         }
     }
