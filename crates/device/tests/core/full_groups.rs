@@ -10,7 +10,7 @@ use hawser_protocol::wire::{Policy, Reason, notice, request::Kind};
 use hawser_protocol::{DeviceId, GroupId, Identity};
 use hawser_sequencer::Origin;
 
-use crate::roll::{add, is_in};
+use crate::roll::{add, is_in, replace};
 use crate::world::World;
 
 /// Phones 0 and 1 at the two ends of a group that has one seat left. Returns the members between
@@ -82,8 +82,8 @@ fn a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once() {
     assert!(denial.detail.contains(&format!("{GROUP_MEMBERS} devices")), "{denial}");
     assert_eq!(world.phones[last].heard(group), ["behind the refusal"]);
 
-    // A member's new device has to wait for a seat, and nobody's messages wait with it.
-    let tablet = world.enrol_sibling(1);
+    // A device that the roll makes due has to wait for a seat, and nobody's messages wait with it.
+    let tablet = replace(&mut world, "p1", 1);
     world.crash(last);
     world.relay.fail_over();
     world.send(last, group, "from the last seat");
