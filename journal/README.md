@@ -71,6 +71,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A storm is folded and then repaired, and a device asks before it builds](decisions/fold-rather-than-race.md)
 - [A crowd is folded a subtree at a time, by one of its own](decisions/fold-by-subtree.md)
 - [A device that wastes a turn sits out for a while](decisions/wasted-turns-are-benched.md)
+- [A group holds 32,768 devices](decisions/a-group-holds-32768-devices.md)
 
 ### The cluster
 
@@ -1179,5 +1180,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Z13: A member could call another person's open invitation spent](bugs/z13-a-member-can-mark-another-persons-open.md)
 - [Z14: Some lists in requests are decoded before their size is checked](bugs/z14-some-lists-in-requests-are-decoded-before.md)
 - [The peak with collectors, and with edges](runs/the-peak-with-collectors-and-edges.md)
+- [Storms among 24,000](runs/storms-among-24000.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
