@@ -10,7 +10,7 @@ use hawser_protocol::wire::{
 };
 
 use crate::dock::Dock;
-use crate::padding::padded;
+use crate::padding::{OVERFLOWING_PEOPLE, padded};
 use crate::phone::{GROUP, Phone, upload};
 
 fn policy(dock: &Dock, admins: &[usize]) -> Policy {
@@ -194,7 +194,7 @@ fn a_member_whose_removal_is_logged_does_not_succeed_the_last_admin() {
 #[test]
 fn a_halt_ends_although_the_last_admins_successor_is_among_more_removals_than_fit_one_commit() {
     assert_eq!(post_after_succession(0), None, "the control has failed");
-    assert_eq!(post_after_succession(14), None, "the group is still halted");
+    assert_eq!(post_after_succession(OVERFLOWING_PEOPLE), None, "the group is still halted");
 }
 
 /// Has a member take every turn that it is given for 30 seconds, and then post.

@@ -12,6 +12,9 @@ use crate::dock::Dock;
 use crate::phone::{GROUP, Phone, upload};
 use crate::stalling::offer_slowly;
 
+/// The padded removals of 63 devices of each of so many people do not fit in one Turn.
+pub(crate) const OVERFLOWING_PEOPLE: usize = 14 * (WARRANT_BYTES >> 20);
+
 /// A request that names these phones, and this many devices that do not exist.
 pub(crate) fn padded(
     dock: &Dock,
@@ -67,12 +70,13 @@ fn a_request_that_grows_replaces_the_one_before() {
 
 #[test]
 fn more_warrants_than_fit_in_one_turn_are_logged_and_committed_in_batches() {
-    let mut dock = Dock::new(16, Who::Admins);
-    let siblings = dock.add_siblings(2..16, 63);
+    let people = 2 + OVERFLOWING_PEOPLE;
+    let mut dock = Dock::new(people, Who::Admins);
+    let siblings = dock.add_siblings(2..people, 63);
     dock.commit(0, vec![]);
     // Each is removed by a member that then leaves, so the batches must come in the right order.
     let asks = siblings.enumerate().map(|(n, sibling)| (2 + n / 63, sibling));
-    for (asker, target) in asks.chain((2..16).map(|asker| (asker, asker))) {
+    for (asker, target) in asks.chain((2..people).map(|asker| (asker, asker))) {
         let ask = padded(&dock, asker, 2, &[target], SPARE_TARGETS as u64);
         dock.node.request(dock.id(asker), ask);
     }
