@@ -10,4 +10,4 @@ Found by: [the independent check of edges](../runs/checking-the-promises-with-ed
 
 **Fix.** A new session on the same link keeps the flight's size. A download still begins slowly, as its slices come by way of the new relay.
 
-**Test.** `an_upload_keeps_its_pace_while_its_edge_keeps_changing_relay`.
+**Test.** `an_upload_keeps_its_pace_while_its_edge_keeps_changing_relay`. With a new session every 2 s, that upload takes two of them, where it took eight.

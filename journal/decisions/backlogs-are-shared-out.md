@@ -18,6 +18,9 @@ The peak's drain did not end on forty relays alone. These figures are from one r
 
 The history thread was a quarter busy, and the disk idle. Handshakes were under 1% of the bytes.
 
+**The drain's first 100 s had another cause.** The VMs' disks claim 270 GB and have 25 free, so the keepers gave up their room in mid-run, as they should on a disk that is 95% full.
+Most fetches then crossed regions, and each relay refilled about 1.3 GB at 12 MB a second. Give such machines `disk.reserve_mib = 1024`.
+
 ## The limit
 
 About 1.05 billion records of 345 bytes are owed, so a drain of 240 s needs 110,000 a second from each relay. A VM's link is what binds: its one thread was 78% busy at 145,000.
@@ -31,6 +34,17 @@ We estimate 4.2 million records a second from these forty if all are kept busy a
 - In a crowd, a session reads one page at a time, ends it before it begins another group's, and has nothing read ahead. Open groups are exempt.
 - A history thread with over 4,000 inputs a second begins a round every 4 ms, so that datagrams for one keeper share a write.
 - An open group's read is marked. It goes in the keepers' queue for short reads, and crosses an edge's link with the answers, where it had waited behind every other page.
+
+## Each by itself
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| Sharing out | Seconds for 59 phones to read 1,000 records from three relays, one with a tenth of the others' link. The simulator, seeds 1 to 3 | 25, 23, 31 | 17, 16, 17 |
+| One page at a time | Records read for 180,000 sent, by one gateway with 35 backlogs at once and 8 MiB of cache | 266,882 | 185,214 |
+| | Its reads | 2,453 | 1,273 |
+| Marked reads | Other pages that cross an edge's link first, of 100 that wait | All | At most 1 |
+
+One page at a time changes nothing in the first scene, whose phones share one group.
 
 | Not built | Why |
 |---|---|

@@ -75,7 +75,7 @@ fn drain_time_s(seed: u64, strike: impl Fn(&mut World, u64)) -> u64 {
 #[test]
 fn backlogs_leave_a_relay_whose_link_is_slow() {
     for seed in 1..=3 {
-        assert!(drain_time_s(seed, |_, _| {}) <= 30);
+        assert!(drain_time_s(seed, |_, _| {}) <= 20);
     }
 }
 
