@@ -44,7 +44,7 @@ We estimate 4.2 million records a second from these forty if all are kept busy a
 | | Its reads | 2,453 | 1,273 |
 | Marked reads | Other pages that cross an edge's link first, of 100 that wait | All | At most 1 |
 
-One page at a time changes nothing in the first scene, whose phones share one group.
+One page at a time changes nothing in the first scene, whose phones share one group. **The history thread's rounds of 4 ms were not measured,** for their gain or their cost, and none of this has run on real relays at size.
 
 | Not built | Why |
 |---|---|

@@ -31,3 +31,5 @@ Encrypting, copying and sending so many bytes in full packets should take about 
 
 One profile of a small morning, on an overloaded machine, had 58% of the relay's time in its gateways and 16% in history's threads. No function of ours had over 3%. The largest was `Delivery::new`, which parses each record twice for each reader. Nothing was changed for it.
 That run failed: its phones were starved, and acted up to 38 s late, so 14 planned sends were never made.
+
+A first try at one relay's share, at `a7310dc6`, is void too. The machine's load was 300, and the run had about five cores. Phones' threads waited 7 to 30 times as long as they ran, and no backlog queued at a relay for long. It was ended before its verdict.
