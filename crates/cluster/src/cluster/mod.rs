@@ -35,10 +35,10 @@ use crate::status::{NodeStatus, Status};
 use crate::storage::DiskError;
 use crate::traffic::{PeerTraffic, TrafficMeter};
 use crate::urgency::Urgency;
+use crate::wire::Item;
 
-/// With this many peers, packets are scarcer than milliseconds. A busy log lane's datagrams then wait
-/// up to the gap for another frame to ride on. See journal/decisions/regions-forward-the-log.md.
-const MANY_PEERS: usize = 12;
+/// Among many peers, a busy log lane's datagrams wait up to this long for another frame to ride on.
+/// See journal/decisions/regions-forward-the-log.md.
 const DATAGRAM_GAP: Duration = Duration::from_millis(10);
 
 /// One node's replicas of every shard, and its links to its peers.
@@ -236,7 +236,7 @@ impl Cluster {
             self.context.events.push_back(Event::Received { from: to, bytes });
             return Ok(());
         }
-        let is_gathered = lane == Lane::Log && self.context.peers.len() >= MANY_PEERS;
+        let is_gathered = lane == Lane::Log && self.context.has_many_peers();
         let gap = if is_gathered { DATAGRAM_GAP } else { Duration::ZERO };
         let peer = self.context.peers.get_mut(&to).filter(|_| lane != Lane::Direct);
         peer.ok_or(SendError::Unreachable)?.outbox(lane).offer_datagram(
@@ -244,6 +244,14 @@ impl Cluster {
             self.context.now,
             gap,
         )
+    }
+
+    /// Tells every live peer a few bytes, on the next frame that goes to it anyway, and so within a
+    /// heartbeat. Bulletins keep their order, may overtake datagrams, and are lost as those are.
+    pub fn announce(&mut self, bulletin: Bytes) {
+        let item = Item::Bulletin(bulletin);
+        let live = self.context.peers.values_mut().filter(|peer| peer.live);
+        live.for_each(|peer| peer.outbox(Lane::Log).push_express(&item));
     }
 
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.
@@ -330,6 +338,12 @@ impl Cluster {
     /// keeps the shards that it has, but is the last to be given any.
     pub fn set_late(&mut self, is_late: bool) {
         self.context.slowness.is_late = is_late;
+    }
+
+    /// Says whether one node could lead all of a region's shards. If every node of over twelve says so,
+    /// one does, unless `nodes_per_leader` is 1. That saves most frames. Shards move when this changes.
+    pub fn set_light(&mut self, is_light: bool) {
+        self.context.gathering.is_light = is_light;
     }
 
     /// For an application on another thread: says how long the oldest event that it has not acted on
