@@ -172,6 +172,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The bindings only convert types](decisions/bindings-only-convert-types.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
+- [Earlier history has positions of its own, and travels in parcels](decisions/earlier-history.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
 - [A storage limit trims the oldest entries, and leaves a gap](decisions/a-limit-trims-the-oldest.md)
 - [A backlog is decrypted ahead, and verified in batches on other threads](decisions/a-backlog-is-read-ahead.md)

@@ -154,6 +154,14 @@ export interface Commands {
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;
+  dismissLoss(_: object): void;
+  /** Each of these three begins a job, in place of any other. */
+  beginBackup(_: { passphrase: string }): void;
+  beginRestore(_: { file: Blob; passphrase: string }): void;
+  beginExport(_: In): void;
+  /** Goes on with it, and once it is done says how many messages it has dealt with. */
+  step(_: object): { added: number; leftOut: number } | null;
+  takeMade(_: object): Bytes;
   dismissPassedOver(_: object): void;
   name(_: { name: string }): void;
   nameDevice(_: { device: string; name: string }): void;

@@ -43,7 +43,11 @@ relaysFull: boolean,
 /**
  * Whether the user wants notifications, once they have said.
  */
-notifying: boolean | null, push: Push, groups: Array<Summary>, displayName: string,
+notifying: boolean | null, push: Push, exchange: Exchange,
+/**
+ * Whether it can take a backup in.
+ */
+canRestore: boolean, groups: Array<Summary>, displayName: string,
 /**
  * Why a new one was refused, until the user has dismissed that.
  */
@@ -594,3 +598,20 @@ replyTo: number,
  * How long it was to last.
  */
 lifetimeS: number, };
+
+/**
+ * How history between a device and its siblings stands, for the user.
+ */
+export type Exchange = {
+/**
+ * Whether this device has history that has yet to reach the relays.
+ */
+sending: boolean,
+/**
+ * Whether it has yet to fetch some that they hold for it.
+ */
+receiving: boolean,
+/**
+ * Whether some could not be sent or fetched.
+ */
+lost: boolean, };

@@ -7,6 +7,7 @@
 //! An entry waits in a queue until the segment that it changes is in memory. That queue is saved
 //! with the rest, so no transaction has to hold all the segments that one batch of entries touches.
 
+mod earlier;
 mod limit;
 mod reminders;
 mod search;
@@ -24,6 +25,7 @@ use hawser_protocol::GroupId;
 use crate::conversation::{self, Clock, Conversation, Item, Timer};
 use crate::preferences::Unread;
 use crate::timeline::{Entry, Kind, Position};
+pub use earlier::HistoryStore;
 pub use reminders::FailedEdit;
 use reminders::Reminders;
 pub use search::Search;
@@ -481,7 +483,7 @@ impl History {
 
     fn summarise(&mut self, id: SegmentId) {
         let Summary { group, read, bytes, .. } = self.summaries[&id];
-        let is_last = self.ids(group).last() == Some(&id);
+        let (read, is_last) = (read.max(self.floor()), self.ids(group).last() == Some(&id));
         let earlier = self.ids(group).iter().take_while(|it| **it != id);
         let before = earlier.filter_map(|it| self.summaries[it].highest()).max();
         let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, is_last);

@@ -4,11 +4,14 @@
 //! edits, reactions and deletions in that. [`preferences`] says what is unread, and what is worth a
 //! notification. [`history`] keeps conversations on a disk, for a driver that cannot hold them in
 //! memory. [`action`] checks what a person asks for, and [`view`] is what every app shows.
+//! [`earlier`] history comes from a person's other devices, her [`siblings`], or from a [`backup`].
 //! Programs use all of it through `hawser-client`, which has the same names.
 
 pub mod action;
+pub mod backup;
 pub mod conversation;
 mod display_names;
+pub mod earlier;
 pub mod history;
 mod history_limit;
 pub mod people_list;
@@ -16,7 +19,9 @@ pub mod preferences;
 #[cfg(any(test, feature = "samples"))]
 #[doc(hidden)]
 pub mod samples;
+pub mod siblings;
 pub mod timeline;
+pub mod transcript;
 pub mod view;
 
 pub use display_names::DisplayNames;

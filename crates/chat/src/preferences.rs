@@ -1,7 +1,7 @@
 //! How a person uses a group on one device, and so what they are told of.
 //!
-//! Preferences are the driver's to keep. They never reach another device. A relay learns only of
-//! mutes, from a device that [subscribes to push](hawser_device::Device::set_push_muted).
+//! Preferences are the driver's to keep. Her other devices learn of read marks and mutes, and a relay only
+//! of mutes, from a device that [subscribes to push](hawser_device::Device::set_push_muted).
 
 use serde::{Deserialize, Serialize};
 

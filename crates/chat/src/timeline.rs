@@ -31,7 +31,11 @@ pub use timeline_writer::TimelineWriter;
 /// entries had no version, put an `Option`'s tag of 0 or 1.
 const ENTRY_VERSION: u8 = 2;
 
-/// Counts a device's entries from 1, across all its groups. 0 is before the first.
+/// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
+pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
+
+/// Counts a device's entries across all its groups, from 1 or from above its earlier history. 0 is
+/// before the first.
 pub type Position = u64;
 
 /// One thing that happened in a group.

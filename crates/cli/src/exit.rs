@@ -242,7 +242,7 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::Command(_) | Error::Refused(_) | Error::Action(ActionError::LabelTooLong(_)) => {
             (3, "")
         }
-        Error::Action(_) => (2, ""),
+        Error::Action(_) | Error::Backup(_) => (2, ""),
         Error::Stopped => (1, ""),
     }
 }

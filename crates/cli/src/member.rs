@@ -1,6 +1,7 @@
 //! The commands that a member runs, each on the device in `--home`.
 
 mod awaited;
+mod backup;
 mod blocks;
 mod changes;
 mod chat;
@@ -89,6 +90,9 @@ pub(crate) enum Enrolled {
     Delete(messages::Target),
     Disappear(preferences::Disappear),
     Storage(storage::Args),
+    Backup(backup::Backup),
+    Restore(backup::Restore),
+    Export(backup::Export),
     /// Stay connected, and print a line and ring the bell for each unread message in any group
     ///
     /// It begins with those that it has not told of before. A muted group tells only of mentions.
@@ -128,7 +132,10 @@ impl Enrolled {
     fn only_looks(&self) -> bool {
         use Enrolled::*;
         matches!(self, Status | People(_) | Groups | Show(_) | Requests | Verify(_))
-            || matches!(self, Save(_) | Read(_) | Search(_) | Notify | Blocked)
+            || matches!(
+                self,
+                Save(_) | Read(_) | Search(_) | Notify | Blocked | Backup(_) | Export(_)
+            )
     }
 }
 
@@ -206,6 +213,9 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Delete(target) => messages::delete(target, session).await,
         Enrolled::Disappear(args) => preferences::disappear(args, session).await,
         Enrolled::Storage(args) => storage::run(args, session).await,
+        Enrolled::Backup(args) => backup::back_up(args, session).await,
+        Enrolled::Restore(args) => backup::restore(args, session).await,
+        Enrolled::Export(args) => backup::export(args, session).await,
         Enrolled::Notify => preferences::notify(session).await,
         Enrolled::Mute(which) => {
             preferences::mute(which.find_to_read(session).await?, true, session).await

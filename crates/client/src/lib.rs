@@ -19,7 +19,8 @@ pub mod native;
 
 #[doc(inline)]
 pub use hawser_chat::{
-    DisplayNames, Storage, action, conversation, history, people_list, preferences, timeline, view,
+    DisplayNames, Storage, action, backup, conversation, earlier, history, people_list,
+    preferences, siblings, timeline, transcript, view,
 };
 #[doc(inline)]
 pub use hawser_device::{

@@ -42,6 +42,7 @@ mod clock;
 mod dial_failures;
 mod direct;
 mod driver;
+mod earlier;
 mod enrolment;
 mod error;
 mod files;

@@ -1,6 +1,7 @@
 //! The library's errors, sorted by what a caller can do about them.
 
 use hawser_client::CommandError;
+use hawser_client::backup::BackupError;
 use hawser_client::native::{Error, InvitationError};
 
 /// Why a call failed. Its message is fit to show to a person. Being offline is never an error.
@@ -16,7 +17,7 @@ pub enum HawserError {
     NotEnrolled(String),
     /// The folder holds a device from another invitation.
     Occupied(String),
-    /// The device was sealed with another secret.
+    /// The device or the backup was sealed with another secret.
     WrongSecret(String),
     /// The outbox is full, or another process does not hand the device over. Try again later.
     Busy(String),
@@ -47,6 +48,8 @@ impl From<Error> for HawserError {
             Error::Command(UnknownGroup | TooLarge { .. } | OtherRejoin | Invalid(_))
             | Error::Action(_)
             | Error::BadInvitation(_) => Self::Invalid,
+            Error::Backup(BackupError::WrongPassphrase) => Self::WrongSecret,
+            Error::Backup(_) => Self::Invalid,
             Error::NotEnrolled(_) => Self::NotEnrolled,
             Error::Occupied(_) => Self::Occupied,
             Error::NeedsPassphrase | Error::WrongSecret => Self::WrongSecret,

@@ -5,6 +5,7 @@
 
 mod actions;
 mod client;
+mod earlier;
 mod error;
 mod event;
 mod group;
@@ -14,6 +15,7 @@ mod status;
 mod wakeups;
 
 pub use client::{Client, Secret};
+pub use earlier::{Exchange, Restored};
 pub use error::HawserError;
 pub use event::{Event, EventKind, Outcome};
 pub use group::{Group, Wait};

@@ -32,7 +32,49 @@ def texts(messages):
     return [message.text for message in messages]
 
 
+async def until(is_so):
+    while not await is_so():
+        await asyncio.sleep(0.05)
+
+
 class Bindings(unittest.TestCase):
+    @scene
+    async def test_a_new_device_gets_the_history_by_a_link_or_a_backup(self, relays):
+        ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
+        group = await make_group(ada, "bram")
+        await bram.catch_up()
+        await bram.send(group, "Gate code", lifetime_s=3600)
+        await bram.send(group, "Berth 4")
+        await heard(ada, group, 2)
+        backup = await ada.back_up("tide tables for may")
+        secret = Secret.KEY_FILE(relays.key_file)
+        tablet = await Client.enrol(relays.home("tablet"), secret, await ada.link())
+
+        async def has_history():
+            return texts(await tablet.history(group)) == ["Berth 4"]
+
+        await until(has_history)
+        self.assertEqual((await tablet.unread(group), len(await tablet.groups())), (0, 1))
+        await bram.send(group, "Later")
+        (later,) = await heard(tablet, group, 1)
+        self.assertEqual(later.text, "Later")
+        await tablet.mark_read(group, later.position)
+        await tablet.set_muted(group, True)
+
+        async def is_shared():
+            return await ada.is_muted(group) and await ada.unread(group) == 0
+
+        await until(is_shared)
+
+        new = await Client.enrol(relays.home("new"), secret, relays.run("invite", "ada", "--another-device"))
+        await first(new, group, lambda _: True)
+        with self.assertRaises(HawserError.WrongSecret):
+            await new.restore(backup, "tide tables for june")
+        with self.assertRaises(HawserError.Invalid):
+            await new.restore(backup[:-1], "tide tables for may")
+        self.assertEqual((await new.restore(backup, "tide tables for may")).added, 1)
+        self.assertTrue((await new.transcript(group)).endswith(" bram: Berth 4\n"))
+
     @scene
     async def test_a_bot_edits_reacts_deletes_sets_rules_and_blocks(self, relays):
         ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")

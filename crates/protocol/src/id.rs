@@ -119,12 +119,26 @@ impl From<DeviceId> for MemberId {
     }
 }
 
+const OWN_CHANNEL: &[u8; 7] = b"devices";
+
 impl GroupId {
     /// A new id for a group that is to be ordered from this region.
     pub fn random(home: u8, rng: &mut impl CryptoRng) -> Self {
         let mut bytes = [home; 16];
         rng.fill_bytes(&mut bytes[1..]);
         Self::from_bytes(bytes)
+    }
+
+    /// The same for a group of one person's devices alone, which no app lists.
+    pub fn own_channel(home: u8, rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = Self::random(home, rng).to_bytes();
+        bytes[1..8].copy_from_slice(OWN_CHANNEL);
+        Self::from_bytes(bytes)
+    }
+
+    /// Whether it has the form of [such a group's](Self::own_channel). Anybody can make one that does.
+    pub fn is_own_channel(self) -> bool {
+        self.to_bytes()[1..8] == *OWN_CHANNEL
     }
 
     /// The region that orders the group when all is well.

@@ -89,6 +89,18 @@ impl Payload {
     }
 }
 
+impl crate::wire::SiblingPayload {
+    /// The bytes that carry a note, which every conversation passes over.
+    pub fn wrap(note: Bytes) -> Bytes {
+        Self { version: VERSION, ignorable: true, note }.encode_to_vec().into()
+    }
+
+    /// The note in such bytes.
+    pub fn note_in(bytes: &[u8]) -> Option<Bytes> {
+        Self::decode(bytes).ok().filter(|it| it.version == VERSION).map(|it| it.note)
+    }
+}
+
 fn is_mere_text(bytes: &[u8]) -> bool {
     fields(bytes).all(|it| it.is_ok_and(|(key, _)| TEXT_FIELDS.contains(&(key >> 3))))
 }

@@ -26,6 +26,10 @@ pub(crate) enum Error {
     UnknownPerson,
     #[error("that message has no file")]
     NoFile,
+    #[error("another backup or export has taken this one's place")]
+    NoJob,
+    #[error(transparent)]
+    Backup(#[from] hawser_client::backup::BackupError),
     #[error(transparent)]
     List(#[from] BadList),
 }

@@ -14,6 +14,7 @@ mod rows;
 mod views;
 
 use hawser_client::history::{Missing, SegmentId};
+use hawser_client::siblings::Siblings;
 use hawser_client::{Action, Arrival, Config, Device, FrameQueue, LinkId, VerifyJob};
 use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::Invitation;
@@ -73,7 +74,12 @@ impl Core {
             Err(_) => code.parse()?,
         };
         let device = Device::enrol(&invitation, config(region), seed.try_into()?)?;
-        Ok(Self(Phone::new(device, Notes::new(region), now_ms as u64), FrameQueue::default()))
+        let siblings = Siblings::new(&device);
+        let mut phone = Phone::new(device, Notes::new(region), siblings, now_ms as u64);
+        if phone.siblings.has_room() {
+            phone.history.make_room();
+        }
+        Ok(Self(phone, FrameQueue::default()))
     }
 
     /// The device that was saved so. Give it its history next.
@@ -86,8 +92,10 @@ impl Core {
     ) -> Result<Core, JsError> {
         let notes = Notes::parse(notes)?;
         let pairs = keys.iter().zip(&values).map(|(key, value)| (key.to_vec(), value.to_vec()));
+        let (own, pairs): (Vec<_>, Vec<_>) = pairs.partition(|(key, _)| key == Siblings::KEY);
+        let siblings = Siblings::load(own.first().map(|(_, value)| &value[..]))?;
         let device = Device::load(pairs, config(notes.region), seed.try_into()?)?;
-        Ok(Self(Phone::new(device, notes, now_ms as u64), FrameQueue::default()))
+        Ok(Self(Phone::new(device, notes, siblings, now_ms as u64), FrameQueue::default()))
     }
 
     /// Takes back all that was saved of the history, but for its segments.
@@ -124,6 +132,26 @@ impl Core {
         answer(
             self.0.send_file(about, file.into(), thumbnail.into(), now_ms as u64).map(Value::from),
         )
+    }
+
+    /// Begins a backup. The request `step` goes on with this, and with the next.
+    pub fn begin_backup(&mut self, passphrase: &str, salt: &[u8]) -> Result<(), JsError> {
+        Ok(self.0.begin_backup(passphrase, salt.try_into()?)?)
+    }
+
+    /// Begins to take a backup in, if it is whole.
+    pub fn begin_restore(
+        &mut self,
+        file: &[u8],
+        passphrase: &str,
+        now_ms: f64,
+    ) -> Result<(), JsError> {
+        Ok(self.0.begin_restore(file, passphrase, now_ms as u64)?)
+    }
+
+    /// The backup or export that has just been made.
+    pub fn take_made(&mut self) -> Result<Vec<u8>, JsError> {
+        Ok(self.0.take_made()?)
     }
 
     /// Drops any connection, and looks for a relay afresh. Until the first call, it is offline.
@@ -200,10 +228,10 @@ impl Core {
 
     /// Must come before each [`Self::poll_batch`]. Returns the segments with which it could go on.
     /// `copies` has the position and then the size of each saved copy of a file, oldest first.
-    pub fn prepare(&mut self, wall_ms: f64, copies: &[f64]) -> Vec<SegmentId> {
+    pub fn prepare(&mut self, wall_ms: f64, now_ms: f64, copies: &[f64]) -> Vec<SegmentId> {
         let copies = copies.as_chunks().0.iter().map(|&[at, bytes]| (at as u64, bytes as u64));
         self.0.files.stored = copies.collect();
-        self.0.prepare(wall_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
+        self.0.prepare(wall_ms as u64, now_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
     }
 
     /// `[changes, [head, summaries, segments], notes, files]`, to save in one transaction before any

@@ -1,6 +1,7 @@
 //! A device, its conversations and its notes, kept in step and saved together.
 
 mod actions;
+mod backups;
 mod corrections;
 mod files;
 mod mentions;
@@ -10,7 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use hawser_client::conversation::{Body, Clock};
-use hawser_client::history::{Changes, History, Missing, Search};
+use hawser_client::history::{Changes, History, HistoryStore, Missing, Search};
+use hawser_client::siblings::Siblings;
 use hawser_client::timeline::{Entry, Kind, Operation, Position, TimelineWriter};
 use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
 use hawser_protocol::GroupId;
@@ -29,6 +31,8 @@ pub(crate) struct Phone {
     pub(crate) device: Device,
     pub(crate) notes: Notes,
     pub(crate) history: History,
+    pub(crate) siblings: Siblings,
+    job: Option<backups::Job>,
     /// The one search that is under way.
     pub(crate) search: Option<Searching>,
     /// For each group that is catching up: the records done, and how many there were.
@@ -75,7 +79,12 @@ pub(crate) struct Batch {
 }
 
 impl Phone {
-    pub(crate) fn new(mut device: Device, mut notes: Notes, now_ms: u64) -> Self {
+    pub(crate) fn new(
+        mut device: Device,
+        mut notes: Notes,
+        siblings: Siblings,
+        now_ms: u64,
+    ) -> Self {
         notes.take_links().for_each(|key| device.share_with_invited(&key, now_ms));
         device.handle_timeout(now_ms);
         let mut phone = Self {
@@ -86,6 +95,8 @@ impl Phone {
             last_handles: Default::default(),
             device,
             notes,
+            siblings,
+            job: None,
             search: None,
             backlogs: BTreeMap::new(),
             relays_full: false,
@@ -165,7 +176,11 @@ impl Phone {
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         // A fetch ends between batches, and its copy needs one.
         let copies = (!self.files.copies.is_empty()).then_some(0);
-        copies.into_iter().chain(self.device.poll_timeout()).min()
+        copies
+            .into_iter()
+            .chain(self.device.poll_timeout())
+            .chain(self.siblings.poll_timeout())
+            .min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
@@ -173,20 +188,23 @@ impl Phone {
     }
 
     /// Gathers the next batch, as far as the segments in memory allow.
-    pub(crate) fn prepare(&mut self, wall_ms: u64) -> Result<(), Missing> {
+    pub(crate) fn prepare(&mut self, wall_ms: u64, now_ms: u64) -> Result<(), Missing> {
         self.told.get_or_insert(self.history.applied());
         if !self.saving_device {
             let batch = self.device.poll_batch();
             self.saving_device = batch.is_some();
             let batch = batch.unwrap_or_default();
-            self.changes = batch.changes;
+            self.changes.extend(batch.changes);
             // The page that asked may be gone by now.
             for event in &batch.events {
                 if let Event::Named { result, .. } = event {
                     self.notes.name_refusal = result.as_ref().err().map(|it| it.detail.clone());
                 }
             }
-            for mut entry in self.timeline_writer.write(&self.device, &batch.events, wall_ms) {
+            let entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
+            self.siblings.note(&self.device, &batch.events, &entries, now_ms);
+            self.changes.extend(self.siblings.take_change());
+            for mut entry in entries {
                 self.notes.operations.explain(&mut entry);
                 if let Kind::Failed { reason, .. }
                 | Kind::Partial { reason }
@@ -212,7 +230,11 @@ impl Phone {
         let (copies, horizon_ms) = (self.counted_copies(), self.device.file_horizon_ms(wall_ms));
         let excess = self.history.excess_copies(limit_bytes, &copies, horizon_ms)?;
         self.files.copies.extend(excess.into_iter().map(|position| (position, None)));
-        self.history.trim(limit_bytes)
+        self.history.trim(limit_bytes)?;
+        // What this has the device do is in the next batch, and so is its own change.
+        let store =
+            &mut HistoryStore { history: &mut self.history, preferences: &mut self.notes.groups };
+        self.siblings.advance(&mut self.device, store, now_ms)
     }
 
     fn note_entry(&mut self, position: Position, entry: &Entry) {
@@ -253,6 +275,7 @@ impl Phone {
         }
         let notes = json!(self.notes).to_string();
         let changed = self.saving_device
+            || !self.changes.is_empty()
             || history != Changes::default()
             || !files.is_empty()
             || notes != self.saved_notes;
@@ -302,6 +325,8 @@ impl Phone {
 
     fn notice(&mut self, event: Event) -> Option<Value> {
         match event {
+            _ if self.siblings.handle_event(&event) => {}
+            Event::Group(group, _) if group.is_own_channel() => {}
             Event::Stocked => self.notes.enrolled = true,
             Event::RelaysFull(full) => self.relays_full = full,
             Event::Disconnected => self.backlogs.clear(),

@@ -59,6 +59,8 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
         notifying: phone.notes.notifying,
         push: rows::push(device, &phone.notes),
         account: rows::account(device, &phone.notes),
+        exchange: phone.siblings.exchange(device),
+        can_restore: phone.siblings.has_room(),
         stored: Stored {
             applied: phone.history.applied(),
             erasures: phone.erasures,
@@ -135,7 +137,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing
         removal_failed: group.has_failed_removal(),
         leaving: group.is_leaving(phone.device.id()),
         departed: has_left(&phone.device, group),
-        read: preferences.read,
+        read: preferences.read.max(phone.history.floor()),
         lifetime_s: preferences.lifetime_s,
     }))
 }

@@ -233,6 +233,11 @@ pub(crate) enum Request {
         device: Option<String>,
     },
     DismissName {},
+    DismissLoss {},
+    BeginExport {
+        group: String,
+    },
+    Step {},
     DismissPassedOver {},
     NameDevice {
         device: String,
@@ -397,6 +402,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
+            phone.siblings.handle_cleared(group.parse()?);
             phone.device.discard_flood(group.parse()?, now_ms);
             phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
             phone.notes.abandoned.review(&phone.device, &phone.history, group.parse()?);
@@ -444,6 +450,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.history.mark_read(group.parse()?, position)?;
             let read = &mut phone.notes.preferences_mut(group.parse()?).read;
             *read = position.max(*read);
+            phone.siblings.handle_preference(false);
             Value::Null
         }
         Request::Shown { group, position } => {
@@ -457,6 +464,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Mute { group, muted } => {
             phone.notes.preferences_mut(group.parse()?).muted = muted;
             phone.device.set_push_muted(group.parse()?, muted, now_ms);
+            phone.siblings.handle_preference(true);
             Value::Null
         }
         Request::Notify { wanted } => {
@@ -484,6 +492,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Awake { awake } => {
             phone.device.set_awake(awake, now_ms);
+            phone.siblings.handle_preference(!awake);
             Value::Null
         }
         Request::Lifetime { group, seconds } => {
@@ -506,6 +515,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.device.check_valid()?;
             let invitation = phone.device.sponsor(LINK_MS, now_ms);
             phone.device.share_with_invited(invitation.key(), now_ms);
+            phone.siblings.give_history_to_invited(invitation.key());
             let (locked, passcode) = invitation.lock();
             json!({ "code": locked.to_code(), "passcode": passcode, "invitation": rows::invitation(invitation.key()) })
         }
@@ -519,6 +529,12 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.notes.knows_passed_over = true;
             Value::Null
         }
+        Request::DismissLoss {} => {
+            phone.siblings.dismiss_loss();
+            Value::Null
+        }
+        Request::BeginExport { group } => phone.begin_export(group.parse()?)?.into(),
+        Request::Step {} => phone.advance_job()?,
         Request::DismissName {} => {
             phone.notes.name_refusal = None;
             Value::Null
@@ -529,6 +545,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Share { device } => {
             phone.device.share_with(device.parse()?, now_ms)?;
+            phone.siblings.give_history(&phone.device, device.parse()?, now_ms);
             Value::Null
         }
 

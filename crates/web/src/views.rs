@@ -35,6 +35,9 @@ pub(crate) struct Overview {
     /// Whether the user wants notifications, once they have said.
     pub(crate) notifying: Option<bool>,
     pub(crate) push: Push,
+    pub(crate) exchange: hawser_client::siblings::Exchange,
+    /// Whether it can take a backup in.
+    pub(crate) can_restore: bool,
     pub(crate) groups: Vec<Summary>,
     #[serde(flatten)]
     pub(crate) account: OwnAccount,
@@ -297,7 +300,7 @@ mod tests {
             Overview, AwaitedGroup, Announcement, Blocked, Push, OwnDevice, Summary, GroupRequest,
             Group, Stretch, Pending, Member, Listing, Listed, Row, view::MessageRow, view::Quote,
             Enclosure, view::Notice, view::Change, view::Addition, view::Removal, view::People, Rules,
-            view::AdminsOnly, view::Unsent, view::Again,
+            view::AdminsOnly, view::Unsent, view::Again, hawser_chat::siblings::Exchange,
         ];
         let heading = "// Generated from crates/web/src/views.rs by its test. Do not edit.\n";
         let wanted = format!("{heading}\n{}", all.join("\n")).replace(" \n", "\n");

@@ -9,6 +9,7 @@ import { count, LEAVING, LIFETIMES } from "../app/words";
 import { trays } from "../files/trays";
 import type { Group, Overview, Rule } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Export } from "../parts/Backups";
 import { Block } from "../parts/Block";
 import { Underway } from "../parts/Changes";
 import { Given } from "../parts/Name";
@@ -151,6 +152,7 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
         </p>
       )}
       <div className="card">
+        <Export group={group} />
         {group.departed ? (
           <Confirm
             className="item danger"

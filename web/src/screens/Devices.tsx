@@ -5,6 +5,7 @@ import { linkTo } from "../app/route";
 import { count, moment, sentence } from "../app/words";
 import type { Overview, OwnDevice } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Backups, Exchange } from "../parts/Backups";
 import { NotificationSwitch } from "../parts/Notifications";
 import { Page } from "../parts/Page";
 import { Qr } from "../parts/Qr";
@@ -80,6 +81,7 @@ function Valid({ me }: { me: Overview }) {
     <>
       <DisplayName key={me.displayName} saved={me.displayName} />
       <h3>Devices</h3>
+      <Exchange me={me} />
       {others.length > 0 && groups === 0 && (
         <p className="banner">
           This device is in no groups yet. Add it to them from another of yours before you revoke
@@ -117,6 +119,7 @@ function Valid({ me }: { me: Overview }) {
           <ChevronRight />
         </a>
       </div>
+      <Backups me={me} />
       <Erase
         text={`It is revoked and leaves all its groups, and its keys and messages are deleted for good.${others.length > 0 ? "" : " It is your only device, so you will need a new invitation, and must be added to your groups again."}`}
       />
@@ -237,7 +240,7 @@ function Offer({
     <Sheet title="Link a device" onClose={onClose}>
       <p>
         Scan this with the other device within ten minutes, type the passcode there, and keep Hawser
-        open here. Whoever has both can be you.
+        open here. Whoever has both can be you, and read your earlier messages.
       </p>
       <Qr text={link} label="Invitation for your other device" />
       <p>

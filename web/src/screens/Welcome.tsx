@@ -80,7 +80,7 @@ function Invited({ code }: { code: string }) {
       title={`Join ${about.federation}`}
       text={
         about.recovery
-          ? `This is the recovery code of ${about.person}. It revokes all your other devices, and brings your groups to this one, without their earlier messages. It works once.`
+          ? `This is the recovery code of ${about.person}. It revokes all your other devices, and brings your groups to this one, without their earlier messages. A backup can bring those. It works once.`
           : `You are invited as ${about.person}. Your keys are made on this device, and never leave it.`
       }
     >

@@ -159,7 +159,7 @@ export class Driver {
     if (!core) return;
     core.reseed(seed());
     for (let allowed = ROUND_SEGMENTS; ;) {
-      const missing = core.prepare(Date.now(), this.store.copies());
+      const missing = core.prepare(Date.now(), now(), this.store.copies());
       if (missing.length > 0 && allowed > 0) {
         allowed -= missing.length;
         await this.supply(core, [...missing]);
@@ -231,6 +231,16 @@ export class Driver {
         endRecord();
         return [{ ...done, value }];
       }
+      if (name === "beginBackup") {
+        core.begin_backup((args as Args<"beginBackup">).passphrase, seed());
+        return [done];
+      }
+      if (name === "beginRestore") {
+        const { file, passphrase } = args as Args<"beginRestore">;
+        core.begin_restore(new Uint8Array(await file.arrayBuffer()), passphrase, now());
+        return [done];
+      }
+      if (name === "takeMade") return [{ ...done, value: core.take_made() }];
       const ask = () => core.call(JSON.stringify({ [name]: args }), now());
       // A search may read all of history, so everything else gets turns meanwhile.
       const value = await this.answer(core, ask, name === "search" ? 1 : Infinity);

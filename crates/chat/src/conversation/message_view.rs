@@ -190,6 +190,16 @@ impl MessageView {
         self.sources.len() > 1
     }
 
+    /// The record of its last edit, or 0.
+    pub(crate) fn edited_in(&self) -> u64 {
+        self.edited_in
+    }
+
+    /// The record of each person's last reaction, which may have taken one back.
+    pub(crate) fn reacted_in(&self) -> impl Iterator<Item = (&String, u64)> {
+        self.reacted_in.iter().filter(|(key, _)| !key.contains('\n')).map(|(key, it)| (key, *it))
+    }
+
     /// The handles that its words only seem to mention, as another member's fits better.
     pub fn not_mentioned(&self) -> &[String] {
         &self.not_mentioned

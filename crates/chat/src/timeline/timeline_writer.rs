@@ -12,10 +12,7 @@ use hawser_protocol::wire::Payload;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::gaps::OpenGaps;
-use super::{Cause, Entry, Kind, Message, Operation, RollChange};
-
-/// The latest date of an entry, early in the year 9999. A relay could give one that no app can show.
-const LATEST_MS: u64 = 253_370_764_800_000;
+use super::{Cause, Entry, Kind, LATEST_MS, Message, Operation, RollChange};
 
 /// Writes a device's timeline.
 ///
@@ -63,7 +60,7 @@ impl TimelineWriter {
         let mut entries = Vec::new();
         for event in events {
             let &Event::Group(group, ref event) = event else { continue };
-            if self.gaps.is_continued_by(group, event) {
+            if group.is_own_channel() || self.gaps.is_continued_by(group, event) {
                 continue;
             }
             if let Some(entry) = self.entry(device, group, event, now_ms) {

@@ -30,7 +30,7 @@ pub(crate) struct Args {
 enum Command {
     /// List them, as `hawser devices` alone does
     List,
-    /// Print an invitation for another device of yours, wait for it, and add it to your groups
+    /// Print an invitation for another device of yours, wait for it, and give it your groups and their messages
     Link {
         /// How soon the invitation must be used
         #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
@@ -49,7 +49,7 @@ enum Command {
         #[arg(long, value_name = "URL", env = "HAWSER_APP")]
         app: Option<String>,
     },
-    /// Add one of your devices to every group that this one is in
+    /// Add one of your devices to every group that this one is in, and send it their earlier messages
     Share {
         /// The start of its id
         device: String,
@@ -215,13 +215,15 @@ async fn link(
 
 async fn share(device: DeviceId, session: &Session) -> Result<()> {
     session.catch_up().await?;
+    session.client.give_history(device).await?;
     let mut tickets = Vec::new();
     let sharing = async { session.client.share_with(device).await.map(|it| tickets = it) };
     session.queue_and_finish(sharing).await?;
     await_additions(&tickets, session).await?;
+    session.finish(session.client.tell_siblings()).await?;
     let ids = Vec::from_iter(tickets.iter().map(|ticket| ticket.group.to_string()));
     let text = format!(
-        "Added {} to {}. It can read what is sent from now on.",
+        "Added {} to {}. If it is new, its next command fetches their earlier messages: do not revoke this one before that.",
         short(device),
         count(ids.len(), "group")
     );
@@ -359,6 +361,8 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     let reached = session.catch_up().await;
     if reached.is_ok() {
         session.flush().await?;
+        session.hear_siblings().await?;
+        session.tell_siblings().await?;
     }
     client.erase_expired().await?;
     warn_of_clock(client.state().borrow().clock_skew_ms.unwrap_or(0));

@@ -67,10 +67,24 @@ impl Options {
 
 /// A passphrase from the environment, or else from the terminal. A `new` one is typed twice.
 pub(super) fn passphrase(new: bool) -> Result<Secret> {
-    let words = match env::var("HAWSER_PASSPHRASE") {
+    Ok(Secret::Passphrase(secret_words("HAWSER_PASSPHRASE", "Passphrase: ", new)?.into()))
+}
+
+/// The same for a backup.
+pub(super) fn backup_passphrase(new: bool) -> Result<String> {
+    secret_words("HAWSER_BACKUP_PASSPHRASE", "The backup's passphrase: ", new).map_err(|error| {
+        match error.is::<hawser_client::native::Error>() {
+            true => usage("run this in a terminal, or set HAWSER_BACKUP_PASSPHRASE"),
+            false => error,
+        }
+    })
+}
+
+fn secret_words(variable: &str, question: &str, new: bool) -> Result<String> {
+    let words = match env::var(variable) {
         Ok(words) => words,
         Err(_) => {
-            let words = prompt("Passphrase: ")?;
+            let words = prompt(question)?;
             if new && words != prompt("The same again: ")? {
                 return Err(usage("those were not the same"));
             }
@@ -80,7 +94,7 @@ pub(super) fn passphrase(new: bool) -> Result<Secret> {
     if words.is_empty() {
         return Err(usage("the passphrase is empty"));
     }
-    Ok(Secret::Passphrase(words.into()))
+    Ok(words)
 }
 
 fn prompt(question: &str) -> Result<String, hawser_client::native::Error> {

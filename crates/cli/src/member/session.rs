@@ -235,7 +235,11 @@ impl Session {
 
     /// Catches up if it can, and otherwise warns that what follows may be old.
     pub(super) async fn freshen(&self) -> Result<()> {
-        if self.try_catch_up(self.scope()).await? { self.flush().await } else { Ok(()) }
+        if !self.try_catch_up(self.scope()).await? {
+            return Ok(());
+        }
+        self.hear_siblings().await?;
+        self.flush().await
     }
 
     /// Returns whether it has caught up, and warns if not.
@@ -369,7 +373,8 @@ impl Session {
             }
             let state = state.borrow();
             let named = self.named.get();
-            let now = (progress(&state, named), headway(&state, named), transferred(&state));
+            let moved = (transferred(&state), state.sibling_steps);
+            let now = (progress(&state, named), headway(&state, named), moved);
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }

@@ -4,6 +4,7 @@
 use anstyle::{AnsiColor, Style};
 use hawser_client::conversation::{MessageView, Words};
 use hawser_client::timeline::{Entry, Kind};
+pub(super) use hawser_client::transcript::line;
 use hawser_client::view::{Change, Notice, People, Rules, Unsent};
 use hawser_client::{DirectState, GroupRequest, GroupView, Peer};
 use hawser_protocol::GroupId;
@@ -22,12 +23,6 @@ const INKS: [AnsiColor; 5] =
 /// A list of more names than this is cut short.
 const NAMES: usize = 8;
 const UNREADABLE: &str = "[a kind of message that this version cannot show]";
-
-/// Untrusted text, made safe for one line.
-pub(super) fn line(text: &str) -> String {
-    let turns = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    text.replace('\t', " ").replace(|it: char| it.is_control() || turns(it), "\u{fffd}")
-}
 
 /// The start of an id, which is enough to name it in a command.
 pub(super) fn short(id: impl ToString) -> String {

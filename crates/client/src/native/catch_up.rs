@@ -65,11 +65,12 @@ impl CatchUp {
     pub(super) fn is_done(self, device: &Device) -> bool {
         let is_busy = |group| is_busy(device, group);
         // What holds up a group's work, such as full disks, may hold up the account's too.
+        let is_any_busy = || device.groups().chain(device.own_channels()).any(is_busy);
         let is_rest_done = || match self {
-            Self::All => device.is_settled() || device.groups().any(is_busy),
+            Self::All => device.is_settled() || is_any_busy(),
             Self::Group(id) => device.is_account_settled() || device.group(id).is_some_and(is_busy),
             Self::Welcomes | Self::Names => true,
-            Self::Keys => device.is_account_settled() || device.groups().any(is_busy),
+            Self::Keys => device.is_account_settled() || is_any_busy(),
             Self::Account => device.is_account_settled(),
         };
         let needs_offers = match self {

@@ -398,12 +398,13 @@ impl Client {
 
     /// What a [`Reader`] at a position would yield next: at least one entry, and at most a few
     /// hundred. The caller keeps the position, so it loses nothing by dropping an answer. Messages
-    /// whose time is up are erased first.
+    /// whose time is up are erased first. [Earlier history](hawser_chat::earlier) is no news, and is left out.
     pub async fn next_entries(
         &self,
         group: Option<GroupId>,
         mut after: Position,
     ) -> Result<Vec<(Position, Entry)>, Error> {
+        after = after.max(self.handle.read(Store::floor).await?);
         loop {
             let end = self.caught_up_past(group, after).await?;
             let mut page = reader::page(&self.handle, group, after, end).await?;
@@ -493,18 +494,18 @@ impl Client {
             let mut preference = preference;
             if let Preference::Read(position) = &mut preference {
                 *position = store.newest()?.min(*position);
-                let newly_read = preferences::load(store, group)?.read + 1..=*position;
-                store.mark_shown(group, [newly_read], wall_ms())?;
+                preferences::show_up_to(store, group, *position, wall_ms())?;
             }
             preferences::save(store, group, preference)
         };
         self.handle.read(save).await?;
         let Preference::Muted(muted) = preference else { return Ok(()) };
-        self.run(move |device, now| {
-            device.set_push_muted(group, muted, now);
+        let muting = self.handle.command(move |session, _| {
+            session.device.set_push_muted(group, muted, session.now_ms());
+            session.siblings.handle_preference(false);
             Ok(())
-        })
-        .await
+        });
+        muting.await
     }
 
     /// Follows all groups from just after a position, for what is worth a notification.

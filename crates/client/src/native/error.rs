@@ -37,6 +37,9 @@ pub enum Error {
     /// An [action](super::Client::act) is mistaken, and nothing was queued.
     #[error(transparent)]
     Action(hawser_chat::action::ActionError),
+    /// A backup was not made, or nothing was taken from one.
+    #[error(transparent)]
+    Backup(#[from] hawser_chat::backup::BackupError),
     /// The relay or the group's rules turned it down.
     #[error("{0}")]
     Refused(String),

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_chat::conversation::Clock;
+use hawser_chat::earlier;
+use hawser_chat::siblings::Siblings;
 use hawser_chat::timeline::{Operations, TimelineWriter};
 use hawser_device::internal::{decode, encode};
 use hawser_device::{
@@ -24,7 +26,7 @@ use super::clock::BootClock;
 use super::lease::Lease;
 use super::links::{Bell, Links, fallback_address};
 use super::seal::random;
-use super::store::{HORIZON, Notes, OPERATIONS, Store};
+use super::store::{EarlierStore, FLOOR, HORIZON, Notes, OPERATIONS, Store};
 use super::wall_clock::wall_ms;
 use super::{Error, State};
 pub(super) use removals::Program;
@@ -59,6 +61,7 @@ pub(super) struct DeviceSession {
     pub(super) questions: Vec<Question>,
     pub(super) operations: Operations,
     saved_operations: Operations,
+    pub(super) siblings: Siblings,
     program: Program,
     timeline_writer: TimelineWriter,
     backlogs: Backlogs,
@@ -88,15 +91,12 @@ impl DeviceSession {
         region: u32,
     ) -> Result<(), Error> {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
-        if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
-            let notes = [(REGION.into(), region.into())];
-            store.save(
-                batch.changes,
-                Vec::new(),
-                device.person(),
-                &notes.into(),
-                Clock::default(),
-            )?;
+        if let (true, Some(mut batch)) = (store.is_empty()?, device.poll_batch()) {
+            let mut siblings = Siblings::new(&device);
+            let mut notes = Notes::from([(REGION.into(), region.into())]);
+            notes.extend(siblings.has_room().then(|| (FLOOR.into(), earlier::FLOOR)));
+            batch.changes.extend(siblings.take_change());
+            store.save(batch.changes, Vec::new(), device.person(), &notes, Clock::default())?;
         }
         Ok(())
     }
@@ -121,11 +121,14 @@ impl DeviceSession {
         let saved = pairs.extract_if(.., |(key, _)| key == OPERATIONS).next();
         let operations: Operations =
             saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
+        let saved = pairs.extract_if(.., |(key, _)| key == Siblings::KEY).next();
+        let siblings = Siblings::load(saved.as_ref().map(|(_, it)| &it[..]))?;
         let mut device = load(pairs, config, random())?;
         fallback_address()?.into_iter().for_each(|it| device.add_fallback_address(it));
         let mut session = Self {
             saved_operations: operations.clone(),
             operations,
+            siblings,
             program,
             timeline_writer: TimelineWriter::new(&device),
             backlogs: Backlogs::load(store)?,
@@ -157,7 +160,8 @@ impl DeviceSession {
         if self.device.poll_read().is_some() || self.is_ahead || self.arrivals.queue.is_ready() {
             return Duration::ZERO;
         }
-        let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
+        let timeouts = [self.device.poll_timeout(), self.siblings.poll_timeout()];
+        let wake_ms = timeouts.into_iter().flatten().min().unwrap_or(u64::MAX);
         Duration::from_millis(wake_ms.saturating_sub(self.now_ms()))
     }
 
@@ -252,35 +256,14 @@ impl DeviceSession {
         if self.horizon_ms.replace(horizon_ms) != Some(horizon_ms) {
             self.notes.insert(HORIZON.into(), horizon_ms);
         }
-        while let Some(mut batch) = self.device.poll_batch() {
-            let wall_ms = wall_ms();
-            let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
-            entries.iter_mut().for_each(|entry| self.operations.explain(entry));
-            self.note_ended_removals(store, &entries)?;
-            if self.operations != self.saved_operations {
-                self.saved_operations.clone_from(&self.operations);
-                batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));
-            }
-            let is_refusal = |it: &Event| matches!(it, Event::Named { result: Err(_), .. });
-            let is_asker = |it: &Question| matches!(it, Question::Name(_)) && !it.is_abandoned();
-            if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
-                self.notes.insert(REFUSED_NAME.into(), 1);
-            }
-            self.backlogs.update(&self.device, &entries, &mut self.notes);
-            if !entries.is_empty() {
-                self.lease.note_progress();
-            }
-            let clock =
-                Clock { now_ms: wall_ms, skew_ms: state.relay_clock.map(BootClock::lead_ms) };
-            let notes = std::mem::take(&mut self.notes);
-            let me = self.device.person().to_owned();
-            let save = || store.save(batch.changes, entries, &me, &notes, clock);
-            self.is_ahead =
-                listens && !self.arrivals.queue.is_empty() && self.level.elapsed() < AHEAD;
-            if self.is_ahead { self.listen_during(save) } else { save() }?;
-            self.device.handle_saved();
-            if self.is_ahead {
-                break;
+        self.save_batches(store, state, listens)?;
+        if !self.is_ahead {
+            self.advance_siblings(store);
+            state.sibling_steps += u64::from(self.siblings.poll_timeout() == Some(0));
+            self.save_batches(store, state, false)?;
+            if let Some(change) = self.siblings.take_change() {
+                let (me, notes) = (self.device.person(), Notes::new());
+                store.save(vec![change], Vec::new(), me, &notes, Clock::default())?;
             }
         }
         if !self.is_ahead {
@@ -309,6 +292,56 @@ impl DeviceSession {
         let downloads = self.device.relay().map(|_| downloads.map(|it| it.done).collect());
         self.lease.note_downloads(downloads, self.clock.elapsed());
         Ok(())
+    }
+
+    fn save_batches(
+        &mut self,
+        store: &mut Store,
+        state: &State,
+        listens: bool,
+    ) -> Result<(), Error> {
+        while let Some(mut batch) = self.device.poll_batch() {
+            let wall_ms = wall_ms();
+            let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
+            entries.iter_mut().for_each(|entry| self.operations.explain(entry));
+            self.note_ended_removals(store, &entries)?;
+            self.siblings.note(&self.device, &batch.events, &entries, self.now_ms());
+            batch.changes.extend(self.siblings.take_change());
+            if self.operations != self.saved_operations {
+                self.saved_operations.clone_from(&self.operations);
+                batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));
+            }
+            let is_refusal = |it: &Event| matches!(it, Event::Named { result: Err(_), .. });
+            let is_asker = |it: &Question| matches!(it, Question::Name(_)) && !it.is_abandoned();
+            if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
+                self.notes.insert(REFUSED_NAME.into(), 1);
+            }
+            self.backlogs.update(&self.device, &entries, &mut self.notes);
+            if !entries.is_empty() {
+                self.lease.note_progress();
+            }
+            let clock =
+                Clock { now_ms: wall_ms, skew_ms: state.relay_clock.map(BootClock::lead_ms) };
+            let notes = std::mem::take(&mut self.notes);
+            let me = self.device.person().to_owned();
+            let save = || store.save(batch.changes, entries, &me, &notes, clock);
+            self.is_ahead =
+                listens && !self.arrivals.queue.is_empty() && self.level.elapsed() < AHEAD;
+            if self.is_ahead { self.listen_during(save) } else { save() }?;
+            self.device.handle_saved();
+            if self.is_ahead {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// History that the disk has no room for must not stop the device.
+    fn advance_siblings(&mut self, store: &Store) {
+        let (mut store, now_ms) = (EarlierStore::new(store, self.device.person()), self.now_ms());
+        if self.siblings.advance(&mut self.device, &mut store, now_ms).is_err() {
+            self.siblings.rest(now_ms);
+        }
     }
 
     /// Gives the device what has arrived, and the time.
@@ -352,6 +385,8 @@ impl DeviceSession {
     fn notice(&mut self, event: Event, state: &mut State) {
         let refused = |denial: Denial| Error::Refused(denial.detail);
         match event {
+            _ if self.siblings.handle_event(&event) => {}
+            Event::Group(group, _) if group.is_own_channel() => {}
             Event::Connected { .. } | Event::Stalled(_) => {
                 state.relay = self.device.serving_relay().map(|relay| relay.name.clone());
                 state.has_connected = true;

@@ -40,6 +40,8 @@ pub struct State {
     pub troubled: BTreeMap<GroupId, Trouble>,
     /// The files that the device is sending or fetching.
     pub transfers: Vec<Transfer>,
+    /// A number that changes as history is sent to the person's other devices, or taken from them.
+    pub sibling_steps: u64,
     /// How many [announcements](hawser_device::Device::announcements) the user has yet to see.
     pub announcements: usize,
     /// See [`Device::clock_skew_ms`](hawser_device::Device::clock_skew_ms).

@@ -6,6 +6,7 @@
 
 mod copies;
 mod damage;
+mod earlier;
 mod index;
 mod limit;
 mod messages;
@@ -22,12 +23,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_chat::conversation::Clock;
+use hawser_chat::siblings::Siblings;
 use hawser_chat::timeline::{Entry, Kind, Operation, Position};
 use hawser_device::{Config, Device, LoadError, page_key_prefix};
 use hawser_protocol::GroupId;
 use rusqlite::{Connection, OptionalExtension, Row, Transaction, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
+pub(super) use self::earlier::EarlierStore;
 pub(super) use self::messages::{Amendments, Messages};
 use self::timeline::TimelineEditor;
 use super::Error;
@@ -51,11 +54,13 @@ const UNINDEXED: &str = "unindexed";
 const HISTORY_BYTES: &str = "history bytes";
 /// The note that holds the time before which the relays may have dropped a message's file.
 pub(super) const HORIZON: &str = "file horizon";
+/// The note that holds the position after which the device's own entries begin, if that is not 0.
+pub(super) const FLOOR: &str = "floor";
 /// About what one of their rows takes besides its sealed value: its seed, keys and indexes.
 const ROW_BYTES: i64 = 110;
 /// How many entries are read at once.
 const PAGE: usize = 1000;
-/// The one pair that is not the device's. Notes will not do, as they are not sealed.
+/// With [`Siblings::KEY`], the one pair that is not the device's. Notes will not do, as they are not sealed.
 pub(super) const OPERATIONS: &[u8] = b"errands";
 /// Why a damaged entry reads as a notice.
 const DAMAGED: &str = "an entry is damaged on this device's disk";
@@ -134,7 +139,8 @@ impl Store {
 
     /// The device's person, for a process that may not be running it.
     fn person(&self) -> Result<String, Error> {
-        let pairs = self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS);
+        let pairs =
+            self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS && key != Siblings::KEY);
         Ok(Device::resume(pairs, Config::default(), random())?.person().into())
     }
 
@@ -225,7 +231,12 @@ impl Store {
     }
 
     pub(super) fn newest(&self) -> Result<Position, Error> {
-        newest(&self.db)
+        Ok(newest(&self.db)?.max(self.floor()?))
+    }
+
+    /// All up to here is [earlier history](hawser_chat::earlier).
+    pub(super) fn floor(&self) -> Result<Position, Error> {
+        Ok(self.note(FLOOR)?.unwrap_or(0))
     }
 
     /// Up to `limit` entries from one end of a range, oldest first.

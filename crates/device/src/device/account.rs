@@ -1,5 +1,6 @@
 //! Where the device stands with its account, and with its person's other devices.
 
+mod own_channel;
 mod own_revocation;
 mod sharing;
 

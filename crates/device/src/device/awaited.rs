@@ -16,7 +16,7 @@ impl Device {
 
     pub(super) fn handle_awaited(&mut self, mut awaited: Awaited) {
         awaited.groups.truncate(AWAITED_GROUPS);
-        awaited.groups.retain(|it| !self.is_seated_in(it.group));
+        awaited.groups.retain(|it| !self.is_seated_in(it.group) && !it.group.is_own_channel());
         let is_handle = |it: &str| it.len() <= HANDLE_BYTES && !it.contains(char::is_control);
         let adders = awaited.groups.iter_mut().map(|it| &mut it.adder);
         adders.filter(|it| !is_handle(it)).for_each(String::clear);

@@ -110,6 +110,7 @@ impl Device {
         self.blocks.list().answers.iter().any(|it| {
             !matches!(it.standing(), Standing::Declined | Standing::Skipped)
                 && !self.groups.contains_key(&it.group)
+                && !it.group.is_own_channel()
         })
     }
 

@@ -427,11 +427,12 @@ impl Device {
             && self.cx.output.is_saved()
     }
 
-    /// Every group that it knows, including those that it is no longer in, but for declined requests.
+    /// Every group that it knows, including those that it is no longer in, but for declined requests
+    /// and [own channels](Self::own_channels).
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
         self.groups
             .iter()
-            .filter(|(_, it)| !it.is_hidden())
+            .filter(|(id, it)| !it.is_hidden() && !id.is_own_channel())
             .map(|(id, group)| group.view(*id, &self.cx))
     }
 

@@ -43,7 +43,19 @@ impl Device {
         file: &[u8],
         now_ms: u64,
     ) -> Result<(MessageId, Bytes), CommandError> {
-        let attachment = text.file.get_or_insert_default();
+        let attachment = text.file.take().unwrap_or_default();
+        let payload = |file| Payload::from(Text { file: Some(file), ..text }).to_bytes();
+        self.queue_file(group, attachment, file, payload, now_ms)
+    }
+
+    pub(super) fn queue_file(
+        &mut self,
+        group: GroupId,
+        mut attachment: Attachment,
+        file: &[u8],
+        payload: impl FnOnce(Attachment) -> Bytes,
+        now_ms: u64,
+    ) -> Result<(MessageId, Bytes), CommandError> {
         check_length(file.len(), FILE_BYTES)?;
         check_length(attachment.thumbnail.len(), THUMBNAIL_BYTES)?;
         if file.len() > self.file_room_bytes() {
@@ -51,7 +63,7 @@ impl Device {
         }
         let parts = attachment.seal(file, self.cx.rng.rng());
         let parts: Vec<_> = attachment.parts().zip(parts).collect();
-        let payload = Payload::from(text).to_bytes();
+        let payload = payload(attachment);
         check_length(payload.len(), PAYLOAD_BYTES)?;
         let payload = self.disambiguate(group, payload);
         self.write_in(group, now_ms, |state, cx| {

@@ -287,6 +287,11 @@ impl<'a> GroupView<'a> {
         self.group.roster()?.peer(device)
     }
 
+    /// The epoch in which a device took its present seat, if it has one.
+    pub fn seated_in(&self, device: DeviceId) -> Option<u64> {
+        Some(self.group.roster()?.public().member_by_id(device.into())?.since().0)
+    }
+
     /// Whether the log says that this device is to be removed, and no commit has done so yet.
     pub fn is_departing(&self, device: DeviceId) -> bool {
         self.group.removals.is_departing(device)

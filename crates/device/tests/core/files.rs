@@ -15,8 +15,8 @@ use crate::world::World;
 const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Default)]
-struct Depot {
-    parts: BTreeMap<Bytes, Vec<u8>>,
+pub(crate) struct Depot {
+    pub(crate) parts: BTreeMap<Bytes, Vec<u8>>,
     /// What a whole part's receipt says.
     until_ms: u64,
     /// Rewrites what is served, given how many times the first slice of a part has been.
@@ -25,7 +25,11 @@ struct Depot {
 }
 
 impl Depot {
-    fn answer(&mut self, request: &Request) -> Option<Notice> {
+    pub(crate) fn keeping_until(until_ms: u64) -> Self {
+        Self { until_ms, ..Self::default() }
+    }
+
+    pub(crate) fn answer(&mut self, request: &Request) -> Option<Notice> {
         Some(match request.kind.clone()? {
             Kind::Upload(Upload { group, digest, size, offset, slice }) => {
                 let part = self.parts.entry(digest.clone()).or_default();

@@ -55,6 +55,7 @@ mod roll_limits;
 mod round_trips;
 mod sent_ahead;
 mod sharing;
+mod siblings;
 mod silence;
 mod starvation;
 mod strangers;

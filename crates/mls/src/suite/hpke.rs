@@ -106,6 +106,10 @@ impl HpkePrivateKey {
         (Self { scalar }, HpkePublicKey(public.to_bytes().into()))
     }
 
+    pub(super) fn from_scalar(scalar: Secret) -> Self {
+        Self { scalar }
+    }
+
     pub(crate) fn generate(rng: &mut dyn CryptoRng) -> (Self, HpkePublicKey) {
         Self::derive(&Secret::random(rng))
     }

@@ -5,6 +5,7 @@
 
 mod aead;
 mod claim;
+mod envelope;
 mod field;
 mod hash;
 mod hpke;

@@ -8,6 +8,7 @@ use rand_core::CryptoRng;
 
 use super::claim::Claim;
 use super::hash::labelled;
+use super::hpke::HpkePrivateKey;
 use super::secret::{Secret, SecretBytes};
 
 /// The length of a signature.
@@ -41,6 +42,13 @@ impl SigningKey {
     /// The public half, which is cached.
     pub fn public_key(&self) -> SignaturePublicKey {
         SignaturePublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Its X25519 form.
+    pub(super) fn to_hpke(&self) -> HpkePrivateKey {
+        HpkePrivateKey::from_scalar(Secret::filled(|out| {
+            out.copy_from_slice(&self.0.to_scalar_bytes());
+        }))
     }
 
     /// `SignWithLabel`. An application's labels must differ from the RFC's, which end in "TBS".

@@ -7,12 +7,13 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_client::native::{CatchUp, Ticket};
+use hawser_client::native::{CatchUp, Error, Ticket};
+use hawser_client::siblings::Exchange;
 use hawser_client::{Device, Status};
 use hawser_protocol::GroupId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{POLL, SPIN, Session, TIMEOUT, able_groups, queued};
+use super::{POLL, SHORT_TIMEOUT, SPIN, Session, TIMEOUT, able_groups, queued};
 use crate::member::text::{count, names, title};
 
 /// How long a command stays for other groups' queued work.
@@ -37,6 +38,44 @@ impl Session {
                 self.stay_for_queued(named).await?;
             }
             self.stay_for_seats().await?;
+            self.stay_for_siblings().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes in what the user's other devices have sent, for as long as that makes progress.
+    pub(in crate::member) async fn hear_siblings(&self) -> Result<()> {
+        self.while_moving(self.client.hear_siblings()).await
+    }
+
+    /// Sends them all that this device has for them, likewise.
+    pub(in crate::member) async fn tell_siblings(&self) -> Result<()> {
+        self.while_moving(self.client.tell_siblings()).await
+    }
+
+    /// Work that is stuck takes none of the time that the command has for its own.
+    async fn while_moving(&self, work: impl Future<Output = Result<(), Error>>) -> Result<()> {
+        let limit = self.time_left().unwrap_or(Duration::MAX).max(SPIN);
+        let ended = timeout(limit, self.watch(Some(SHORT_TIMEOUT), work)).await;
+        Ok(ended.ok().flatten().unwrap_or(Ok(()))?)
+    }
+
+    /// Gives them a moment to be told of what has been read, and says if history is still on its way.
+    async fn stay_for_siblings(&self) -> Result<()> {
+        let limit = self.time_left().unwrap_or(OTHER_GROUPS).min(OTHER_GROUPS);
+        if !self.is_offline() {
+            timeout(limit, self.client.tell_siblings()).await.ok().transpose()?;
+        }
+        let Exchange { sending, receiving, lost } = self.client.exchange().await?;
+        if sending || receiving {
+            eprintln!(
+                "hawser: earlier messages are still on their way between your devices: run `hawser status`"
+            );
+        }
+        if lost {
+            eprintln!(
+                "hawser: some earlier messages did not reach your new device. To send them again, run `hawser devices share` on one that has them"
+            );
         }
         Ok(())
     }

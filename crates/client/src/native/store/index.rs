@@ -67,11 +67,13 @@ pub(super) struct Index<'a> {
     blocks: BTreeMap<BlockId, Block>,
     /// Where the last block began, in each group that has been appended to.
     tails: BTreeMap<GroupId, Position>,
+    /// The store's, once it has been needed.
+    floor: Option<Position>,
 }
 
 impl<'a> Index<'a> {
     pub(super) fn new(store: &'a Store) -> Self {
-        Self { store, blocks: BTreeMap::new(), tails: BTreeMap::new() }
+        Self { store, blocks: BTreeMap::new(), tails: BTreeMap::new(), floor: None }
     }
 
     pub(super) fn push(
@@ -80,12 +82,16 @@ impl<'a> Index<'a> {
         position: Position,
         slot: Slot,
     ) -> Result<(), Error> {
+        let floor = self.floor()?;
+        if position <= floor {
+            return self.insert_earlier(group, position, slot);
+        }
         let tail = match self.tails.get(&group) {
             Some(first) => Some((group, *first)),
             None => self.block_at(group, position)?,
         };
         let id = match tail {
-            Some(id) if self.slots(id)?.len() < BLOCK_SLOTS => id,
+            Some(id) if id.1 > floor && self.slots(id)?.len() < BLOCK_SLOTS => id,
             _ => (group, position),
         };
         self.tails.insert(group, id.1);
@@ -94,6 +100,29 @@ impl<'a> Index<'a> {
         block.slots.push_back((position, slot));
         block.is_changed = true;
         Ok(())
+    }
+
+    /// Earlier history comes in any order, so each of its blocks has a fixed range of positions.
+    fn insert_earlier(
+        &mut self,
+        group: GroupId,
+        position: Position,
+        slot: Slot,
+    ) -> Result<(), Error> {
+        let id = (group, position - position % BLOCK_SLOTS as u64);
+        if !self.blocks.contains_key(&id) && self.block_at(group, position)? != Some(id) {
+            self.blocks.insert(id, Block::new(VecDeque::new()));
+        }
+        let block = self.open(id)?;
+        block.cover(&slot);
+        block.slots.insert(block.slots.partition_point(|it| it.0 < position), (position, slot));
+        block.is_changed = true;
+        Ok(())
+    }
+
+    fn floor(&mut self) -> Result<Position, Error> {
+        let floor = self.floor.map_or_else(|| self.store.floor(), Ok)?;
+        Ok(*self.floor.insert(floor))
     }
 
     pub(super) fn get(

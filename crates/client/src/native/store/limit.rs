@@ -67,6 +67,11 @@ impl Store {
         Ok(is_trimmed.then_some(Entry { group, time_ms: 0, ends: Some(operation), kind }))
     }
 
+    /// The position up to which trimming has passed in a group. It would never find an entry before that.
+    pub(super) fn trimmed_to(&self, group: GroupId) -> Result<Position, Error> {
+        Ok(self.note(&format!("{PASSED}/{group}"))?.unwrap_or(0))
+    }
+
     /// Whether a record lies in what a group has lost to the limit.
     pub(super) fn is_trimmed(&self, group: GroupId, record: u64) -> Result<bool, Error> {
         let select = "SELECT 1 FROM summaries WHERE group_id = ? AND lowest <= ?";
@@ -88,8 +93,7 @@ impl Store {
     fn drop_oldest_entries(&self, bytes: u64) -> Result<bool, Error> {
         let mut fronts = BTreeMap::new();
         for group in self.groups_with_entries()? {
-            let passed = self.note(&format!("{PASSED}/{group}"))?.unwrap_or(0);
-            fronts.extend(by_age(self.front(group, passed)?));
+            fronts.extend(by_age(self.front(group, self.trimmed_to(group)?)?));
         }
         let (mut editor, mut lasts) = (TimelineEditor::new(self), BTreeMap::new());
         while -editor.growth_bytes < bytes as i64

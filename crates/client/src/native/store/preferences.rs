@@ -8,6 +8,8 @@ use super::Store;
 use crate::native::Error;
 
 const READ: &str = "bookmark";
+/// The first position that a sibling's mark has passed and this device's user has not, or 0.
+const UNSHOWN: &str = "unshown";
 const MUTED: &str = "muted";
 const LIFETIME: &str = "lifetime";
 
@@ -53,7 +55,7 @@ impl Mark {
 pub(in crate::native) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Error> {
     let note = |name| store.note(&format!("{name}/{group}")).map(Option::unwrap_or_default);
     Ok(GroupPreferences {
-        read: note(READ)?,
+        read: note(READ)?.max(store.floor()?),
         muted: note(MUTED)? != 0,
         lifetime_s: note(LIFETIME)? as u32,
     })
@@ -71,4 +73,34 @@ pub(in crate::native) fn save(
         Preference::LifetimeS(seconds) => (LIFETIME, seconds.into()),
     };
     store.set_note(&format!("{name}/{group}"), number)
+}
+
+/// Moves the read mark to where the user has read on another device.
+pub(super) fn follow_sibling(
+    store: &Store,
+    group: GroupId,
+    position: Position,
+) -> Result<(), Error> {
+    store.set_note(&format!("{UNSHOWN}/{group}"), first_unshown(store, group)?)?;
+    save(store, group, Preference::Read(position))
+}
+
+/// Starts the lifetimes of what the user has now read here, up to a position.
+pub(in crate::native) fn show_up_to(
+    store: &Store,
+    group: GroupId,
+    position: Position,
+    now_ms: u64,
+) -> Result<(), Error> {
+    let (first, read) = (first_unshown(store, group)?, load(store, group)?.read);
+    store.mark_shown(group, [first..=position], now_ms)?;
+    if first > read || first > position {
+        return Ok(());
+    }
+    store.set_note(&format!("{UNSHOWN}/{group}"), if position < read { position + 1 } else { 0 })
+}
+
+fn first_unshown(store: &Store, group: GroupId) -> Result<Position, Error> {
+    let passed = store.note(&format!("{UNSHOWN}/{group}"))?.filter(|it| *it > 0);
+    Ok(passed.unwrap_or(load(store, group)?.read + 1))
 }

@@ -66,6 +66,25 @@ impl<'a> TimelineEditor<'a> {
         Ok(())
     }
 
+    /// Takes [earlier entries](hawser_chat::earlier::Store::insert).
+    pub(super) fn insert(&mut self, entries: &[(Position, Entry)], me: &str) -> Result<(), Error> {
+        let store = self.messages.store;
+        let insert = "INSERT OR IGNORE INTO timeline VALUES (?, ?, NULL, ?, ?)";
+        let mut insert = store.db.prepare_cached(insert)?;
+        for (position, entry) in entries {
+            // Only a deletion has no record.
+            if entry.incoming().is_some_and(|it| it.record.is_some()) {
+                let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+                if insert.execute(params![position, entry.group.to_bytes(), seed, sealed])? == 0 {
+                    continue;
+                }
+                self.growth_bytes += counted_bytes(entry, sealed.len());
+            }
+            self.index(*position, entry.clone(), None, me)?;
+        }
+        Ok(())
+    }
+
     /// Takes account of the next stored entry.
     pub(super) fn index(
         &mut self,

@@ -32,6 +32,7 @@ impl Device {
     pub fn shared_with(&self, other: DeviceId) -> Option<Vec<(GroupId, IntentId)>> {
         let Some(order) = self.account.shares.orders.get(&other) else { return Some(Vec::new()) };
         let additions = order.groups.iter().filter_map(|(group, it)| Some((*group, (*it)?)));
+        let additions = additions.filter(|(group, _)| !group.is_own_channel());
         (order.stage == Stage::Standing).then(|| additions.collect())
     }
 

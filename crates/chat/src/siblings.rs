@@ -1,0 +1,307 @@
+//! What a person's devices tell each other: [earlier history](crate::earlier), read marks and mutes.
+//!
+//! It all goes through their [own channel](Device::own_channels), so the relays keep it for a device
+//! that is offline, and learn only sizes and times.
+
+mod channel;
+mod inbox;
+mod marks;
+mod orders;
+
+use hawser_device::internal::{decode, encode};
+use hawser_device::{Device, Event, GroupEvent, LoadError, Received, Via};
+use hawser_protocol::limits::PERSON_DEVICES;
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use crate::earlier::{Imported, Intake, Parcel, Store, needs_room};
+use crate::timeline::Entry;
+use channel::{Channels, Note};
+use inbox::Inbox;
+use marks::Marks;
+use orders::{Orders, Scope};
+
+const VERSION: u8 = 1;
+/// How long it rests when the store or the relays have failed it.
+const RETRY_MS: u64 = 60_000;
+
+/// One device's dealings with its person's others. It does no I/O.
+///
+/// # Driving it
+///
+/// 1. Give [`note`](Self::note) each of the device's batches with its entries, and save
+///    [`take_change`](Self::take_change) in that batch's transaction, under [`Self::KEY`]. If the device has
+///    no batch, save any change by itself.
+/// 2. Call [`advance`](Self::advance) whenever the store has all the entries so far, and at
+///    [`poll_timeout`](Self::poll_timeout).
+/// 3. Offer [`handle_event`](Self::handle_event) each event that the device releases.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Siblings {
+    intake: Intake,
+    /// The keys of the invitations whose devices are to have the history.
+    invitations: Vec<Vec<u8>>,
+    orders: Orders,
+    inbox: Inbox,
+    marks: Marks,
+    /// How many times some history could not be sent or fetched, since the user was last told.
+    losses: usize,
+    #[serde(skip)]
+    channels: Channels,
+    #[serde(skip)]
+    is_changed: bool,
+    /// When it has more to do, even if nothing happens.
+    #[serde(skip)]
+    due_ms: Option<u64>,
+    #[serde(skip)]
+    rests_until_ms: u64,
+}
+
+/// How history between a device and its siblings stands, for the user.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+#[serde(rename_all = "camelCase")]
+pub struct Exchange {
+    /// Whether this device has history that has yet to reach the relays.
+    pub sending: bool,
+    /// Whether it has yet to fetch some that they hold for it.
+    pub receiving: bool,
+    /// Whether some could not be sent or fetched.
+    pub lost: bool,
+}
+
+impl Siblings {
+    /// The key of its pair among the device's. [`Device::load`] must not be given that one.
+    pub const KEY: &[u8] = b"siblings";
+
+    /// For a device that has just been made. If it [has room](Self::has_room), the driver must count the
+    /// device's entries from above the [floor](crate::earlier::FLOOR).
+    pub fn new(device: &Device) -> Self {
+        if needs_room(device) { Self::with_room() } else { Self::default() }
+    }
+
+    /// The same, whatever the device.
+    #[doc(hidden)]
+    pub fn with_room() -> Self {
+        let mut siblings = Self { is_changed: true, ..Self::default() };
+        siblings.intake.has_room = true;
+        siblings
+    }
+
+    /// From what was saved, if anything was.
+    pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
+        match saved {
+            None => Ok(Self::default()),
+            Some([VERSION, rest @ ..]) => decode(rest),
+            Some([version, ..]) => Err(LoadError::Format((*version).into())),
+            Some([]) => Err(LoadError::Damaged),
+        }
+    }
+
+    /// Whether the device can take earlier history.
+    pub fn has_room(&self) -> bool {
+        self.intake.has_room
+    }
+
+    /// The pair to save, if that has changed.
+    pub fn take_change(&mut self) -> Option<(Vec<u8>, Option<Vec<u8>>)> {
+        let is_changed = std::mem::take(&mut self.is_changed);
+        is_changed.then(|| (Self::KEY.into(), Some(encode(&(VERSION, &*self)))))
+    }
+
+    /// Sends another of the person's devices each group's history once it has a seat there, and from now
+    /// on shares read marks and mutes with it. Only the user may ask for this.
+    pub fn give_history(&mut self, device: &Device, to: DeviceId, now_ms: u64) {
+        self.orders.place(device, to, Scope::Everything, now_ms);
+        self.wake();
+    }
+
+    /// The same for whichever device uses the [invitation](Device::sponsor) with this key.
+    pub fn give_history_to_invited(&mut self, key: &[u8]) {
+        self.invitations.insert(0, key.into());
+        self.invitations.truncate(PERSON_DEVICES);
+        self.wake();
+    }
+
+    /// The user has erased a group's messages here, so no earlier one is taken any more.
+    pub fn handle_cleared(&mut self, group: GroupId) {
+        self.is_changed |= self.intake.close(group);
+    }
+
+    /// The user has read something, or changed a mute. With `is_leaving` it is told without delay.
+    pub fn handle_preference(&mut self, is_leaving: bool) {
+        self.marks.hurry(is_leaving);
+        self.due_ms = Some(0);
+    }
+
+    /// The user has been told that some history was [lost](Exchange::lost).
+    pub fn dismiss_loss(&mut self) {
+        self.is_changed |= std::mem::take(&mut self.losses) > 0;
+    }
+
+    /// Takes a batch's events, and the entries that were written for them.
+    pub fn note(&mut self, device: &Device, events: &[Event], entries: &[Entry], now_ms: u64) {
+        for entry in entries {
+            self.is_changed |= self.intake.note(entry, now_ms) | self.orders.note(entry);
+        }
+        for event in events {
+            let Event::Group(group, event) = event else { continue };
+            match event {
+                _ if !group.is_own_channel() => continue,
+                GroupEvent::Received(it) => self.hear(device, *group, it, now_ms),
+                GroupEvent::Failed { .. } => {
+                    self.losses += self.orders.begin_again();
+                    self.marks.handle_failure();
+                }
+                GroupEvent::Entered(it) => match &it.via {
+                    Via::Commit(change) if change.added.is_empty() => continue,
+                    _ => self.marks.tell_all(),
+                },
+                _ => continue,
+            }
+            self.wake();
+        }
+    }
+
+    /// Returns whether the event was its own, and so is no concern of the driver's.
+    pub fn handle_event(&mut self, event: &Event) -> bool {
+        let Event::Fetched { id, result } = event else { return false };
+        let is_own = self.inbox.handle_fetched(*id, result);
+        self.due_ms = if is_own { Some(0) } else { self.due_ms };
+        is_own
+    }
+
+    /// When to call [`Self::advance`], by the device's clock.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.due_ms.map(|it| it.max(self.rests_until_ms))
+    }
+
+    /// Does a bounded amount of work. After an error it can be called again at once.
+    pub fn advance<S: Store>(
+        &mut self,
+        device: &mut Device,
+        store: &mut S,
+        now_ms: u64,
+    ) -> Result<(), S::Error> {
+        if now_ms < self.rests_until_ms {
+            return Ok(());
+        }
+        self.due_ms = Some(0);
+        self.is_changed |= self.intake.expire(now_ms);
+        if device.check_valid().is_err() {
+            self.due_ms = None;
+            return Ok(());
+        }
+        let invited = |key: &[u8]| device.device_list().invited_by(key).map(|it| it.id);
+        let used = Vec::from_iter(self.invitations.extract_if(.., |key| invited(key).is_some()));
+        for to in used.iter().filter_map(|key| invited(key)) {
+            self.give_history(device, to, now_ms);
+        }
+        channel::leave_foreign(device, now_ms);
+        let mut turn = Turn { now_ms, is_changed: false, due_ms: None, losses: 0 };
+        let result = self.work(device, store, &mut turn);
+        self.is_changed |= turn.is_changed;
+        self.losses += turn.losses;
+        result.map(|()| self.due_ms = turn.due_ms)
+    }
+
+    /// For a driver whose store has failed, as on a full disk. The rest of the device can go on.
+    pub fn rest(&mut self, now_ms: u64) {
+        self.rests_until_ms = now_ms + RETRY_MS;
+    }
+
+    /// How it stands.
+    pub fn exchange(&self, device: &Device) -> Exchange {
+        let is_uploading = || device.transfers().any(channel::is_upload);
+        let is_valid = device.check_valid().is_ok();
+        Exchange {
+            sending: is_valid && (self.orders.has_work(device) || is_uploading()),
+            receiving: is_valid && self.inbox.has_work(device, &self.intake),
+            lost: self.losses > 0,
+        }
+    }
+
+    /// Whether the device has yet to read or apply something that its siblings have sent.
+    pub fn is_behind(&self, device: &Device) -> bool {
+        device.check_valid().is_ok()
+            && (self.due_ms == Some(0)
+                || self.inbox.has_work(device, &self.intake)
+                || channel::is_behind(device))
+    }
+
+    /// Whether it has anything left to tell them that can go now.
+    pub fn has_news(&self, device: &Device) -> bool {
+        device.check_valid().is_ok()
+            && (self.due_ms == Some(0) || self.orders.has_work(device) || channel::is_busy(device))
+    }
+
+    /// Asks every sibling which messages have been deleted, as a backup cannot know of later deletions.
+    pub(crate) fn ask_for_deletions(&mut self, device: &Device, now_ms: u64) {
+        for sibling in device.siblings() {
+            self.orders.place(device, sibling, Scope::Question, now_ms);
+        }
+        self.wake();
+    }
+
+    pub(crate) fn intake(&self) -> &Intake {
+        &self.intake
+    }
+
+    pub(crate) fn import<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        parcel: &Parcel,
+    ) -> Result<Imported, S::Error> {
+        self.is_changed |= !parcel.deletions.is_empty();
+        self.intake.import(device, store, parcel)
+    }
+
+    fn work<S: Store>(
+        &mut self,
+        device: &mut Device,
+        store: &mut S,
+        turn: &mut Turn,
+    ) -> Result<(), S::Error> {
+        self.inbox.advance(device, store, &mut self.intake, turn)?;
+        self.marks.advance(device, store, turn)?;
+        self.orders.advance(device, store, (&self.intake, &mut self.channels), turn)
+    }
+
+    fn hear(&mut self, device: &Device, channel: GroupId, received: &Received, now_ms: u64) {
+        let (from, me) = (received.sender, device.id());
+        match Note::parse(&received.payload) {
+            _ if received.author.account != device.account() => {}
+            Some(Note::Parcel { to, group, file }) if to == me && self.intake.has_room => {
+                self.losses += usize::from(!self.inbox.push((channel, from), group, file, now_ms));
+            }
+            Some(Note::WhatIsDeleted { to }) if to == me => {
+                self.orders.place(device, from, Scope::Deletions, now_ms);
+            }
+            Some(Note::Marks(marks)) => self.marks.hear(marks),
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self) {
+        (self.is_changed, self.due_ms) = (true, Some(0));
+    }
+}
+
+/// What one call of [`Siblings::advance`] has come to.
+struct Turn {
+    now_ms: u64,
+    is_changed: bool,
+    due_ms: Option<u64>,
+    losses: usize,
+}
+
+impl Turn {
+    /// Something has been done that must be saved, and more may follow from it.
+    fn note_step(&mut self) {
+        (self.is_changed, self.due_ms) = (true, Some(0));
+    }
+
+    fn wake_by(&mut self, time_ms: u64) {
+        self.due_ms = Some(self.due_ms.map_or(time_ms, |it| it.min(time_ms)));
+    }
+}

@@ -1,0 +1,130 @@
+//! Finding or making the own channel, and what is said in it.
+//!
+//! Two devices may each make one at once, so there can be several, and any will do.
+
+use bytes::Bytes;
+use hawser_device::internal::{decode, encode};
+use hawser_device::{Device, GroupView, Intent, Status, Task, Transfer};
+use hawser_protocol::wire::{Attachment, SiblingPayload};
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use super::{RETRY_MS, Turn};
+
+/// New kinds go last. A device passes over one that it does not know.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Note {
+    /// The file is a parcel of this group's history, sealed to one device.
+    Parcel {
+        to: DeviceId,
+        group: GroupId,
+        file: Attachment,
+    },
+    WhatIsDeleted {
+        to: DeviceId,
+    },
+    Marks(Vec<(GroupId, Mark)>),
+}
+
+/// How the person has set a group. Two are merged by taking the greater of each field.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Mark {
+    /// The record of the last message that she has read.
+    pub(super) read: u64,
+    /// When she last changed the mute, and to what.
+    pub(super) mute: (u64, bool),
+}
+
+impl Note {
+    pub(super) fn parse(payload: &[u8]) -> Option<Self> {
+        decode(&SiblingPayload::note_in(payload)?).ok()
+    }
+
+    pub(super) fn to_payload(&self) -> Bytes {
+        SiblingPayload::wrap(encode(self).into())
+    }
+}
+
+/// When each sibling may next be added, if its last addition has come to nothing.
+#[derive(Default)]
+pub(super) struct Channels(std::collections::BTreeMap<DeviceId, u64>);
+
+impl Channels {
+    /// A channel that a sibling is in. If there is none, this sees to it that there will be.
+    pub(super) fn reach(
+        &mut self,
+        device: &mut Device,
+        to: DeviceId,
+        turn: &mut Turn,
+    ) -> Option<GroupId> {
+        if let Some(channel) = with(device, to) {
+            return Some(channel.id());
+        }
+        let retry_ms = self.0.entry(to).or_default();
+        if usable(device).any(|it| it.intents().next().is_some()) || is_behind(device) {
+            return None;
+        } else if turn.now_ms < *retry_ms {
+            turn.wake_by(*retry_ms);
+            return None;
+        }
+        *retry_ms = turn.now_ms + RETRY_MS;
+        let known = usable(device).next().map(|it| it.id());
+        let channel = known.or_else(|| device.create_own_channel(turn.now_ms).ok())?;
+        drop(device.request_change(channel, Intent::Add(vec![to]), turn.now_ms));
+        turn.note_step();
+        None
+    }
+}
+
+/// The channels in which the device can send, or soon will, and that hold nobody but its person.
+pub(super) fn usable(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
+    let has_keys = |it: &GroupView| it.member_count() > 0 && it.status() != Status::Unconfirmed;
+    device.own_channels().filter(move |it| is_live(device, *it) && has_keys(it))
+}
+
+pub(super) fn with(device: &Device, sibling: DeviceId) -> Option<GroupView<'_>> {
+    usable(device).find(|it| it.is_staying(sibling))
+}
+
+pub(super) fn is_behind(device: &Device) -> bool {
+    device.own_channels().any(|it| is_live(device, it) && !it.is_caught_up() && is_sound(it))
+}
+
+/// Whether anything is queued in one.
+pub(super) fn is_busy(device: &Device) -> bool {
+    let has_work = |it: GroupView| it.pending().next().is_some() || it.intents().next().is_some();
+    usable(device).any(|it| is_sound(it) && has_work(it))
+}
+
+pub(super) fn is_upload(transfer: Transfer) -> bool {
+    transfer.group.is_own_channel() && matches!(transfer.task, Task::Sending(_))
+}
+
+/// Anybody can give a group such an id and add the user, who could neither see it nor leave it.
+pub(super) fn leave_foreign(device: &mut Device, now_ms: u64) {
+    let is_in = |it: &GroupView| it.status() != Status::Removed && !it.is_leaving(device.id());
+    let foreign = device.own_channels().filter(|it| is_in(it) && is_foreign(device, *it));
+    for (id, is_request) in Vec::from_iter(foreign.map(|it| (it.id(), it.request().is_some()))) {
+        match is_request {
+            true => drop(device.decline(id, now_ms)),
+            false => drop(device.request_change(id, Intent::Leave, now_ms)),
+        }
+    }
+}
+
+fn is_foreign(device: &Device, channel: GroupView) -> bool {
+    let adder = channel.request().map(|it| it.adder.account);
+    let members = channel.members().into_iter().map(|it| it.account);
+    let awaited = channel.awaited().into_iter().map(|it| it.account);
+    members.chain(awaited).chain(adder).any(|it| it != device.account())
+}
+
+fn is_live(device: &Device, channel: GroupView) -> bool {
+    channel.status() != Status::Removed
+        && !(channel.is_leaving(device.id()) || channel.is_rolled_back() || channel.is_set_aside())
+        && !is_foreign(device, channel)
+}
+
+fn is_sound(channel: GroupView) -> bool {
+    channel.trouble().is_none()
+}

@@ -1,0 +1,122 @@
+//! Fetching the parcels that siblings have sent, and taking them in.
+//!
+//! A parcel stays listed until it is in the store, so a crash only has it fetched again. It waits for
+//! the device's seat in its group, and is dropped if its sender has been revoked by then.
+
+use bytes::Bytes;
+use hawser_device::{Device, FetchError, FetchId};
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
+use hawser_protocol::wire::Attachment;
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use super::Turn;
+use crate::earlier::{Intake, Parcel, Store};
+
+/// How many are fetched at once.
+const FETCHES: usize = 4;
+/// How many may wait. That is over a gigabyte of history.
+const WAITING: usize = 4096;
+
+/// In the order in which they were sent.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Inbox(Vec<Waiting>);
+
+#[derive(Serialize, Deserialize)]
+struct Waiting {
+    from: DeviceId,
+    channel: GroupId,
+    group: GroupId,
+    file: Attachment,
+    until_ms: u64,
+    #[serde(skip)]
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Listed,
+    Fetching(FetchId),
+    /// `None` if it cannot be had.
+    Fetched(Option<Bytes>),
+}
+
+impl Inbox {
+    /// Returns whether it had room.
+    pub(super) fn push(
+        &mut self,
+        (channel, from): (GroupId, DeviceId),
+        group: GroupId,
+        file: Attachment,
+        now_ms: u64,
+    ) -> bool {
+        let (until_ms, stage) = (now_ms + DEFAULT_RETENTION_MS, Stage::Listed);
+        let has_room = self.0.len() < WAITING;
+        self.0.extend(has_room.then_some(Waiting { from, channel, group, file, until_ms, stage }));
+        has_room
+    }
+
+    /// Returns whether the fetch was its own.
+    pub(super) fn handle_fetched(
+        &mut self,
+        id: FetchId,
+        result: &Result<Bytes, FetchError>,
+    ) -> bool {
+        let own = self.0.iter_mut().find(|it| matches!(it.stage, Stage::Fetching(it) if it == id));
+        own.map(|it| it.stage = Stage::Fetched(result.clone().ok())).is_some()
+    }
+
+    pub(super) fn has_work(&self, device: &Device, intake: &Intake) -> bool {
+        self.0.iter().any(|it| it.is_ready(device, intake))
+    }
+
+    pub(super) fn advance<S: Store>(
+        &mut self,
+        device: &mut Device,
+        store: &mut S,
+        intake: &mut Intake,
+        turn: &mut Turn,
+    ) -> Result<(), S::Error> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let (siblings, now_ms) = (device.siblings(), turn.now_ms);
+        let is_void = |it: &Waiting| {
+            device.device_list().device(it.from).is_some() && !siblings.contains(&it.from)
+        };
+        let is_over = |it: &mut Waiting| is_void(it) || it.until_ms < now_ms;
+        for it in Vec::from_iter(self.0.extract_if(.., is_over)) {
+            turn.losses += usize::from(intake.is_ready(device, it.group));
+            turn.note_step();
+            if let Stage::Fetching(id) = it.stage {
+                device.cancel_fetch(id);
+            }
+        }
+        let ready = (0..self.0.len()).filter(|at| self.0[*at].is_ready(device, intake));
+        let ready = Vec::from_iter(ready.take(FETCHES));
+        for at in &ready {
+            let it = &mut self.0[*at];
+            if let Stage::Listed = it.stage {
+                let fetch = device.fetch(it.channel, it.file.clone(), now_ms);
+                it.stage = fetch.map_or(Stage::Fetched(None), Stage::Fetching);
+            }
+        }
+        let Some(&at) = ready.first() else { return Ok(()) };
+        let Stage::Fetched(file) = &self.0[at].stage else { return Ok(()) };
+        let opened = file.as_ref().and_then(|it| device.open_from_sibling(it));
+        match opened.and_then(|it| Parcel::from_bytes(&it)) {
+            Some(parcel) => _ = intake.import(device, store, &parcel)?,
+            None => turn.losses += 1,
+        }
+        self.0.remove(at);
+        turn.note_step();
+        Ok(())
+    }
+}
+
+impl Waiting {
+    fn is_ready(&self, device: &Device, intake: &Intake) -> bool {
+        intake.is_ready(device, self.group) && device.device_list().device(self.from).is_some()
+    }
+}

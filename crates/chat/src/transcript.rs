@@ -1,0 +1,73 @@
+//! A conversation as plain text, to keep or to hand on.
+//!
+//! Only a message's first line begins in the first column, and all that is not the sender's own word
+//! comes before its first colon and space. So no sender can make up a line, or drive a terminal.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+
+use hawser_device::GroupView;
+use hawser_protocol::GroupId;
+
+use crate::conversation::Item;
+use crate::earlier::{Store, queued_deletions};
+use crate::timeline::{LATEST_MS, Position};
+
+/// What each further line of a message begins with.
+const CONTINUATION: &str = "\n    | ";
+
+/// Untrusted text, made safe for one line.
+pub fn line(text: &str) -> String {
+    let turns = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.replace('\t', " ").replace(|it: char| it.is_control() || turns(it), "\u{fffd}")
+}
+
+/// One that is being written. It leaves out deleted and disappearing messages.
+pub struct Transcript {
+    group: GroupId,
+    name: String,
+    doomed: BTreeSet<u64>,
+    /// The messages from here on have been written.
+    before: Position,
+    /// Newest first.
+    messages: Vec<String>,
+}
+
+impl Transcript {
+    /// For all that the device has of a group.
+    pub fn new(group: GroupView) -> Self {
+        let (name, doomed) = (line(group.name()), queued_deletions(group));
+        Self { group: group.id(), name, doomed, before: Position::MAX, messages: Vec::new() }
+    }
+
+    /// Reads a page. Returns whether it is time to [finish](Self::finish).
+    pub fn advance<S: Store>(&mut self, store: &mut S) -> Result<bool, S::Error> {
+        let Some((first, items)) = store.page(self.group, self.before)? else { return Ok(true) };
+        let is_doomed = |it: &Item| {
+            it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
+        };
+        self.messages.extend(items.iter().rev().filter(|it| !is_doomed(it)).filter_map(message));
+        self.before = first;
+        Ok(false)
+    }
+
+    /// The text, and how many messages it holds.
+    pub fn finish(self) -> (String, usize) {
+        let (mut text, count) = (format!("# {}\n", self.name), self.messages.len());
+        text.extend(self.messages.into_iter().rev());
+        (text, count)
+    }
+}
+
+fn message(item: &Item) -> Option<String> {
+    let said = item.said().filter(|it| it.expires_ms.is_none())?;
+    let words = Vec::from_iter(said.text()?.lines().map(line)).join(CONTINUATION);
+    let time = UNIX_EPOCH + Duration::from_millis(item.time_ms.min(LATEST_MS));
+    let mut head = humantime::format_rfc3339_seconds(time).to_string();
+    head.extend(said.record.map(|it| format!(" #{it}")));
+    head += &format!(" {}", line(&said.sender.person).replace(':', "\u{fffd}"));
+    head.extend(said.reply_to.map(|it| format!(" (answering #{it})")));
+    head.extend(said.is_edited().then_some(" (edited)"));
+    head.extend(said.file.as_ref().map(|it| format!(" [{}]", line(&it.safe_name()))));
+    Some(format!("{head}: {words}\n"))
+}

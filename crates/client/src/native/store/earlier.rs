@@ -1,0 +1,71 @@
+//! The database as the [store](hawser_chat::earlier::Store) that earlier messages are taken from and put into.
+
+use hawser_chat::conversation::{Clock, Item};
+use hawser_chat::earlier;
+use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::timeline::{Entry, Position};
+use hawser_protocol::GroupId;
+
+use super::Store;
+use super::preferences::{self, Preference};
+use super::timeline::TimelineEditor;
+use crate::native::Error;
+use crate::native::wall_clock::wall_ms;
+
+pub(in crate::native) struct EarlierStore<'a> {
+    store: &'a Store,
+    me: String,
+    clock: Clock,
+}
+
+impl<'a> EarlierStore<'a> {
+    /// For the device of the person `me`.
+    pub(in crate::native) fn new(store: &'a Store, me: &str) -> Self {
+        Self { store, me: me.into(), clock: Clock { now_ms: wall_ms(), skew_ms: None } }
+    }
+}
+
+impl earlier::Store for EarlierStore<'_> {
+    type Error = Error;
+
+    fn page(
+        &mut self,
+        group: GroupId,
+        before: Position,
+    ) -> Result<Option<(Position, Vec<Item>)>, Error> {
+        let found = self.store.messages(|it| it.before(group, before, self.clock))?;
+        Ok(found.map(|(first, messages)| (first, messages.into_items())))
+    }
+
+    fn messages(&mut self, group: GroupId, records: &[u64]) -> Result<Vec<Option<Item>>, Error> {
+        self.store.messages(|it| records.iter().map(|at| it.get(group, *at, self.clock)).collect())
+    }
+
+    fn trimmed_to(&mut self, group: GroupId) -> Result<Position, Error> {
+        self.store.trimmed_to(group)
+    }
+
+    fn insert(&mut self, _: GroupId, entries: Vec<(Position, Entry)>) -> Result<(), Error> {
+        self.store.mending(|| {
+            let (tx, mut editor) = (self.store.transaction()?, TimelineEditor::new(self.store));
+            editor.insert(&entries, &self.me)?;
+            editor.finish()?;
+            Ok(tx.commit()?)
+        })?;
+        // They are saved whether or not room can be made, and the next save tries again.
+        drop(self.store.trim());
+        Ok(())
+    }
+
+    fn preferences(&mut self, group: GroupId) -> Result<GroupPreferences, Error> {
+        preferences::load(self.store, group)
+    }
+
+    fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
+        preferences::follow_sibling(self.store, group, position)
+    }
+
+    fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Error> {
+        preferences::save(self.store, group, Preference::Muted(is_muted))
+    }
+}

@@ -1,0 +1,181 @@
+// Earlier messages: on their way to another device, in a backup, and as text.
+
+import { ArchiveRestore, FileText, HardDriveDownload } from "lucide-react";
+import { type FormEvent, type ReactNode, useState } from "react";
+import { call } from "../app/device";
+import { count, sentence } from "../app/words";
+import { download } from "../files/copies";
+import type { Group, Overview } from "../model";
+import { Confirm, Sheet } from "./Sheet";
+import { attempt, toast } from "./Toasts";
+
+/** As `FILE_BYTES` in crates/chat/src/backup.rs. A larger file is not even read. */
+const FILE_MIB = 512;
+
+const today = () => new Date().toISOString().slice(0, 10);
+
+async function finish() {
+  for (;;) {
+    const counts = await call("step", {});
+    if (counts) return counts;
+  }
+}
+
+async function save(name: string) {
+  const { added } = await finish();
+  download(name, await call("takeMade", {}));
+  return `Saved ${count(added, "message")}.`;
+}
+
+export function Exchange({ me }: { me: Overview }) {
+  const { sending, receiving, lost } = me.exchange;
+  return (
+    <>
+      {(sending || receiving) && (
+        <p className="banner calm" role="status">
+          {sending
+            ? "Sending earlier messages to your other device. Keep Hawser open, and do not erase this device until they show there."
+            : "Fetching earlier messages. Do not revoke your other device until this is done."}
+        </p>
+      )}
+      {lost && (
+        <p className="banner">
+          Some earlier messages did not reach your new device. A backup from the old one can bring
+          them.
+          <button className="quiet" onClick={() => attempt(call("dismissLoss", {}))}>
+            Dismiss
+          </button>
+        </p>
+      )}
+    </>
+  );
+}
+
+export function Backups({ me }: { me: Overview }) {
+  const [open, setOpen] = useState<"backup" | "restore">();
+  const close = () => setOpen(undefined);
+  return (
+    <div className="card">
+      <button className="item" onClick={() => setOpen("backup")}>
+        <HardDriveDownload /> Back up your messages
+      </button>
+      {me.canRestore && (
+        <button className="item" onClick={() => setOpen("restore")}>
+          <ArchiveRestore /> Restore a backup
+        </button>
+      )}
+      {open === "backup" && (
+        <Job title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
+          <p>
+            Keep the file somewhere other than this phone. Nobody can open it without the
+            passphrase, so write that down. It leaves out disappearing messages, photos and files
+            themselves, and groups that you have left.
+          </p>
+          <Passphrase name="passphrase" label="Passphrase, of 12 characters or more" isNew />
+          <Passphrase name="again" label="The same again" isNew />
+        </Job>
+      )}
+      {open === "restore" && (
+        <Job title="Restore a backup" verb="Restore" run={restore} onClose={close}>
+          <p>
+            This brings back the messages of the groups that are on this device now. One that was
+            deleted after the backup was made, and before this device joined, comes back too unless
+            another of your devices knows of that.
+          </p>
+          <label className="field">
+            Backup file
+            <input required type="file" name="file" />
+          </label>
+          <Passphrase name="passphrase" label="Its passphrase" />
+        </Job>
+      )}
+    </div>
+  );
+}
+
+async function backUp(form: FormData) {
+  const passphrase = form.get("passphrase") as string;
+  if (passphrase !== form.get("again")) throw new Error("those passphrases are not the same");
+  await call("beginBackup", { passphrase });
+  return save(`hawser-${today()}.backup`);
+}
+
+async function restore(form: FormData) {
+  const file = form.get("file") as File;
+  if (file.size > FILE_MIB * 2 ** 20) throw new Error(`a backup can be at most ${FILE_MIB} MiB`);
+  await call("beginRestore", { file, passphrase: form.get("passphrase") as string });
+  const { added, leftOut } = await finish();
+  const rest = ` This leaves out ${count(leftOut, "message")}. If a group is not on this device yet, or is a request, restore again once that is settled.`;
+  return `Restored ${count(added, "message")}.${leftOut > 0 ? rest : ""}`;
+}
+
+function Passphrase({ name, label, isNew }: { name: string; label: string; isNew?: boolean }) {
+  const autoComplete = isNew ? "new-password" : "current-password";
+  return (
+    <label className="field">
+      {label}
+      <input required type="password" {...{ name, autoComplete }} />
+    </label>
+  );
+}
+
+interface JobProps {
+  title: string;
+  verb: string;
+  /** Says how it went. */
+  run: (form: FormData) => Promise<string>;
+  onClose: () => void;
+  children: ReactNode;
+}
+
+function Job({ title, verb, run, onClose, children }: JobProps) {
+  const [state, setState] = useState<{ isBusy?: boolean; done?: string; error?: string }>({});
+  const submit = (event: FormEvent<HTMLFormElement>) => {
+    event.preventDefault();
+    setState({ isBusy: true });
+    run(new FormData(event.currentTarget)).then(
+      (done) => setState({ done }),
+      (error: Error) => setState({ error: sentence(error.message) }),
+    );
+  };
+  return (
+    <Sheet {...{ title, onClose }}>
+      <p role="status">{state.done}</p>
+      {state.done ? (
+        <button className="primary" onClick={onClose}>
+          Done
+        </button>
+      ) : (
+        <form onSubmit={submit}>
+          {children}
+          {state.error && (
+            <p className="banner alarm" role="alert">
+              {state.error}
+            </p>
+          )}
+          <button className="primary" disabled={state.isBusy}>
+            {state.isBusy ? "Working…" : verb}
+          </button>
+        </form>
+      )}
+    </Sheet>
+  );
+}
+
+export function Export({ group }: { group: Group }) {
+  const run = async () => {
+    await call("beginExport", { group: group.id });
+    toast(await save(`hawser-chat-${today()}.txt`));
+  };
+  return (
+    <Confirm
+      className="item"
+      title="Export these messages?"
+      text="The file is not encrypted, so anyone who gets it can read them. It leaves out deleted and disappearing messages."
+      verb="Export"
+      onConfirm={() => attempt(run())}
+    >
+      <FileText /> Export as text
+    </Confirm>
+  );
+}

@@ -1,0 +1,97 @@
+// A new phone gets the earlier messages, by a link or from a backup.
+
+import { readFileSync, writeFileSync } from "node:fs";
+import { expect } from "@playwright/test";
+import { begin, GROUP } from "./pair";
+import { type Phone, test } from "./phone";
+
+const PASSPHRASE = "tide tables for may";
+
+async function downloaded(who: Phone, button: string) {
+  const download = who.page.waitForEvent("download");
+  await who.tap(button);
+  return readFileSync(await (await download).path());
+}
+
+test("a linked phone gets the history, and shares read marks and mutes", async ({
+  harbor,
+  phone,
+}) => {
+  const permissions = ["clipboard-read", "clipboard-write"];
+  const { ada, eve, said } = await begin(harbor, await phone({ permissions }));
+  const lines = Array.from({ length: 3000 }, (_, n) => `${n} ${"x".repeat(300)}`);
+  await ada.visit();
+  await eve(["send", GROUP], `${lines.join("\n")}\nBerth 4\n`);
+  await eve(["disappear", GROUP, "1h"]);
+  await eve(["send", GROUP, "Gate code"]);
+  await eve(["disappear", GROUP, "0"]);
+  await ada.visit("You and your devices");
+  await ada.tap("Link a device");
+  await ada.tap("Copy the link instead");
+  await ada.sees("Copied");
+  const link = await ada.page.evaluate(() => navigator.clipboard.readText());
+  const tablet = await (await phone()).join(await ada.readPasscode(link));
+
+  await tablet.visit(GROUP);
+  await expect(tablet.saved().last()).toHaveText("Berth 4");
+  await tablet.page.reload();
+  await expect(tablet.saved().last()).toHaveText("Berth 4");
+  await expect(tablet.page.getByText("New messages")).toHaveCount(0);
+  await tablet.manage(GROUP);
+  const exported = async () => {
+    await tablet.tap("Export as text");
+    const text = String(await downloaded(tablet, "Export"));
+    return text.split("\n").flatMap((it) => it.split(" eve: ").slice(1));
+  };
+  await expect.poll(async () => (await exported()).length).toBe(lines.length + 1);
+  expect(await exported()).toEqual([...lines, "Berth 4"]);
+
+  await ada.visit();
+  await expect(ada.page.locator(".badge")).toHaveCount(1);
+  await tablet.page.getByRole("switch", { name: /Mute/ }).click();
+  const { record } = (await said()).find((it) => it.text === "Berth 4");
+  await eve(["edit", GROUP, String(record), "Berth 5"]);
+  await eve(["send", GROUP, "Later"]);
+  await tablet.visit(GROUP);
+  await expect(tablet.saved().last()).toHaveText("Later");
+  await expect(tablet.saved().nth(-2)).toContainText("Berth 5");
+  await expect(ada.page.locator(".badge")).toHaveCount(0);
+  await ada.manage(GROUP);
+  await expect(ada.page.getByRole("switch", { name: /Mute/ })).toBeChecked();
+});
+
+test("a backup brings the history to a recovered phone", async ({ harbor, phone }) => {
+  const { ada, eve, said } = await begin(harbor, await phone());
+  const code = await harbor.invite("ada", undefined, "--recovery");
+  await eve(["send", GROUP], "Berth 4\nRegretted\n");
+  await ada.reads(["Berth 4", "Regretted"]);
+  await ada.visit("You and your devices");
+  await ada.tap("Back up your messages");
+  await ada.page.getByLabel("Passphrase, of").fill(PASSPHRASE);
+  await ada.page.getByLabel("The same again").fill(PASSPHRASE);
+  const backup = await downloaded(ada, "Save the backup");
+  await ada.sees("Saved 2 messages");
+
+  const next = await (await phone()).join(code);
+  await eve(["send", GROUP, "Later"]);
+  await eve(["delete", GROUP, String((await said())[1].record)]);
+  await next.visit(GROUP);
+  await next.reads(["Later"]);
+  await next.visit("You and your devices");
+  await next.tap("Restore a backup");
+  for (const [bytes, passphrase, outcome] of [
+    [backup, "wrong", "That passphrase does not open this backup"],
+    [backup.subarray(0, -20), PASSPHRASE, "That backup is cut short or damaged"],
+    [backup, PASSPHRASE, "Restored 1 message."],
+  ] as const) {
+    writeFileSync(`${harbor.dir}/backup`, bytes);
+    await next.page.getByLabel("Backup file").setInputFiles(`${harbor.dir}/backup`);
+    await next.page.getByLabel("Its passphrase").fill(passphrase);
+    await next.tap("Restore");
+    await next.sees(outcome);
+  }
+  await next.tap("Done");
+  await next.visit(GROUP);
+  await expect(next.saved().first()).toHaveText("Berth 4");
+  await expect(next.page.getByText("Regretted")).toHaveCount(0);
+});
