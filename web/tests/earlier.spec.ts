@@ -36,7 +36,7 @@ test("a linked phone gets the history, and shares read marks and mutes", async (
   await expect(tablet.saved().last()).toHaveText("Berth 4");
   await tablet.page.reload();
   await expect(tablet.saved().last()).toHaveText("Berth 4");
-  await expect(tablet.page.getByText("New messages")).toHaveCount(0);
+  await expect(tablet.page.locator(".fresh")).toHaveCount(0);
   await tablet.manage(GROUP);
   const exported = async () => {
     await tablet.tap("Export as text");

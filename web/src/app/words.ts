@@ -109,7 +109,8 @@ export function notice(row: Notice): string {
     case "founded":
       return "You made this group";
     case "added":
-      return `${row.by === null ? "You were added" : `You were added by ${row.by}`}. Earlier messages are not shared`;
+      if (row.by === null) return "You were added";
+      return `You were added by ${row.by}. Earlier messages are not shared`;
     case "rejoined":
       return "You have new keys, and can read on from here";
     case "unconfirmed":
