@@ -109,7 +109,7 @@ export function notice(row: Notice): string {
     case "founded":
       return "You made this group";
     case "added":
-      if (row.by === null) return "You were added";
+      if (row.by === null) return "You were added. This device reads on from here";
       return `You were added by ${row.by}. Earlier messages are not shared`;
     case "rejoined":
       return "You have new keys, and can read on from here";
