@@ -19,6 +19,8 @@ An earlier entry's position is its group's number on this device times 2^32, plu
 A read mark is never below the floor, so nothing there is unread or alerts. A device takes only messages of epochs before its first, which it can never read itself, so nothing is overwritten.
 
 An account's first device keeps no such room, and still counts from 1. Nor has a device that an earlier release set up, since positions never move. Both are told so when given a backup.
+A first device is told by its invitation's serial. We first took that to be 0, and gave every device the room, which a test that reads after position 10 showed.
+It is 1, but was 0 in release 0.1.0. So the second invitation of an account from then also passes for a first. A link, a recovery code or a third invitation does not.
 
 History never makes a group. It goes only into one that the device has entered, and that is neither a request, nor ended, nor erased here. The price is that an ended conversation stays behind, and can only be exported.
 

@@ -24,9 +24,10 @@ pub(crate) use parcel::{Earlier, Parcel, queued_deletions};
 /// The positions up to here are for earlier history. JavaScript's numbers hold 31 times as many more.
 pub const FLOOR: Position = 1 << 48;
 
-/// Whether a device with this grant keeps positions for earlier history. An account's first has none to take.
+/// Whether a device with this grant keeps positions for earlier history. An account's first, whose
+/// serial is 1, has none to take.
 pub(crate) fn has_room(grant: &Grant, is_linked: bool) -> bool {
-    is_linked || grant.serial > 0 || grant.recovery
+    is_linked || grant.serial > 1 || grant.recovery
 }
 
 /// The same, for a device that has just been made.
