@@ -310,7 +310,8 @@ impl Gateway {
             self.stats.reads += 1;
             let (gateway, bytes, ahead_bytes) =
                 (self.settings.index, demand.most_bytes(), demand.ahead_bytes());
-            Some((Command::Read { gateway, group, from, bytes, ahead_bytes }, None))
+            let is_open = demand.is_open;
+            Some((Command::Read { gateway, group, from, bytes, ahead_bytes, is_open }, None))
         })
     }
 
@@ -328,9 +329,10 @@ impl Gateway {
     pub fn poll_session(&mut self, lane: Lane) -> Option<SessionId> {
         loop {
             let slot = self.lanes.pop(lane)?;
-            let Some(session) = self.sessions.at(slot).filter(|it| it.lane() == Some(lane)) else {
+            let Some(session) = self.sessions.at(slot).filter(|it| it.waits_in(lane)) else {
                 continue;
             };
+            let is_own_lane = session.lane() == Some(lane);
             if self.service.is_stalled() && matches!(session.phase, Phase::Challenged(_)) {
                 continue;
             }
@@ -341,6 +343,9 @@ impl Gateway {
             {
                 self.referrer.note_reader(session.id, &session.candidate);
                 self.feed.refill(session, &mut self.stats);
+            }
+            if !(is_own_lane || session.has_history()) {
+                continue;
             }
             self.feed.queue_chunks(session);
             if !session.outbox.is_empty() {
@@ -364,7 +369,7 @@ impl Gateway {
     #[must_use]
     pub fn release(&mut self, now: Now, id: SessionId) -> bool {
         let Some(session) = self.sessions.get(id) else { return false };
-        session.held = false;
+        session.release();
         session.recount(&mut self.session_memory);
         session.touch(now.instant);
         session.schedule(&mut self.lanes);
@@ -387,6 +392,7 @@ impl Gateway {
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
         self.refer_stranded(now);
+        self.review_backlogs(now);
         self.referrer.take_readers().into_iter().for_each(|id| self.consider_referring(now, id));
         self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
@@ -451,6 +457,7 @@ impl Gateway {
                     session.schedule(&mut self.lanes);
                 }
                 session.usage.sweep(now.instant);
+                session.awaits_page = false;
                 session.opened.sweep(session.next_open().is_some());
                 session.schedule(&mut self.lanes);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));

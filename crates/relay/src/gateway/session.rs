@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::{Busy, Follow, Hello, Notice, notice};
 use hawser_protocol::{DeviceId, GroupId, MessageView, chunks};
 
-use super::lanes::{Lane, Lanes};
+use super::lanes::{Backlog, Lane, Lanes};
 use super::limits::RequestLimiter;
 use super::opened::Opened;
 use super::outbox::Outbox;
@@ -119,8 +119,13 @@ pub(super) struct Session {
     pub(super) subscriptions: Vec<Subscription>,
     /// The groups that want history, taking turns.
     pub(super) behind: VecDeque<GroupId>,
+    /// Whether those lacked [little](Backlog::Short) when that was last counted.
+    pub(super) lacks_little: bool,
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
+    /// It has asked for a page in a [crowd](super::feed::Feed::is_crowded), and asks for no other
+    /// until that comes. A sweep ends this, as it may never.
+    pub(super) awaits_page: bool,
     /// What is left of [`SHORT_READS`].
     pub(super) short_reads: u8,
     /// How much history has been queued for subscriptions with a limit.
@@ -130,6 +135,8 @@ pub(super) struct Session {
     busy_ms: u32,
     /// The outbox holds something other than history.
     fresh: bool,
+    /// It has been given history since it was last empty.
+    has_history: bool,
     /// The weight of the small live records that have come since the last write.
     gathered: usize,
     /// Its next write must not be held. That may have a Turn, whose lease is running, and whose group
@@ -172,12 +179,15 @@ impl Session {
             held: false,
             subscriptions: Vec::new(),
             behind: VecDeque::new(),
+            lacks_little: true,
             reading: 0,
+            awaits_page: false,
             short_reads: 0,
             backlog_bytes: 0,
             credit: 0,
             busy_ms: 0,
             fresh: false,
+            has_history: false,
             gathered: 0,
             is_urgent: false,
             opened: Opened::default(),
@@ -281,7 +291,7 @@ impl Session {
     pub(super) fn next_behind(&self) -> Option<GroupId> {
         let first = *self.behind.front().filter(|_| self.takes_history())?;
         let most = if self.short_reads > 0 { 1 } else { READS_AT_ONCE };
-        let has_room = self.reading < most && !self.opened.is_awaited();
+        let has_room = self.reading < most && !self.awaits_page && !self.opened.is_awaited();
         self.next_open().or(has_room.then_some(first))
     }
 
@@ -388,9 +398,13 @@ impl Session {
 
     pub(super) fn push_history(&mut self, record: &Bytes, alias: u16) {
         self.fresh &= !self.outbox.is_empty();
-        self.gathers_until = None;
+        (self.has_history, self.gathers_until) = (true, None);
         self.usage.mark();
         self.credit -= self.outbox.push_record(record.clone(), alias) as i64;
+    }
+
+    pub(super) fn has_history(&self) -> bool {
+        self.has_history
     }
 
     /// Adds a [`Busy`] to what is about to be written, if that is news. It does not change the lane.
@@ -418,6 +432,21 @@ impl Session {
         self.gathers_until = None;
     }
 
+    pub(super) fn release(&mut self) {
+        self.held = false;
+        self.has_history &= !self.outbox.is_empty();
+    }
+
+    /// Whether it may be served in this lane. One that is catching up keeps its turn at that while
+    /// it waits in another, as a busy device on a full link nearly always does.
+    pub(super) fn waits_in(&self, lane: Lane) -> bool {
+        self.lane() == Some(lane) || lane == Lane::Backlog && self.is_catching_up()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        !self.held && (self.has_history || self.wants_history())
+    }
+
     /// The lane in which the session should next be served, if it needs to be.
     pub(super) fn lane(&self) -> Option<Lane> {
         match (self.held, self.outbox.is_empty(), self.fresh) {
@@ -440,8 +469,13 @@ impl Session {
 
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
-        if let Some(lane) = self.lane() {
-            lanes.push(lane, self.opened.is_awaited(), self.id.slot());
+        let backlog = match (self.lacks_little, self.opened.is_awaited()) {
+            (true, _) => Backlog::Short,
+            (_, true) => Backlog::Awaited,
+            _ => Backlog::Long,
+        };
+        for lane in self.lane().into_iter().chain(self.is_catching_up().then_some(Lane::Backlog)) {
+            lanes.push(lane, backlog, self.id.slot());
         }
     }
 }
