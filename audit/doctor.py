@@ -55,6 +55,9 @@ def blackbox(it, history):
     joiner = it.find("change", lambda event: event["added"])
     accepted = dict(removal, event="confirmed", t=0)
     stale = dict(read, device=stay[0]["device"], group=removal["group"], n=inf, epoch=removal["epoch"] - 1)
+    acks = {(seat(e), e["n"]): e["epoch"] for e in history if e["event"] == "ack"}
+    first_out = {seat(e): e["epoch"] or 0 for e in reversed(history) if e["event"] == "removed"}
+    amid = it.find("ack", lambda e: (seat(e), e["n"] - 1) in acks and acks.get((seat(e), e["n"] + 1), inf) < first_out.get(seat(e), inf))
 
     yield "an added device never joins", "P1", it.without(lambda e: seat(e) == (joiner["added"][0], joiner["group"]))
     yield "two commits for an epoch", "P3", it.swap(entry, dict(entry, commit="00"))
@@ -74,6 +77,7 @@ def blackbox(it, history):
     yield "a message is forged", "P9", it.swap(read, read, dict(read, n=inf))
     yield "a message comes twice", "P10", it.swap(read, read, read)
     yield "messages change places", "P10", [later if e is earlier else earlier if e is later else e for e in history]
+    yield "a member's message is refused", "P10", it.swallow(amid) + [dict(amid, event="refused")]
     yield "a send never ends", "P12", history + [dict(stay[0], event="send", n=inf, hash="00")]
 
 
@@ -134,6 +138,12 @@ def revocation(it, history):
     yield "it sends after its removal", "revocation", history + late
     first = it.find("decrypt", lambda event: seat(event) == seat(revoked))
     yield "it misses a message before it is cut off", "P9", it.swap(first)
+    # Nothing follows its last commit, and the message before that is missing.
+    own = [event for event in history if seat(event) == seat(revoked) and event["event"] in ("decrypt", "epoch")]
+    commit = max(at for at, event in enumerate(own) if event["event"] == "epoch" and any(e["event"] == "decrypt" for e in own[:at]))
+    last = max(at for at in range(commit) if own[at]["event"] == "decrypt")
+    gone = {id(event) for event in [own[last], *own[commit + 1 :]]}
+    yield "it misses the message before its last commit", "P9", it.without(lambda event: id(event) in gone)
 
 
 def storm(it, history):
@@ -153,8 +163,9 @@ def additions(it, history):
 
 
 def readiness(it, history):
-    trusted = it.find("trusted")
-    yield "a relay is ready without its share", "readiness", it.swap(trusted, dict(trusted, lacking=1))
+    ready, served = (it.find("trusted", lambda event: event["deed"] == deed) for deed in ("ready", "served"))
+    yield "a relay is ready without its share", "readiness", it.swap(ready, dict(ready, lacking=1))
+    yield "a relay serves from logs that are behind", "readiness", it.swap(served, dict(served, lacking=1))
 
 
 def quota(it, history):

@@ -14,6 +14,7 @@ use super::Replica;
 use super::replication::LAG_BEATS;
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::promise::Question;
 
 /// The longest that a sync or an answer is put off, however slow commits are.
 const MOST: Duration = Duration::from_millis(20);
@@ -77,6 +78,14 @@ impl Replica {
         let is_idle = self.delayed_ack.is_bypassed && !self.has_head_start();
         let spare = if is_idle { MOST } else { self.delayed_ack.spare() };
         context.now + if may_delay_ack { spare } else { Duration::ZERO }
+    }
+
+    /// When to answer a leader's question. If that names collectors, the quorum is a round trip to them
+    /// away. A neighbour's answer may spend half of that in waiting for an acknowledgement to ride on.
+    pub(super) fn answer_due(leader: NodeId, question: &Question, context: &Context) -> Instant {
+        let distances = question.collectors.iter().map(|it| context.peers.get(&it.1)?.distance());
+        let nearest = distances.min().flatten().filter(|_| is_near(leader, context));
+        context.now + nearest.unwrap_or_default() / 2
     }
 
     /// When a leader should send a follower the entries that are new now, or a forwarder pass them
