@@ -333,6 +333,7 @@ Measurements, soaks and independent checks.
 - [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
 - [Trying to break collectors, reads and attestations](runs/trying-to-break-collectors-and-reads.md)
+- [Long outages, measured against their limits](runs/long-outages-were-measured.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
 - [One round trip, power cuts and the package, and what is left](runs/one-round-trip-power-cuts-and-the-package.md)
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
@@ -376,7 +377,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
-- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
+- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (tried)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)

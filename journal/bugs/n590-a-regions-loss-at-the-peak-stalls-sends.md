@@ -28,4 +28,14 @@ The first two figures are arithmetic. On a virtual clock, a sender now leaves a 
 Nine real relays with 679 joins did not show it: their stall was 2.2 s. Reports now give `member_stall_ms` beside `stall_ms`.
 In the next run, with the changes above, both were 10.7 s. So the stall that remains is not joiners'.
 
+**What grows with the crowd,** by reading and arithmetic. About 120,000 devices move, or 4,400 to each surviving relay.
+
+- A relay with a write limit announces 1,024 ms, so its devices suspect it after 2.05 s, and dial no standby.
+- A move costs the new relay 8 tokens for its handshake, and about 4 for a backlog of 3 s. That is 53,000 for each relay, and those two classes have 60% of the limit. It takes 9 s at the floor of 10,000 a second, and 3 s at 30,000. So the next run should note the survivors' limits.
+- A backlog of under 33 records has no [precedence](../decisions/an-open-group-goes-first.md), even with a message waiting. We did not change that. Most of these devices send within 5 s, so it would only reorder them, for two more Credits each.
+- With edges, such a sender may be referred on as soon as it has arrived, and so shakes hands twice.
+
+**The figure may not be the move's at all.** It is the longest of 15 million waits, from the cut until the next fault 100 s later. That span has the region's return and a carrier's outage too.
+So reports now name that send, with its time and its device's dials, as `longest_send`.
+
 **Tests.** None shows the stall, which took 97 machines.
