@@ -109,6 +109,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A keeper holds whole segments as plain files, not runs in fjall](decisions/keepers-are-plain-files.md)
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
 - [The group that the user has opened is served first](decisions/an-open-group-goes-first.md)
+- [A region's relays share out backlogs, and a crowd reads one page at a time](decisions/backlogs-are-shared-out.md)
 - [The worst morning is played by crews, who share a night](decisions/the-worst-morning-is-played-by-crews.md)
 - [A file's parts overlap, and QUIC ignores a radio's losses](decisions/files-fill-the-link.md)
 - [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
@@ -129,6 +130,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
+- [Devices acknowledge less often, so that records wait less](decisions/fewer-acknowledgements-and-a-higher-floor.md)
 - [One slow machine must not make the tail](decisions/one-slow-machine.md)
 - [Messages gather for a device that nobody is watching](decisions/unwatched-messages-gather.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
@@ -137,6 +139,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [One leader a region would halve the frames at light load, and a turn visits only what has work](decisions/one-leader-a-region-at-light-load.md)
+- [A small federation has one leader a region, and routine items ride on other frames](decisions/a-small-federation-has-one-leader-a-region.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [Only busy relays rest, and fewer wake-ups save less than we thought](decisions/only-busy-relays-rest.md)
@@ -144,6 +147,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
+- [A region that has fallen behind imports the log, and spares its last current node](decisions/a-region-that-is-behind-imports.md)
 - [When every relay is full, idle devices give way](decisions/full-relays-evict-idle-devices.md)
 - [Writes do not slow down for a region with a thin link](decisions/writes-slow-down-for-a-thin-region.md)
 - [A restart reads each entry alone, on all cores, and replays a bounded log](decisions/restarts-under-load.md)
@@ -476,6 +480,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EG1: A second Challenge could bear any name](bugs/eg1-a-second-challenge-could-bear-any-name.md)
 - [EG2: A lying edge could keep its devices for good](bugs/eg2-a-lying-edge-could-keep-its-devices.md)
 - [EG3: Orders to edges reported false success](bugs/eg3-orders-to-edges-reported-false-success.md)
+- [QR1: A dial hung at a relay that was starting](bugs/qr1-a-dial-hung-at-a-starting-relay.md)
+- [EG4: An edge could pass for a relay, by spelling its name otherwise](bugs/eg4-an-edge-could-pass-for-a-relay.md)
+- [EG5: More false answers about edges](bugs/eg5-more-false-answers-about-edges.md)
+- [EG6: An upload began slowly in every session](bugs/eg6-an-upload-began-slowly-in-every-session.md)
+- [KS1: A sound kept segment was called unreadable](bugs/ks1-a-sound-kept-segment-was-called-unreadable.md)
 - [EV1, EV3, EV9, ST2: Everyday faults of the command line and the unit](bugs/ev1-everyday-faults-of-the-command-line.md)
 - [RN1: A restored clerk's groups lost their names](bugs/rn1-a-restored-clerks-groups-lost-their-names.md)
 - [N515: A region's failover can exceed its bound](bugs/n515-a-regions-failover-exceeds-its-bound.md)
@@ -1182,3 +1191,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [The peak with collectors, and with edges](runs/the-peak-with-collectors-and-edges.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
+- [The long checks](runs/the-long-checks.md)

@@ -212,6 +212,7 @@ pub(super) enum Command {
     Propose(Leadership, Bytes, Fence),
     Read(ShardId, u64, Urgency),
     Send(NodeId, Lane, Bytes),
+    Announce(Bytes),
     SaveSnapshot(ShardId, u64, Bytes),
     /// Both with the number of `NodesChanged` events that the node had acted on.
     CompleteChanges(u64),
@@ -233,6 +234,7 @@ pub(super) struct Progress {
     pub(super) time_limit: Option<Duration>,
     pub(super) is_storage_slow: bool,
     pub(super) is_late: bool,
+    pub(super) is_light: bool,
 }
 
 impl Progress {
@@ -247,6 +249,8 @@ impl Progress {
             time_limit: None,
             is_storage_slow: false,
             is_late: false,
+            // Any other word would have every shard move whenever a node restarts.
+            is_light: true,
         }
     }
 }
