@@ -28,7 +28,12 @@ Handshakes and pings are nothing. Records waited 4.1 s, with heartbeats only 6 m
 | The floor is 1.5 writes a second for each QUIC connection. It stays at 0.5 for TCP, which [has a cliff](../runs/what-the-machines-carry.md). | For 15,000 devices under steady drops, the limit is 22,500 and not 10,000. By arithmetic the hold falls from 2.5 s to 0.8, for 6,000 more packets out. |
 | A session keeps its turn at history while live records wait, and backlogs of up to 192 records go first. | In the gateway's tests, a session with a live record waiting at each turn never caught up, and now does. One that lacks 20 records, behind 100 long backlogs, has them within 10 writes. |
 
-The first pays for the second. Only the unit tests have run them on a full link.
+The first is meant to pay for the second. Only the unit tests have run them on a full link.
+
+With no write limit, only connections with over 3.3 writes a second may delay at all. `last-hop.toml --scale 20` ran three times, side by side with `a7310dc6`, in debug builds at a load of 180.
+For 60,000 deliveries the relay received 14,740, 13,905 and 14,246 packets, against 16,796, 16,057 and 16,085. That is an eighth fewer.
+
+`slow-relay.toml` ran once at `a7310dc6`, and 96% of deliveries were late. That says nothing of its goal of 2%, as the machine's load was 200 and the phones were 3.7 s late to read.
 
 ## The longest waits were the generator's
 
