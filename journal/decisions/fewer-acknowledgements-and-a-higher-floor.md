@@ -33,7 +33,8 @@ The first is meant to pay for the second. Only the unit tests have run them on a
 With no write limit, only connections with over 3.3 writes a second may delay at all. `last-hop.toml --scale 20` ran three times, side by side with `a7310dc6`, in debug builds at a load of 180.
 For 60,000 deliveries the relay received 14,740, 13,905 and 14,246 packets, against 16,796, 16,057 and 16,085. That is an eighth fewer.
 
-`slow-relay.toml` ran once at `a7310dc6`, and 96% of deliveries were late. That says nothing of its goal of 2%, as the machine's load was 200 and the phones were 3.7 s late to read.
+`slow-relay.toml` **misses its goal of 2%** without these changes: from 10 s on, 16% of deliveries were over 100 ms late, and excess p99 was 239 ms. The machine's load was 56, and the phones were 14 ms late to act.
+The slow relay led no shard, and the emptiest relay had 23 devices, so the cause is not traced. There was no control. An earlier run at a load of 200 had 96% late, which says nothing.
 
 ## The longest waits were the generator's
 
