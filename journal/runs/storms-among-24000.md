@@ -24,3 +24,11 @@ five of the last nine commits carried no proposal and cost 200 to 280 kB each.
 may miss it as these did. The wait could allow for that commit's size.
 
 **What one machine can carry.** At 40% online each dear commit is about 3 GB, sent and received by the same cores. So `storm-24k.toml` and `decay-24k.toml` keep 10% online, and their phones keep no commits ahead.
+
+## Catching up, and decay
+
+Each is one run with 28,000 devices and little other traffic, over WebSocket.
+
+- **`catch-up-24k.toml`, with 25 epochs in place of 500 and 10% online,** at a load average of about 240: **every promise held.** The 6,020 who returned were current in 16 s at p50 and 43 s at p99, with phones 10 s late. All 28,000 drained in 76 s.
+- **`decay-24k.toml`, for 110 s with 5% online,** at load averages of up to 596, **failed and shows nothing of the relay.** Phones were 46 s late, and never played 29 of the plan's sends, which the checker reports as a loss under P9. We had also cut the drain to 20 s.
+  Phones used 446 CPU-seconds and the relays 39. A profile of a smaller run has phones finding each removed member and decoding its certificate, which every phone does for itself. Doing that once for each departure would be worth trying.
