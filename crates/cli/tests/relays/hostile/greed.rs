@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hawser_client::Intent;
 use hawser_mls::{CommitRequest, Group, KeyPackageSecrets, Lifetime, Proposal};
 use hawser_protocol::GroupId;
-use hawser_protocol::limits::{FRAME_BYTES, PERSON_DEVICES};
+use hawser_protocol::limits::{ASK_BYTES, FRAME_BYTES, PERSON_DEVICES};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{
     Ask, Commit, Create, DeviceId, Follow, Lookup, Policy, Reason, Removal, Request, Stock,
@@ -46,7 +46,7 @@ fn a_swollen_leaf_gets_into_no_tree_and_onto_no_shelf() {
 fn a_frame_of_empty_items_is_refused_before_it_is_decoded() {
     let fleet = Fleet::start(1, "");
     let mut eve = Phone::enrol(&fleet, 0, "eve");
-    let targets = vec![DeviceId::default(); 400_000];
+    let targets = vec![DeviceId::default(); ASK_BYTES / 2 + 1];
     let removals = vec![Removal { targets, ..Removal::default() }];
     let proposals = vec![Default::default(); FRAME_BYTES / 2 - 99];
     let requests: [Request; 2] = [
