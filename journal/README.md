@@ -131,6 +131,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
+- [Devices acknowledge less often, so that records wait less](decisions/fewer-acknowledgements-and-a-higher-floor.md)
 - [One slow machine must not make the tail](decisions/one-slow-machine.md)
 - [Messages gather for a device that nobody is watching](decisions/unwatched-messages-gather.md)
 - [A device that cannot keep up falls behind, and is served from history](decisions/one-path-for-live-and-catch-up.md)
@@ -139,6 +140,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A message waits once, for a pulse that all nodes share](decisions/one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](decisions/few-leaders-and-a-short-pulse.md)
 - [One leader a region would halve the frames at light load, and a turn visits only what has work](decisions/one-leader-a-region-at-light-load.md)
+- [A small federation has one leader a region, and routine items ride on other frames](decisions/a-small-federation-has-one-leader-a-region.md)
 - [The node, its log and each gateway keep a thread of their own](decisions/threads-keep-their-tasks.md)
 - [Consensus has a thread of its own, and the node sees it through a handle](decisions/consensus-has-its-own-thread.md)
 - [Only busy relays rest, and fewer wake-ups save less than we thought](decisions/only-busy-relays-rest.md)
@@ -146,6 +148,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The leader sends to every node itself, and every node votes](decisions/leaders-send-to-everyone.md), half replaced by the next
 - [A large entry enters each region once, and the region's nodes take turns to pass it on](decisions/regions-forward-the-log.md)
 - [A leader sends only the head of its log, and a follower fetches the rest](decisions/followers-fetch.md)
+- [A region that has fallen behind imports the log, and spares its last current node](decisions/a-region-that-is-behind-imports.md)
 - [When every relay is full, idle devices give way](decisions/full-relays-evict-idle-devices.md)
 - [Writes do not slow down for a region with a thin link](decisions/writes-slow-down-for-a-thin-region.md)
 - [A restart reads each entry alone, on all cores, and replays a bounded log](decisions/restarts-under-load.md)
@@ -174,6 +177,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The bindings only convert types](decisions/bindings-only-convert-types.md)
 - [A device holds a relay to the retention that it presents](decisions/retention-is-what-a-relay-presents.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](decisions/conversations-are-folds.md)
+- [Earlier history has positions of its own, and travels in parcels](decisions/earlier-history.md)
 - [A native device's messages have a sealed index, and are erased when saved](decisions/messages-have-a-sealed-index.md)
 - [A storage limit trims the oldest entries, and leaves a gap](decisions/a-limit-trims-the-oldest.md)
 - [A backlog is decrypted ahead, and verified in batches on other threads](decisions/a-backlog-is-read-ahead.md)
@@ -335,6 +339,7 @@ Measurements, soaks and independent checks.
 - [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
 - [Trying to break collectors, reads and attestations](runs/trying-to-break-collectors-and-reads.md)
+- [Long outages, measured against their limits](runs/long-outages-were-measured.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
 - [One round trip, power cuts and the package, and what is left](runs/one-round-trip-power-cuts-and-the-package.md)
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
@@ -378,7 +383,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
 - [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
-- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
+- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (tried)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
@@ -477,6 +482,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EG1: A second Challenge could bear any name](bugs/eg1-a-second-challenge-could-bear-any-name.md)
 - [EG2: A lying edge could keep its devices for good](bugs/eg2-a-lying-edge-could-keep-its-devices.md)
 - [EG3: Orders to edges reported false success](bugs/eg3-orders-to-edges-reported-false-success.md)
+- [QR1: A dial hung at a relay that was starting](bugs/qr1-a-dial-hung-at-a-starting-relay.md)
 - [EG4: An edge could pass for a relay, by spelling its name otherwise](bugs/eg4-an-edge-could-pass-for-a-relay.md)
 - [EG5: More false answers about edges](bugs/eg5-more-false-answers-about-edges.md)
 - [EG6: An upload began slowly in every session](bugs/eg6-an-upload-began-slowly-in-every-session.md)
@@ -1188,3 +1194,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Storms among 24,000](runs/storms-among-24000.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
+- [The long checks](runs/the-long-checks.md)
