@@ -117,7 +117,7 @@ month: setup
 	target/release/hawser-load run workloads/month.toml --out target/month \
 		$(foreach line,$(MONTH_SETTINGS),'--relay-toml=$(line)')
 
-## bench-web: the web app's size, and its speed in a group of 8,000 (or of MEMBERS=N)
+## bench-web: the web app's size, and its speed in a group of 8,000
 bench-web: web
 	cargo build --locked -p hawser-cli --bin hawser --example crowd --example backlog
 	@export KIND=measure; $(BROWSER_TESTS)

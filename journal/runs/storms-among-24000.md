@@ -32,3 +32,11 @@ Each is one run with 28,000 devices and little other traffic, over WebSocket.
 - **`catch-up-24k.toml`, with 25 epochs in place of 500 and 10% online,** at a load average of about 240: **every promise held.** The 6,020 who returned were current in 16 s at p50 and 43 s at p99, with phones 10 s late. All 28,000 drained in 76 s.
 - **`decay-24k.toml`, for 110 s with 5% online,** at load averages of up to 596, **failed and shows nothing of the relay.** Phones were 46 s late, and never played 29 of the plan's sends, which the checker reports as a loss under P9. We had also cut the drain to 20 s.
   Phones used 446 CPU-seconds and the relays 39. A profile of a smaller run has phones finding each removed member and decoding its certificate, which every phone does for itself. Doing that once for each departure would be worth trying.
+
+## In the browser
+
+Chromium joined a group of 24,000 that `crowd DIR 24000` had dealt, in 19.7 and 20.5 s, with no frame over 33 ms. That was the `web-demo` build, which is hardly optimised, at load averages of 50 to 150.
+After Accept, the first message showed in 0.2 s, and its own was saved in 0.3 s.
+
+**A stranger's request of that size is paused at once,** as its tree alone is over the 8 MiB that a device fetches for one person. Nothing is lost, and Accept resumes it. Our first try waited for an unread count, and timed out.
+That quota was fitted to two trees of 8,000 devices, and we left it, as it bounds what a stranger can make a phone download. `speed.measure.ts` would have to accept first to run at this size.

@@ -9,10 +9,8 @@ import { HAWSER } from "./harbor";
 import { Phone, test } from "./phone";
 
 const GROUP = "All hands";
-const MEMBERS = Number(process.env.MEMBERS ?? 8000);
-const SIZE = MEMBERS.toLocaleString("en");
 
-test(`a group of ${SIZE}`, async ({ harbor, playwright, launchOptions }) => {
+test("a group of 8,000", async ({ harbor, playwright, launchOptions }) => {
   const packed = readdirSync("dist", { recursive: true, encoding: "utf8" }).filter((it) =>
     it.endsWith(".gz"),
   );
@@ -20,7 +18,7 @@ test(`a group of ${SIZE}`, async ({ harbor, playwright, launchOptions }) => {
     `every file, compressed: ${packed.reduce((sum, it) => sum + statSync(`dist/${it}`).size, 0)} bytes`,
   );
 
-  const crowd = spawn(`${dirname(HAWSER)}/examples/crowd`, [`${harbor.dir}/harbor`, `${MEMBERS}`], {
+  const crowd = spawn(`${dirname(HAWSER)}/examples/crowd`, [`${harbor.dir}/harbor`], {
     stdio: ["pipe", "pipe", "inherit"],
   });
   const answers = createInterface(crowd.stdout)[Symbol.asyncIterator]();
@@ -56,7 +54,7 @@ test(`a group of ${SIZE}`, async ({ harbor, playwright, launchOptions }) => {
     page
       .getByRole("link", { name: "Members" })
       .click()
-      .then(() => shown(`${SIZE} members`)),
+      .then(() => shown("8,000 members")),
   );
   await time(page, "finding one", () =>
     page
