@@ -60,6 +60,8 @@ impl Channels {
         if let Some(channel) = with(device, to) {
             return Some(channel.id());
         }
+        // A device is listed before it has key packages. Its seat in any group shows that it has them.
+        device.groups().find(|it| it.is_staying(to))?;
         let retry_ms = self.0.entry(to).or_default();
         if usable(device).any(|it| it.intents().next().is_some()) || is_behind(device) {
             return None;

@@ -8,7 +8,7 @@ use hawser_chat::earlier::{FLOOR, Store};
 use hawser_chat::siblings::Exchange;
 use hawser_device::{GroupEvent, Intent, Status};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Policy, SiblingPayload, Text};
+use hawser_protocol::wire::{Payload, Policy, Request, SiblingPayload, Text, request};
 
 use crate::world::{Health, World};
 use apps::Apps;
@@ -92,8 +92,22 @@ fn amendments_that_overtake_the_history_count_if_they_would_have_on_time() {
     assert!(!apps.apps[new].holds("stale") && !apps.apps[new].holds("moderated"));
 }
 
-fn is_fetch(request: &hawser_protocol::wire::Request) -> bool {
-    matches!(request.kind, Some(hawser_protocol::wire::request::Kind::Fetch(_)))
+#[test]
+fn history_is_not_put_off_by_key_packages_that_come_late() {
+    let (mut apps, group) = pair(1);
+    apps.say(1, group, Payload::text("Berth 4"));
+    let is_stock = |it: &Request| matches!(it.kind, Some(request::Kind::Stock(_)));
+    let late = Box::new(move |it: &mut Request| is_stock(it).then(Vec::new));
+    let depot = std::mem::replace(&mut apps.world.intercept, late);
+    let new = apps.link(0, true);
+    apps.run(3000);
+    apps.world.intercept = depot;
+    apps.run(20_000);
+    assert_eq!(apps.reads(new, group), ["Berth 4"]);
+}
+
+fn is_fetch(request: &Request) -> bool {
+    matches!(request.kind, Some(request::Kind::Fetch(_)))
 }
 
 #[test]
