@@ -4,8 +4,6 @@ Bug: N516
 
 Found by: [an independent check](../runs/checking-quic-fetching-and-the-roll.md).
 
-Open: under piled-up faults, an addition or a removal has taken over a minute.
-
 With `SEED=169308020 audit/promises/load.sh BIN pile-up`, three runs had a join of up to 88 s and a removal of 68 s, against 7 and 42 s at `a34cc86`.
 In one of them, device 170's messages to group 7 also waited from 25 s, just after a region's power cut, until 93 s.
 
@@ -30,4 +28,6 @@ Of 1,466 changes, no addition, removal or rotation took over 16 s of a seated as
 
 **A wrong guess.** Two devices were silent for just under 60 s, which is the longest pace that a stalled relay asks for. That was chance.
 
-**Test.** `another_member_makes_an_addition_whose_asker_has_gone` covers an addition that was heard.
+**Closed** as a case of those two. The checker now leaves out the time for which an asker was offline. At `a7310dc6` the same seed's longest join took 12.7 s, and its longest removal 7.3 s.
+
+**Tests.** [`i4_i5_what_the_load_report_counts.py`](../../audit/bugs/stalls/i4_i5_what_the_load_report_counts.py) must hold. `another_member_makes_an_addition_whose_asker_has_gone` covers an addition that was heard.
