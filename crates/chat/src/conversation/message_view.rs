@@ -114,6 +114,11 @@ impl MessageView {
         self.sender.account == peer.account && peer.account != AccountId::default()
     }
 
+    /// Whether it names the entry that it came from, as only a damaged one does not.
+    pub(crate) fn has_source(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
     /// Whether this device sent it.
     pub fn is_from_this_device(&self) -> bool {
         self.sources[0].ends.is_some()

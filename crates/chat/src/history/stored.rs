@@ -35,6 +35,9 @@ pub(super) fn read_segment(
 ) -> Result<Conversation, LoadError> {
     let (mut items, rest): (Vec<Item>, _) =
         postcard::take_from_bytes(bytes).map_err(|_| LoadError::Damaged)?;
+    if !items.iter().filter_map(Item::said).all(|it| it.has_source()) {
+        return Err(LoadError::Damaged);
+    }
     let unread = items.iter().filter(|it| it.position > read);
     let ((timers, not_mentioned), rest): ((Vec<_>, Vec<(usize, _)>), _) = match rest {
         [] => ((unread.filter_map(released_timer).collect(), Vec::new()), rest),
@@ -65,7 +68,7 @@ pub(super) fn read_summary(bytes: &[u8]) -> Result<(SegmentId, Summary), LoadErr
             id,
             Summary {
                 expiry_ms: summary.expiry_ms.and(Some(0)),
-                bytes: summary.items as u64 * RELEASED_ITEM_BYTES,
+                bytes: (summary.items as u64).saturating_mul(RELEASED_ITEM_BYTES),
                 ..summary
             },
         ))
