@@ -551,7 +551,7 @@ fn a_device_that_is_misled_about_seniority_as_it_rejoins_shows_another_code() {
 
 #[test]
 #[ignore = "`make promises` runs it"]
-fn a_gap_that_does_not_fit_on_its_victim_is_fetched_again_from_the_relays() {
+fn a_gap_that_does_not_fit_in_its_victims_memory_waits_in_its_store() {
     let mut quay = open(3);
     quay.agree(0..3);
     // A stranger's group would be paused after 8 MiB.
@@ -574,7 +574,7 @@ fn a_gap_that_does_not_fit_on_its_victim_is_fetched_again_from_the_relays() {
     }
     quay.settle();
     let stored = quay.handsets[2].disk.values().map(Vec::len).sum::<usize>();
-    assert!(stored >> 20 <= 64 && count(&quay, 2) == 0, "it holds {stored} bytes");
+    assert!(stored >= flood.concat().len() && count(&quay, 2) == 0, "it holds {stored} bytes");
     fail_over(&mut quay);
     quay.set_online(0, true);
     for step in 1..=7 {
