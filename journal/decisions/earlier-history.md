@@ -70,3 +70,9 @@ In each of three runs, the new device's export was the old one's byte for byte.
 | `restore` | 2.8, 3.1, 3.5 | 2.0 to 2.3 |
 
 That is far inside the minute that was asked for, so parcels are not compressed, and nothing was tuned.
+
+## A stall that is not explained
+
+One run of the browser's test of linking had not ended after 100 s, where it takes 30, and its output was lost. Repeats did not show it again.
+We guessed that the new device had been added to the own channel before it had key packages, which fails and is tried again after a minute. That addition now waits for its seat in any group.
+But the test with late key packages passes without that change too, as the standing order to share groups also covers the channel. So the guess is unproved.
