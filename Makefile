@@ -46,7 +46,7 @@ SUITES := $(notdir $(basename $(wildcard crates/*/tests/*.rs testing/*/tests/*.r
 
 ## test: formatting, lints and every test
 test: setup
-	@$(MAKE) -j$(LANES) $(if $(filter-out 1,$(LANES)),$(if $(filter output-sync,$(.FEATURES)),-O)) $(TEST_LANES)
+	@$(MAKE) -k -j$(LANES) $(if $(filter-out 1,$(LANES)),$(if $(filter output-sync,$(.FEATURES)),-O)) $(TEST_LANES)
 
 test-build:
 	$(CARGO_TEST) --no-run --lib --bins --tests --examples
