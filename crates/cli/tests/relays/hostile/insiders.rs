@@ -444,14 +444,12 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
         quay.handsets[impostor].events.contains(&Event::Revoked { device, result: Ok(()) })
     });
     quay.set_online(stolen, false);
-    let device = quay.id(impostor);
+    let (device, log) = (quay.id(impostor), tap(&mut quay, 2));
     quay.handsets[0].device.request_change(group, add_ana.clone(), now_ms()).unwrap();
     quay.run_until("an alarm", |quay| quay.lies(0).contains(&RelayMisbehaviour::FalseDeviceList));
-    quay.say(1, "nobody has been added", [0, 2].into_iter());
-    assert!(quay.view(1).member(device).is_none());
+    quay.say(0, "for those who are here", 1..3);
 
-    // A member that has not heard of the revocation adds the thief's phone.
-    let log = tap(&mut quay, 2);
+    // A member that has not heard of the revocation adds the thief's phone, if it has not seated it unasked.
     quay.grant(1, add_ana);
     let adds =
         |it: &Record| matches!(&it.body, Some(Body::Commit(it)) if it.added.contains(&device));
@@ -462,6 +460,9 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
     quay.say(0, "for Ana only", 1..3);
     quay.run_for(Duration::from_secs(2));
     assert!(quay.view(1).member(device).is_none() && quay.heard(impostor).is_empty());
+    let is_own =
+        |it: &Record| matches!(&it.body, Some(Body::Commit(it)) if it.committer == quay.id(0));
+    assert!(!log.borrow().iter().any(|it| adds(it) && is_own(it)));
 }
 
 /// A GroupInfo with this hash of seniority or none, signed again.
