@@ -29,6 +29,8 @@ Every known issue names a test or script that is expected to fail, but for [N516
 | `regions.py cut_links`, seed 323023350 | The log crossed 6.3 times, against a limit of 6. The whole case sent 3,674 messages. | 3.0 times, with 12,570 messages. The figure counts heartbeats too, which probably explains it. |
 | `steady-month`, seed 739336381 | [N631](../bugs/n631-memory-grew-after-day-30.md): memory rose by two steps of 2 MiB on days 32 and 33. `verdict.py` does not excuse that. | Not repeated. |
 
+**D100's test still fails in 4 runs of 10, and that is not traced.** It gives up waiting for the first alarm, `FalseDeviceList`, in a step that we did not change. We do not know whom that device added in those runs.
+
 **A lead.** In the history of `weather.py` that we read, a `send` was refused in the moment between a device's reading of its removal and of its next seat, with a moot leave queued. That may be what is left of [N188](../bugs/n188-a-moot-leave-refused-commands.md). Nothing was lost.
 
 ## What was mended
