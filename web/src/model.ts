@@ -135,6 +135,7 @@ export interface Commands {
   block(_: { account: string; person: string }): void;
   unblock(_: { account: string }): void;
   retry(_: In): void;
+  restart(_: In): void;
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;
@@ -154,6 +155,14 @@ export interface Commands {
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;
+  dismissLoss(_: object): void;
+  /** Each of these three begins a job, in place of any other. */
+  beginBackup(_: { passphrase: string }): void;
+  beginRestore(_: { file: Blob; passphrase: string }): void;
+  beginExport(_: In): void;
+  /** Goes on with it, and once it is done says how many messages it has dealt with. */
+  step(_: object): { added: number; leftOut: number } | null;
+  takeMade(_: object): Bytes;
   dismissPassedOver(_: object): void;
   name(_: { name: string }): void;
   nameDevice(_: { device: string; name: string }): void;

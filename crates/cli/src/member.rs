@@ -1,6 +1,7 @@
 //! The commands that a member runs, each on the device in `--home`.
 
 mod awaited;
+mod backup;
 mod blocks;
 mod changes;
 mod chat;
@@ -22,6 +23,7 @@ mod preferences;
 mod question;
 mod read;
 mod requests;
+mod restart;
 mod restored;
 mod roster;
 mod send;
@@ -75,6 +77,11 @@ pub(crate) enum Enrolled {
     Blocked,
     /// Try a group that was set aside for trouble again now, and show it
     Retry(naming::Which),
+    /// Continue a group that the relays have lost, with its name, members and rules
+    ///
+    /// An admin can, once the operator has restored a backup. It waits for every other device that
+    /// could have removed somebody, and then goes on by itself when this one is next connected.
+    Restart(naming::Which),
     Chat(chat::Args),
     Send(send::Args),
     Attach(files::Attach),
@@ -89,6 +96,9 @@ pub(crate) enum Enrolled {
     Delete(messages::Target),
     Disappear(preferences::Disappear),
     Storage(storage::Args),
+    Backup(backup::Backup),
+    Restore(backup::Restore),
+    Export(backup::Export),
     /// Stay connected, and print a line and ring the bell for each unread message in any group
     ///
     /// It begins with those that it has not told of before. A muted group tells only of mentions.
@@ -128,7 +138,10 @@ impl Enrolled {
     fn only_looks(&self) -> bool {
         use Enrolled::*;
         matches!(self, Status | People(_) | Groups | Show(_) | Requests | Verify(_))
-            || matches!(self, Save(_) | Read(_) | Search(_) | Notify | Blocked)
+            || matches!(
+                self,
+                Save(_) | Read(_) | Search(_) | Notify | Blocked | Backup(_) | Export(_)
+            )
     }
 }
 
@@ -194,6 +207,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Unblock(person) => blocks::unblock(person, session).await,
         Enrolled::Blocked => blocks::list(session).await,
         Enrolled::Retry(which) => groups::retry(which.find_to_read(session).await?, session).await,
+        Enrolled::Restart(which) => restart::run(which.find(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
         Enrolled::Attach(args) => files::attach(args, session).await,
@@ -206,6 +220,9 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Delete(target) => messages::delete(target, session).await,
         Enrolled::Disappear(args) => preferences::disappear(args, session).await,
         Enrolled::Storage(args) => storage::run(args, session).await,
+        Enrolled::Backup(args) => backup::back_up(args, session).await,
+        Enrolled::Restore(args) => backup::restore(args, session).await,
+        Enrolled::Export(args) => backup::export(args, session).await,
         Enrolled::Notify => preferences::notify(session).await,
         Enrolled::Mute(which) => {
             preferences::mute(which.find_to_read(session).await?, true, session).await

@@ -59,6 +59,8 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
         notifying: phone.notes.notifying,
         push: rows::push(device, &phone.notes),
         account: rows::account(device, &phone.notes),
+        exchange: phone.siblings.exchange(device),
+        can_restore: phone.siblings.has_room(),
         stored: Stored {
             applied: phone.history.applied(),
             erasures: phone.erasures,
@@ -105,6 +107,9 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
         }),
         delayed: group.delayed(),
         trouble: group.trouble().map(ToString::to_string),
+        may_restart: group.may_restart(),
+        restart: group.restart().map(|it| it.to_string()),
+        successor: group.restart().and_then(|it| it.successor()).map(|it| it.to_string()),
         muted: preferences.muted,
         unread: unread.count,
         mentioned: phone.is_mentioned(group.id())?,
@@ -135,7 +140,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing
         removal_failed: group.has_failed_removal(),
         leaving: group.is_leaving(phone.device.id()),
         departed: has_left(&phone.device, group),
-        read: preferences.read,
+        read: preferences.read.max(phone.history.floor()),
         lifetime_s: preferences.lifetime_s,
     }))
 }

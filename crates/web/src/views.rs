@@ -35,6 +35,9 @@ pub(crate) struct Overview {
     /// Whether the user wants notifications, once they have said.
     pub(crate) notifying: Option<bool>,
     pub(crate) push: Push,
+    pub(crate) exchange: hawser_client::siblings::Exchange,
+    /// Whether it can take a backup in.
+    pub(crate) can_restore: bool,
     pub(crate) groups: Vec<Summary>,
     #[serde(flatten)]
     pub(crate) account: OwnAccount,
@@ -155,6 +158,12 @@ pub(crate) struct Summary {
     pub(crate) request: Option<GroupRequest>,
     /// Why this group alone is making no progress.
     pub(crate) trouble: Option<String>,
+    /// Whether it is frozen, and the user may restart it.
+    pub(crate) may_restart: bool,
+    /// How its restart stands.
+    pub(crate) restart: Option<String>,
+    /// The group that continues it.
+    pub(crate) successor: Option<String>,
     /// How many messages wait for keys that another member must give.
     pub(crate) delayed: usize,
     pub(crate) muted: bool,
@@ -297,7 +306,7 @@ mod tests {
             Overview, AwaitedGroup, Announcement, Blocked, Push, OwnDevice, Summary, GroupRequest,
             Group, Stretch, Pending, Member, Listing, Listed, Row, view::MessageRow, view::Quote,
             Enclosure, view::Notice, view::Change, view::Addition, view::Removal, view::People, Rules,
-            view::AdminsOnly, view::Unsent, view::Again,
+            view::AdminsOnly, view::Unsent, view::Again, hawser_chat::siblings::Exchange,
         ];
         let heading = "// Generated from crates/web/src/views.rs by its test. Do not edit.\n";
         let wanted = format!("{heading}\n{}", all.join("\n")).replace(" \n", "\n");

@@ -4,6 +4,7 @@
 use anstyle::{AnsiColor, Style};
 use hawser_client::conversation::{MessageView, Words};
 use hawser_client::timeline::{Entry, Kind};
+pub(super) use hawser_client::transcript::line;
 use hawser_client::view::{Change, Notice, People, Rules, Unsent};
 use hawser_client::{DirectState, GroupRequest, GroupView, Peer};
 use hawser_protocol::GroupId;
@@ -22,12 +23,6 @@ const INKS: [AnsiColor; 5] =
 /// A list of more names than this is cut short.
 const NAMES: usize = 8;
 const UNREADABLE: &str = "[a kind of message that this version cannot show]";
-
-/// Untrusted text, made safe for one line.
-pub(super) fn line(text: &str) -> String {
-    let turns = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    text.replace('\t', " ").replace(|it: char| it.is_control() || turns(it), "\u{fffd}")
-}
 
 /// The start of an id, which is enough to name it in a command.
 pub(super) fn short(id: impl ToString) -> String {
@@ -291,6 +286,9 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         _ => {}
     }
+    if let Some(restart) = group.restart() {
+        return Some(line(restart.to_string().trim_end_matches('.')));
+    }
     if group.trouble().is_none() && group.delayed() > 0 {
         let delayed = count(group.delayed(), "message");
         return Some(format!("{delayed} will be shown once a member that has the keys is online"));
@@ -302,6 +300,10 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         true => format!(
             "this group is set aside, as {trouble}. To try again now: hawser retry {}",
+            short(group.id())
+        ),
+        false if group.may_restart() => format!(
+            "this group is held up, as {trouble}. To restart it: hawser restart {}",
             short(group.id())
         ),
         false => format!("this group is held up, as {trouble}"),

@@ -46,8 +46,18 @@ impl Device {
             policy.admins.push(cx.identity.account());
         }
         let id = GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.rng.rng());
-        let texts = founding_texts(Label::parse(name), id, &cx.identity);
-        let extensions = LabelDigests::default().with(&texts).to_extensions(&policy);
+        self.create_labelled(id, Label::parse(name), &policy, now_ms)
+    }
+
+    pub(super) fn create_labelled(
+        &mut self,
+        id: GroupId,
+        label: Label,
+        policy: &Policy,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let texts = founding_texts(label, id, &self.cx.identity);
+        let extensions = LabelDigests::default().with(&texts).to_extensions(policy);
         self.create_with(id, extensions, &texts, now_ms)
     }
 
@@ -427,11 +437,12 @@ impl Device {
             && self.cx.output.is_saved()
     }
 
-    /// Every group that it knows, including those that it is no longer in, but for declined requests.
+    /// Every group that it knows, including those that it is no longer in, but for declined requests
+    /// and [own channels](Self::own_channels).
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
         self.groups
             .iter()
-            .filter(|(_, it)| !it.is_hidden())
+            .filter(|(id, it)| !it.is_hidden() && !id.is_own_channel())
             .map(|(id, group)| group.view(*id, &self.cx))
     }
 

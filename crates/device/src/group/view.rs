@@ -13,6 +13,7 @@ use crate::base::direct::DirectState;
 use crate::base::event::{MessageId, Peer, Person, Trouble, UnverifiedRejoin};
 use crate::base::handle_set::HandleSet;
 use crate::base::intent::{Hold, IntentId};
+use crate::base::restart::RestartState;
 use crate::base::wait::Wait;
 use crate::context::Context;
 use crate::trust::roster::Roster;
@@ -214,6 +215,21 @@ impl<'a> GroupView<'a> {
         self.group.feed.is_refused()
     }
 
+    /// Whether it is frozen, and the user may [restart](crate::Device::restart_group) it.
+    pub fn may_restart(&self) -> bool {
+        self.group.may_restart(self.device.identity.account())
+    }
+
+    /// Whether the device is telling the relays what it last knew of a group that they have lost.
+    pub fn is_reporting(&self) -> bool {
+        self.group.seats.restart.as_ref().is_some_and(|it| it.is_asking())
+    }
+
+    /// How its restart stands, if the device knows of one.
+    pub fn restart(&self) -> Option<RestartState> {
+        self.group.seats.restart.as_ref()?.state()
+    }
+
     /// The current epoch, while the device follows the group.
     pub fn epoch(&self) -> Option<u64> {
         self.group.roster().map(Roster::epoch)
@@ -285,6 +301,11 @@ impl<'a> GroupView<'a> {
     /// One member, in O(log n).
     pub fn member(&self, device: DeviceId) -> Option<Peer> {
         self.group.roster()?.peer(device)
+    }
+
+    /// The epoch in which a device took its present seat, if it has one.
+    pub fn seated_in(&self, device: DeviceId) -> Option<u64> {
+        Some(self.group.roster()?.public().member_by_id(device.into())?.since().0)
     }
 
     /// Whether the log says that this device is to be removed, and no commit has done so yet.
