@@ -40,3 +40,9 @@ After Accept, the first message showed in 0.2 s, and its own was saved in 0.3 s.
 
 **A stranger's request of that size is paused at once,** as its tree alone is over the 8 MiB that a device fetches for one person. Nothing is lost, and Accept resumes it. Our first try waited for an unread count, and timed out.
 That quota was fitted to two trees of 8,000 devices, and we left it, as it bounds what a stranger can make a phone download. `speed.measure.ts` would have to accept first to run at this size.
+
+## The second storm again, at a load average of about 50
+
+With 6% online, and phones 48 ms late to act and 169 ms to read: **rotations took 3.5 s at p50 and 7.9 s at p99, and the slowest of 11 removals 1.72 s, which misses 1.5 s.** One rotation took 43.5 s.
+There were 1.29 uploads a rotation, and 61 commits of 3.9 MB in all. Deliveries in the group took 4.8 s at p99. The load then rose to 120, and a drain of only 110 s ended behind, so **no storm of this size has yet shown that every promise holds.**
+In this run and the last, some newcomers had not entered by the end, two of them the same devices. We did not trace that. Newcomers did enter in the run of catching up.
