@@ -104,3 +104,15 @@ fn first_unshown(store: &Store, group: GroupId) -> Result<Position, Error> {
     let passed = store.note(&format!("{UNSHOWN}/{group}"))?.filter(|it| *it > 0);
     Ok(passed.unwrap_or(load(store, group)?.read + 1))
 }
+
+/// Has a restarted group go on with the old one's settings, when these notes are saved.
+pub(in crate::native) fn inherit(
+    store: &Store,
+    (old, new): (GroupId, GroupId),
+    notes: &mut super::Notes,
+) -> Result<(), Error> {
+    for name in [MUTED, LIFETIME] {
+        notes.extend(store.note(&format!("{name}/{old}"))?.map(|it| (format!("{name}/{new}"), it)));
+    }
+    Ok(())
+}
