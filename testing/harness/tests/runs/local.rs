@@ -99,11 +99,11 @@ fn a_member_that_keeps_rejoining_breaks_no_promise_and_is_removed() {
 /// Bug ST2.
 #[test]
 fn a_workload_whose_group_begins_or_grows_too_large_is_refused() {
-    for (size, largest) in [(20_000, "20020"), (16_380, "16400")] {
+    for (size, largest) in [(40_000, "40020"), (32_760, "32780")] {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("large.toml");
         let text = format!(
-            "seed = 1\nduration_s = 10\n[cluster]\nnodes = [1, 1, 1]\n[population]\ndevices = 21000\ngroups = 0\n\
+            "seed = 1\nduration_s = 10\n[cluster]\nnodes = [1, 1, 1]\n[population]\ndevices = 41000\ngroups = 0\n\
              [traffic]\nrate = 0\n[[group]]\nname = 'hall'\nsize = {size}\n\
              [[event]]\nat_s = 1\nkind = 'join'\ngroup = 'hall'\ncount = 20\n"
         );
