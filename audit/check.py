@@ -43,6 +43,8 @@ class Message:
         self.seen_at = inf
         # The earliest epoch that a reader was in as it read this. The log has it after that epoch's commit.
         self.read_in = None
+        # The last epoch that its sender had entered as it was sent.
+        self.sent_in = 0
         self.readers = array("I")
 
 
@@ -137,6 +139,7 @@ class Checker:
     def on_send(self, group, seat, event):
         message = group.messages[event["device"], event["n"]]
         message.sent_at, message.file = event["t"], event.get("file")
+        message.sent_in = seat.last_epoch()
         self.agree(message, "hash", event["hash"], event)
 
     def on_ack(self, group, seat, event):
@@ -428,7 +431,7 @@ class Checker:
                 elif before is not None and not (message.abandoned or message.refused and seat.restored and removals):
                     # What is queued goes on in the next seat, so it may arrive after the removal for which this was refused.
                     saved = (it.epoch for it in arrived if not message.refused or it.seen_at <= message.sent_at)
-                    since = max(since if hole else 0, max(saved, default=0))
+                    since = max(since if hole else 0, max(saved, default=0), min(message.sent_in, before))
                     hole = n
 
     def check_wishes(self, group):
