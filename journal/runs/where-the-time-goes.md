@@ -5,7 +5,7 @@
 One machine cannot hold the peak's 600,000 connections, and its loopback never fills.
 
 1. Where does a message's time go at the whole peak on forty relays, and why are the last ones last? Does the drain end with nothing owed?
-2. What do the fixes that this leads to gain, on forty relays alone and with edges?
+2. What do the fixes that this leads to gain, over each transport?
 
 ## The method
 
@@ -62,3 +62,48 @@ These are read from counters and logs.
 4. **The drain waited for its slowest relays.** Its 72,000 places are a closed loop. In its last two minutes, 21 relays had no backlog queued while others had up to 3,000. A relay sent its peers twice what it sent to devices.
 
 The load machines were short of processors too: at p99, phones were 3.7 s late to act and 10 s late to read. Hosts withheld over 2.7 cores from a tenth of them.
+
+## After the fixes, at `97324055`
+
+These came in between, and **none was timed by itself on many machines**: the tree that is logged once, [a region that imports](../decisions/a-region-that-is-behind-imports.md), [fewer acknowledgements and a higher floor](../decisions/fewer-acknowledgements-and-a-higher-floor.md), and [backlogs that are shared out](../decisions/backlogs-are-shared-out.md).
+
+Three other things differ from the first run, so **the gain cannot be put down to the code alone.**
+
+- The hosts were quieter. They withheld 0.4 cores from the median relay and 1.5 from the one at 90%, against 0.8 and 3.6.
+- Relays had `disk.reserve_mib = 1024`. These VMs' disks claim 270 GB and have 25 free, so the default reserve had emptied the keepers' caches in the first run.
+- The run over QUIC started 90 load machines, and kept the 80 that lost least time to their hosts in 12 s. Relays were never chosen.
+
+### Over QUIC
+
+One run, with seed 401202, for 279 core-hours. **Every promise held, and nothing was owed at the limit.**
+
+| | The limit | Half | 90% | Last, or slowest 1% |
+|---|---|---|---|---|
+| **Send to decrypt, above distance** | 0.04 s; 0.23 s at p99 | **0.17 s** | | **0.44 s**; the longest 4.8 s |
+| A removal; a join | | 0.32 s; 0.70 s | | 0.72 s; 1.2 s |
+| Load machines: enrolling; creating groups | | 54 s; 81 s | 55 s; 83 s | 56 s; 84 s |
+| The drain: a relay has served 99.9% of its part | 111 s | 123 s | 139 s | 146 s |
+| *A relay's eight cores, in the two minutes of traffic* | | | | |
+| Computing | | 2.2 | 2.4 | 2.5 |
+| In the kernel | | 2.2 | 2.4 | 2.5 |
+| Withheld by the host | | 0.4 | 1.5 | 2.6 |
+| Idle | | 2.7 | 3.3 | 3.5 |
+| *Busy, in % of the time* | | | | |
+| Sending and receiving: the tunnel's thread | | **78** | 88 | 90 |
+| The thread that applies the log | | 53 | 62 | 68 |
+| The consensus thread | | 24 | 30 | 34 |
+| The disk | | 18 | 22 | 25 |
+| *A message's mean wait on that relay, in ms* | | | | |
+| For the node's thread | | 2 | 2 | 3 |
+| On the way to its leader | | 40 | 59 | 82 |
+| For the pulse | | **35** | 37 | 38 |
+| For a quorum | 70 to 80 | **151** | 161 | 544 |
+| To be applied | | 2 | 3 | 4 |
+| In the gateway, for the write limit | | 14 | 26 | 39 |
+| In the socket | | 12 | 14 | 23 |
+| The lag that it reports to its neighbours | | 71 | 86 | 92 |
+
+The drain's limit is its 924 million deliveries at the best rate that the forty held for 20 s, which was 8.3 million a second. So it is no hardware bound. **The earlier estimate of 4.2 million was wrong,** as it came from starved machines that were refilling their caches.
+
+The log was 47 MB/s from the first second, and every relay served throughout. Phones were 8 ms late to act at p99, but **335 ms late to read,** which counts in the waits. So much of the way from 0.17 to 0.44 s may be the load machines'.
+The slowest relay, which lost 2.6 cores, kept 2,500 devices where the best took 26,000. The longest wait for a quorum was on another slow one, which led a shard for a few seconds.
