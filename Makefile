@@ -35,8 +35,8 @@ setup:
 
 # Tests of real processes mostly wait, so a large machine runs the rest beside them, at a priority
 # that cannot starve them. A small one takes the lanes in turn.
-LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 7 || echo 1)
-TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-bindings lane-browser lane-lint lane-alerts
+LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 8 || echo 1)
+TEST_LANES := lane-runs lane-relays lane-cluster lane-units lane-rest lane-bindings lane-browser lane-lint lane-alerts
 .PHONY: test-build setup-bindings $(TEST_LANES)
 # Every lane selects all crates, as fewer would be built again with other features. Cargo must not
 # take the number of lanes for its own limit.
@@ -58,9 +58,12 @@ lane-runs lane-relays: lane-%: test-build
 lane-cluster: test-build
 	nice -n 19 env $(CARGO_TEST) --test cluster
 
-lane-rest: test-build
-	nice -n 19 env $(CARGO_TEST) --lib --bins $(addprefix --test=,$(filter-out runs relays cluster,$(SUITES)))
+lane-units: test-build
+	nice -n 19 env $(CARGO_TEST) --lib --bins
 	nice -n 19 env $(CARGO_TEST) --doc
+
+lane-rest: test-build
+	nice -n 19 env $(CARGO_TEST) $(addprefix --test=,$(filter-out runs relays cluster,$(SUITES)))
 
 lane-bindings: test-build setup-bindings
 	scripts/test-bindings $(TARGET)/debug
