@@ -183,6 +183,7 @@ impl Siblings {
         now_ms: u64,
     ) -> Result<(), S::Error> {
         if now_ms < self.rests_until_ms {
+            device.pace_own_revocation(None, now_ms);
             return Ok(());
         }
         self.due_ms = Some(0);
@@ -201,7 +202,11 @@ impl Siblings {
         let result = self.work(device, store, &mut turn);
         self.is_changed |= turn.is_changed;
         self.losses += turn.losses;
-        result.map(|()| self.due_ms = turn.due_ms)
+        result?;
+        self.due_ms = turn.due_ms;
+        let has_queued = self.due_ms == Some(0);
+        device.pace_own_revocation((!self.orders.is_empty()).then_some(has_queued), now_ms);
+        Ok(())
     }
 
     /// For a driver whose store has failed, as on a full disk. The rest of the device can go on.
@@ -272,7 +277,8 @@ impl Siblings {
         match Note::parse(&received.payload) {
             _ if received.author.account != device.account() => {}
             Some(Note::Parcel { to, group, file }) if to == me && self.intake.has_room => {
-                self.losses += usize::from(!self.inbox.push((channel, from), group, file, now_ms));
+                let is_listed = self.inbox.push((channel, received), group, file, now_ms);
+                self.losses += usize::from(!is_listed);
             }
             Some(Note::WhatIsDeleted { to }) if to == me => {
                 self.orders.place(device, from, Scope::Deletions, now_ms);

@@ -80,6 +80,8 @@ pub(crate) struct OwnAccount {
     pub(crate) is_own_revocation_held: bool,
     /// Whether it has asked for its seats on this connection, to know which places are at stake.
     pub(crate) has_sought_seats: bool,
+    /// Whether the app may have more to queue before it.
+    pub(crate) awaits_app: bool,
     /// The additions that have been tried on this connection, so that it ends no place.
     pub(crate) heirs_added: BTreeSet<(GroupId, DeviceId)>,
 }
@@ -103,6 +105,7 @@ impl OwnAccount {
             shares: Shares::default(),
             is_own_revocation_held: false,
             has_sought_seats: false,
+            awaits_app: false,
             heirs_added: BTreeSet::new(),
         }
     }

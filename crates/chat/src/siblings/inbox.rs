@@ -1,11 +1,12 @@
 //! Fetching the parcels that siblings have sent, and taking them in.
 //!
 //! A parcel stays listed until it is in the store, so a crash only has it fetched again. It waits for
-//! the device's seat in its group, and is dropped if its sender has been revoked by then.
+//! the device's seat in its group, and is dropped if its sender has been revoked by then, as a thief may have
+//! made it up. One that was sent while this device was new is not, as an old phone is revoked just then.
 
 use bytes::Bytes;
-use hawser_device::{Device, FetchError, FetchId};
-use hawser_protocol::limits::DEFAULT_RETENTION_MS;
+use hawser_device::{Device, FetchError, FetchId, Received};
+use hawser_protocol::limits::{DAY_MS, DEFAULT_RETENTION_MS};
 use hawser_protocol::wire::Attachment;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ use crate::earlier::{Intake, Parcel, Store};
 const FETCHES: usize = 4;
 /// How many may wait. That is over a gigabyte of history.
 const WAITING: usize = 4096;
+/// For how long after its enrolment a device is new.
+const NEW_MS: u64 = 7 * DAY_MS;
 
 /// In the order in which they were sent.
 #[derive(Default, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ struct Waiting {
     channel: GroupId,
     group: GroupId,
     file: Attachment,
+    /// By the relays' clock.
+    logged_ms: u64,
     until_ms: u64,
     #[serde(skip)]
     stage: Stage,
@@ -46,14 +51,15 @@ impl Inbox {
     /// Returns whether it had room.
     pub(super) fn push(
         &mut self,
-        (channel, from): (GroupId, DeviceId),
+        (channel, note): (GroupId, &Received),
         group: GroupId,
         file: Attachment,
         now_ms: u64,
     ) -> bool {
         let (until_ms, stage) = (now_ms + DEFAULT_RETENTION_MS, Stage::Listed);
-        let has_room = self.0.len() < WAITING;
-        self.0.extend(has_room.then_some(Waiting { from, channel, group, file, until_ms, stage }));
+        let (from, logged_ms, has_room) = (note.sender, note.time_ms, self.0.len() < WAITING);
+        let waiting = Waiting { from, channel, group, file, logged_ms, until_ms, stage };
+        self.0.extend(has_room.then_some(waiting));
         has_room
     }
 
@@ -82,8 +88,13 @@ impl Inbox {
             return Ok(());
         }
         let (siblings, now_ms) = (device.siblings(), turn.now_ms);
+        let (list, impostors) = (device.device_list(), device.impostors());
         let is_void = |it: &Waiting| {
-            device.device_list().device(it.from).is_some() && !siblings.contains(&it.from)
+            let is_handed_over = impostors.iter().all(|peer| peer.device != it.from)
+                && list
+                    .device(device.id())
+                    .is_some_and(|me| it.logged_ms < me.enrolled_ms + NEW_MS);
+            list.device(it.from).is_some() && !siblings.contains(&it.from) && !is_handed_over
         };
         let is_over = |it: &mut Waiting| is_void(it) || it.until_ms < now_ms;
         for it in Vec::from_iter(self.0.extract_if(.., is_over)) {

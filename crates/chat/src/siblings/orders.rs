@@ -72,6 +72,10 @@ impl Orders {
         self.0.push(Order { to, scope, until_ms, attempts: 0, is_reached: false, groups });
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Takes each of the device's own entries. Returns whether it has changed.
     pub(super) fn note(&mut self, entry: &Entry) -> bool {
         let Kind::Message(message) = &entry.kind else { return false };

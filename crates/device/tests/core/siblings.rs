@@ -10,7 +10,8 @@ use hawser_device::{GroupEvent, Intent, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, SiblingPayload, Text};
 
-use crate::world::{Health, World};
+use crate::files::Depot;
+use crate::world::{DAY_MS, Health, World};
 use apps::Apps;
 
 /// Phone 0 is the admin of a group with phone 1.
@@ -97,19 +98,74 @@ fn is_fetch(request: &hawser_protocol::wire::Request) -> bool {
 }
 
 #[test]
-fn nothing_is_taken_from_a_phone_that_has_been_revoked() {
-    let (mut apps, group) = pair(1);
-    apps.say(1, group, Payload::text("Berth 4"));
-    let laptop = apps.link(0, false);
-    apps.run(5000);
-    let (new, stolen) = (link_sleeper(&mut apps), apps.world.id(0));
-    apps.world.phones[laptop].device.revoke(stolen, apps.world.now_ms);
-    apps.run(5000);
-    apps.world.go_online(new);
-    apps.run(20_000);
+fn a_phone_that_is_no_longer_new_takes_nothing_from_one_that_has_been_revoked() {
+    let (mut apps, group, new) = shared_late_and_revoked(|_, laptop| laptop);
     assert_eq!(apps.world.view(new, group).status(), Status::Member);
     assert_eq!(apps.reads(new, group), [""; 0]);
     assert!(apps.apps[new].siblings.exchange(apps.device(new)).lost);
+}
+
+/// Bug EH2. A thief who had made the history up could revoke the phone in the same way.
+#[test]
+#[should_panic(expected = "the history is lost")]
+fn history_that_is_shared_late_outlasts_its_senders_revocation_of_itself() {
+    let (mut apps, group, new) = shared_late_and_revoked(|old, _| old);
+    assert_eq!(apps.reads(new, group), ["Berth 4"], "the history is lost");
+}
+
+/// Phone 0 sends its history to one that is eight days old, and is revoked before that one connects.
+fn shared_late_and_revoked(revoker: fn(usize, usize) -> usize) -> (Apps, GroupId, usize) {
+    let (mut apps, group) = pair(1);
+    apps.say(1, group, Payload::text("Berth 4"));
+    let [laptop, new] = [(); 2].map(|()| apps.link(0, false));
+    apps.run(5000);
+    apps.world.skip_days(8);
+    *apps.depot.borrow_mut() = Depot::keeping_until(apps.world.now_ms + DAY_MS);
+    apps.world.go_offline(new);
+    let (old, to) = (apps.world.id(0), apps.world.id(new));
+    apps.apps[0].siblings.give_history(&apps.world.phones[0].device, to, apps.world.now_ms);
+    apps.run(10_000);
+    assert!(!apps.depot.borrow().parts.is_empty());
+    apps.world.phones[revoker(0, laptop)].device.revoke(old, apps.world.now_ms);
+    apps.run(5000);
+    apps.world.go_online(new);
+    apps.run(20_000);
+    (apps, group, new)
+}
+
+#[test]
+fn a_new_phone_gets_its_history_although_the_old_one_is_revoked_first() {
+    for is_by_itself in [true, false] {
+        let (mut apps, group) = pair(1);
+        apps.say(1, group, Payload::text("Berth 4"));
+        let (new, old) = (link_sleeper(&mut apps), apps.world.id(0));
+        let revoker = if is_by_itself { 0 } else { new };
+        apps.world.phones[revoker].device.revoke(old, apps.world.now_ms);
+        apps.run(5000);
+        apps.world.go_online(new);
+        apps.run(20_000);
+        assert_eq!(apps.device(new).siblings(), []);
+        assert_eq!(apps.reads(new, group), ["Berth 4"]);
+        assert_eq!(apps.apps[new].siblings.exchange(apps.device(new)), Exchange::default());
+    }
+}
+
+#[test]
+fn a_phone_sends_all_of_its_history_before_it_revokes_itself() {
+    let (mut apps, group) = pair(1);
+    let words = Vec::from_iter((0..60).map(|n| format!("{n}{}", "x".repeat(20_000))));
+    words.iter().for_each(|it| apps.queue(1, group, Payload::text(it.clone())));
+    apps.run(10_000);
+    apps.world.go_offline(0);
+    let (new, old) = (apps.link(0, true), apps.world.id(0));
+    apps.run(3000);
+    apps.world.phones[0].device.revoke(old, apps.world.now_ms);
+    apps.crash(0);
+    apps.world.go_online(0);
+    apps.run(30_000);
+    assert_eq!(apps.device(new).siblings(), []);
+    let read = apps.reads(new, group);
+    assert!(read == words, "{} messages came", read.len());
 }
 
 #[test]

@@ -38,6 +38,18 @@ impl Device {
         Some(obstacle)
     }
 
+    /// For an app that queues its work a piece at a time, and calls this after each of its turns with
+    /// whether that queued any. The device's revocation of itself then waits for a turn in which both are
+    /// idle. `None` says that the app has no such work.
+    pub fn pace_own_revocation(&mut self, has_queued: Option<bool>, now_ms: u64) {
+        let is_busy = |has_queued| has_queued || !self.cx.connected || self.has_work();
+        let awaits_app = has_queued.is_some_and(|it| self.is_revoking(self.id()) && is_busy(it));
+        if std::mem::replace(&mut self.account.awaits_app, awaits_app) && !awaits_app {
+            self.set_time(now_ms);
+            self.settle();
+        }
+    }
+
     /// Does what must come before the device's own revocation. Returns whether that has to wait.
     pub(super) fn prepare_own_revocation(&mut self) -> bool {
         let heirs = Vec::from_iter(self.heirs().cloned());
@@ -59,7 +71,7 @@ impl Device {
                 }
             }
         }
-        self.has_work() || self.places_at_stake().next().is_some()
+        self.account.awaits_app || self.has_work() || self.places_at_stake().next().is_some()
     }
 
     /// Ends all that is queued in its groups, as a device that has ended can do none of it.

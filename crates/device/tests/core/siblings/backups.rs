@@ -41,6 +41,25 @@ fn a_backup_brings_back_nothing_that_this_phone_or_a_sibling_knows_to_be_deleted
     assert_eq!(apps.apps[new].history.unread(group).count, 1);
 }
 
+/// Bug EH1. The new phone has no key for the epoch of the deletion.
+#[test]
+#[should_panic(expected = "a deleted message is back")]
+fn a_backup_does_not_bring_back_what_was_deleted_while_only_the_lost_phone_could_know() {
+    let (mut apps, group) = pair(1);
+    let regretted = apps.say(1, group, Payload::text("regretted"));
+    let file = apps.back_up(0);
+    apps.say(1, group, Payload::deletion(regretted));
+    let new = apps.link(0, false);
+    apps.run(5000);
+    apps.world.go_offline(0);
+    let lost = apps.world.id(0);
+    apps.world.phones[new].device.revoke(lost, apps.world.now_ms);
+    apps.run(5000);
+    apps.restore(new, &file).unwrap();
+    apps.run(10_000);
+    assert!(!apps.apps[new].holds("regretted"), "a deleted message is back");
+}
+
 #[test]
 fn two_backups_come_to_the_same_in_either_order() {
     let (mut apps, group) = pair(1);
