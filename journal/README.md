@@ -3,6 +3,7 @@
 Why Hawser is as it is: each problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
 It has [decisions](#decisions), [runs](#runs) and [bugs](#bugs). Each entry was written at the time, so where one differs from `docs/`,
 believe `docs/`. Many use [names that the code has since dropped](decisions/the-fields-terms.md).
+- [A restart waits for whoever could have removed somebody](decisions/a-restart-waits-for-its-witnesses.md)
 - [The package is made by debhelper, and never restarts a relay](decisions/the-debian-package.md)
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
@@ -339,6 +340,7 @@ Measurements, soaks and independent checks.
 - [Even lists, leaps of the clocks and successions were checked](runs/even-lists-leaps-and-successions-were-checked.md)
 - [Trying to break the rules for blocks](runs/trying-to-break-blocks.md)
 - [Trying to break collectors, reads and attestations](runs/trying-to-break-collectors-and-reads.md)
+- [Long outages, measured against their limits](runs/long-outages-were-measured.md)
 - [Ending the known losses after f1688e7b, and what is left](runs/ending-the-known-losses.md)
 - [One round trip, power cuts and the package, and what is left](runs/one-round-trip-power-cuts-and-the-package.md)
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
@@ -356,13 +358,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [CS3: Images whose clocks went back start by themselves](bugs/cs3-images-whose-clocks-went-back.md) (tried)
-- [CS4: The time lags after a long power cut](bugs/cs4-the-time-lags-after-a-long-power-cut.md) (not reached)
-- [EL1: Deaf relays delayed an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md)
-- [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
-- [EL1: Deaf relays delay an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md) (tried)
-- [DM3: A leave before the seat does not end a direct conversation](bugs/dm3-a-leave-before-the-seat-ends-nothing.md) (not reached)
-- [UW1: An unwatched phone can miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
@@ -380,9 +375,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N330: Goodput dips as a surge begins](bugs/n330-goodput-dips-as-a-surge-begins.md) (tried)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md) (tried)
 - [N470: One shard's catch-up is starved on a thin link](bugs/n470-a-shards-catch-up-is-starved.md) (tried)
-- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md) (not reached)
 - [N590: A region's loss at the peak stalls sends for too long](bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md) (tried)
-- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (not reached)
+- [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (tried)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
@@ -450,6 +444,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [GE4: `send` stays for a backlog that ends in the device's removal](bugs/ge4-send-stays-for-a-backlog-that-ends-in-a-removal.md)
 - [N241: A removal can still wait for its asker's backlog](bugs/n241-a-removal-can-still-wait-for-a-backlog.md)
 - [N436: Full relays shut out devices that had something to send](bugs/n436-full-relays-shut-out-senders.md)
+- [EL1: Deaf relays delayed an election on slow disks](bugs/el1-deaf-relays-delay-an-election.md)
 - [UW1: An unwatched phone could miss a push](bugs/uw1-an-unwatched-phone-can-miss-a-push.md)
 - [CS1: `hawser start` lagged after a night](bugs/cs1-hawser-start-lagged-after-a-night.md)
 - [CS2: Nobody could be revoked while only a rebuilding node served](bugs/cs2-no-revocation-while-a-rebuilding-node-served.md)
@@ -924,6 +919,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N511: A returning region got its votes back slowly, or never, on thin links](bugs/n511-votes-returned-slowly-on-thin-links.md)
 - [N512: The process that resets connections kept the log's files](bugs/n512-a-child-process-kept-the-logs-files.md)
 - [N514: A command aborted as it exited](bugs/n514-a-command-aborted-as-it-exited.md)
+- [N516: Changes waited for over a minute under piled-up faults](bugs/n516-changes-waited-over-a-minute.md)
 - [N550: The web app takes a relay of another version for a final rejection](bugs/n550-the-web-app-takes-a-relay-of.md)
 - [N570, K16: A lagging relay served a revoked device for 15 s](bugs/n570-a-lagging-relay-served-a-revoked-device.md)
 - [N571: An operator could list itself as a node](bugs/n571-an-operator-could-list-itself-as-a-node.md)

@@ -56,6 +56,7 @@ mod overdue;
 mod presence;
 mod push;
 mod reader;
+mod restart;
 mod seal;
 mod session;
 mod state;
