@@ -358,6 +358,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
+- [EH1: A backup can bring back a deleted message](bugs/eh1-a-backup-brings-back-a-deleted-message.md) (not reached)
+- [EH2: History that is shared late goes with its sender](bugs/eh2-late-history-goes-with-its-sender.md) (not reached)
+- [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md) (not reached)
+- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
@@ -1190,3 +1194,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
 - [The long checks](runs/the-long-checks.md)
+- [Trying to break earlier history](runs/trying-to-break-earlier-history.md)

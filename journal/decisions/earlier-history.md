@@ -40,6 +40,19 @@ Each parcel is therefore also sealed by HPKE to the one device, under the X25519
 
 A message or an amendment of the old epoch can be logged after the new device's seat, where neither the first pass nor the new device would have it. The old device sends those *stragglers* after all.
 
+## When the sender is revoked
+
+At first nothing was taken from a revoked device, as a thief could have made it up. But people link a phone and then revoke the old one, and [that lost all of the history](../runs/trying-to-break-earlier-history.md).
+
+| Option | Verdict |
+|---|---|
+| Take whatever was logged before the revocation | A phone that is stolen a year later could plant history on a sleeping laptop. |
+| Take it if the sender revoked itself | So can a thief, and it does not help if the new phone revokes the old. |
+| The old phone awaits a receipt | Both must be running, and a script that links and then revokes would stop. |
+| **Take what was logged in the taker's first seven days** | Chosen. She has just held both phones. It leaves [EH2](../bugs/eh2-late-history-goes-with-its-sender.md). |
+
+Parcels are queued a few at a time, so a device's revocation of itself also waits for a turn in which it has queued none and has nothing else to do.
+
 ## Deletions
 
 | The deletion was logged | What honours it |

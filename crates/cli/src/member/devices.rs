@@ -223,7 +223,7 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
     session.finish(session.client.tell_siblings()).await?;
     let ids = Vec::from_iter(tickets.iter().map(|ticket| ticket.group.to_string()));
     let text = format!(
-        "Added {} to {}. If it is new, its next command fetches their earlier messages.",
+        "Added {} to {}. If it is new, its next command fetches their earlier messages: do not revoke this one before that.",
         short(device),
         count(ids.len(), "group")
     );

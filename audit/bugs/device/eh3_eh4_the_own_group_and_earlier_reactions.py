@@ -1,0 +1,35 @@
+"""EH3: the hidden group of a person's own devices can be named by its id. EH4: earlier reactions have no account.
+
+Run from the repository's root: python3 eh3_eh4_the_own_group_and_earlier_reactions.py BIN_DIR [CASE...]
+"""
+
+from kit import Phone, expect, main
+
+
+def linked(make):
+    """Ben has reacted in Ana's group, and then she has given a laptop her history."""
+    world = make(["east"]).start()
+    ana, ben = world.enrol("ana", "ben")
+    group = ana.create("quay", ben)
+    ben.must("react", group, ana.say(group, "Berth 4")[0]["record"], "+")
+    laptop = Phone(world, "laptop").enrol(ana.must("devices", "link", "--no-wait")[0]["code"])
+    ana.must("devices", "share", laptop.device)
+    return world, group, ana, laptop
+
+
+def own_group(make):
+    world, _, ana, _ = linked(make)
+    own = next(it for it in world.order("person", "ana").split() if it[2:16] == b"devices".hex())
+    for statement, group in [("control: an unknown group", "0" * 31 + "1"), ("the hidden group", own)]:
+        answer = ana.run("send", group, "hello", timeout=3)
+        expect("EH3", f"{statement} is refused as none of hers", answer.code == 2, answer)
+
+
+def earlier_reactions(make):
+    _, group, ana, laptop = linked(make)
+    old, new = ([it["sender"] for it in phone.read(group) if it["kind"] == "reaction"] for phone in (ana, laptop))
+    expect("EH4", "control: the reaction has its person", [it["person"] for it in new] == ["ben"], new)
+    expect("EH4", "the reaction has its account and device", new == old, new)
+
+
+main(own_group, earlier_reactions)
