@@ -51,6 +51,8 @@ At first nothing was taken from a revoked device, as a thief could have made it 
 | The old phone awaits a receipt | Both must be running, and a script that links and then revokes would stop. |
 | **Take what was logged in the taker's first seven days** | Chosen. She has just held both phones. It leaves [EH2](../bugs/eh2-late-history-goes-with-its-sender.md). |
 
+Only a parcel that the channel's log has is taken, and that log takes no message between a device's revocation and its removal. So it was sent before. Comparing times instead would set two shards' clocks against each other, and could drop the last parcel.
+
 Parcels are queued a few at a time, so a device's revocation of itself also waits for a turn in which it has queued none and has nothing else to do.
 
 ## Deletions

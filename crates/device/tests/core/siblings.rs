@@ -165,6 +165,27 @@ fn a_new_phone_gets_its_history_although_the_old_one_is_revoked_first() {
 }
 
 #[test]
+fn a_new_phone_takes_nothing_that_was_sent_after_its_senders_revocation() {
+    let (mut apps, group) = pair(1);
+    apps.say(1, group, Payload::text("Berth 4"));
+    let new = apps.link(0, false);
+    apps.run(5000);
+    // This makes their channel.
+    let (stolen, to, now_ms) = (apps.world.id(0), apps.world.id(new), apps.world.now_ms);
+    apps.apps[new].siblings.give_history(&apps.world.phones[new].device, stolen, now_ms);
+    apps.run(10_000);
+    apps.world.go_offline(0);
+    let now_ms = apps.world.now_ms;
+    apps.apps[0].siblings.give_history(&apps.world.phones[0].device, to, now_ms);
+    apps.world.phones[new].device.revoke(stolen, now_ms);
+    apps.run(5000);
+    assert!(apps.device(0).own_channels().any(|it| it.pending().next().is_some()));
+    apps.world.go_online(0);
+    apps.run(20_000);
+    assert_eq!(apps.reads(new, group), [""; 0]);
+}
+
+#[test]
 fn a_phone_sends_all_of_its_history_before_it_revokes_itself() {
     let (mut apps, group) = pair(1);
     let words = Vec::from_iter((0..60).map(|n| format!("{n}{}", "x".repeat(20_000))));
