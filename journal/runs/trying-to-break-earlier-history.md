@@ -14,7 +14,7 @@ The old one could no longer make a backup. There were two causes, and [the desig
 
 With `devices share` killed as soon as the new phone had its seat, and then `devices revoke-this`, 0 of 4,004 messages came before the fix and all of them after it, in one run each.
 
-`nothing_is_taken_from_a_phone_that_has_been_revoked` demanded that loss, as its phone had just been linked. It is now `a_phone_that_is_no_longer_new_takes_nothing_from_one_that_has_been_revoked`, with a phone of eight days and the same assertions.
+The test of parcels from a revoked phone demanded that loss, as its phone had just been linked. It is now `a_phone_that_is_no_longer_new_takes_nothing_from_one_that_has_been_revoked`, with a phone of eight days and the same assertions.
 
 Listed and not fixed: [EH1](../bugs/eh1-a-backup-brings-back-a-deleted-message.md), [EH2](../bugs/eh2-late-history-goes-with-its-sender.md), [EH3](../bugs/eh3-the-own-group-can-be-named.md) and [EH4](../bugs/eh4-earlier-reactions-have-no-account.md).
 
