@@ -40,7 +40,7 @@ Queued messages fail with a reason, and are not carried over. Replies and reacti
 
 ## The backup
 
-`0cac4d30` merged a backup into whatever the cluster held, and so needed rules for lists that had diverged. Restoring only into an empty cluster deletes those. But phones dial all the time, and an empty cluster would enrol one whose invitation is still valid, revoked or not. So an empty directory turns away every device that has been enrolled before, and with `await-restore` every device. From the first step to the last, all Hellos wait.
+`0cac4d30` merged a backup into whatever the cluster held, and so needed rules for lists that had diverged. Restoring only into an empty cluster deletes those. But phones dial all the time, and an empty cluster would enrol one whose invitation is still valid, revoked or not. So with `await-restore` an empty directory turns every device away. At first it did so without that file too, for devices that had been enrolled before, but then an operator who founded afresh saw them dial for ever. If the file is forgotten and a device enrols, the restore is refused, and the disks must be emptied again. From the first step to the last, all Hellos wait.
 
 The authority signs the file, so a restore checks one signature and not three for each person. The backup is one relay's word, as a snapshot is: checking signatures would not show a revocation that it had left out.
 

@@ -104,8 +104,7 @@ fn a_bad_file_or_a_cluster_that_is_not_empty_is_refused_and_a_repeat_revives_not
     fleet.admin_refuses(&["restore", "people"], "the cluster is not empty");
     ana.ok(&["status"]);
 
-    // Without `await-restore` too, a phone that has enrolled before leaves the cluster empty.
-    lose_everything(&mut fleet, &["may-found"]);
+    lose_everything(&mut fleet, &["may-found", "await-restore"]);
     drop(ana.command(&["status", "--timeout=2s"]).output());
     let operator = Operator::load(&Directory::open(fleet.dir.path()).unwrap()).unwrap();
     let unsigned = Order::Restore { step: Base64(vec![24, 1]), signature: Base64(vec![0; 64]) };

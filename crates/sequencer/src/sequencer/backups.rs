@@ -12,6 +12,7 @@ use hawser_protocol::{AccountId, Denial, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
+use super::list_gate::forgotten;
 use super::lookups::list_from;
 use crate::entry::Action;
 use crate::layout::ShardId;
@@ -137,13 +138,18 @@ impl Sequencer {
         }
     }
 
-    /// Keeps an empty directory empty for a restore. It would take a revoked device for a new one,
-    /// or tell a sound one that it has expired.
-    pub(super) fn check_may_enrol(&self, has_enrolled: bool) -> Result<(), Denial> {
-        let is_empty = || self.state.directories().all(|it| it.is_empty());
-        match (has_enrolled || self.awaits_restore) && is_empty() && !self.state.is_restored() {
-            true => Err(Reason::Unavailable.because("the relays are waiting for a restore")),
-            false => Ok(()),
+    /// Keeps an empty directory empty for a restore, if one is awaited. It would take a revoked device
+    /// for a new one. A device that `has_outlived` its invitation is never told that it has expired,
+    /// since it would give up what it has queued.
+    pub(super) fn check_may_enrol(&self, has_outlived: bool) -> Result<(), Denial> {
+        let is_empty =
+            self.state.directories().all(|it| it.is_empty()) && !self.state.is_restored();
+        if is_empty && self.awaits_restore {
+            Err(Reason::Unavailable.because("the relays are waiting for a restore"))
+        } else if is_empty && has_outlived {
+            Err(forgotten())
+        } else {
+            Ok(())
         }
     }
 

@@ -81,8 +81,9 @@ impl Sequencer {
             Some(answer) => self.notify(origin, answer?),
             None => {
                 let Hello { certificate, link, list_length, recovery, .. } = hello;
-                self.check_may_enrol(list_length > 0)?;
                 let grant = Certificate::parse(certificate.clone())?.grant;
+                let enrol_by_ms = link.as_ref().map_or(grant.enrol_by_ms, |it| it.enrol_by_ms);
+                self.check_may_enrol(list_length > 0 && enrol_by_ms < self.now.wall_ms)?;
                 // A device that has had its list was enrolled once, and offers no second recovery.
                 let refusal = || match list_length {
                     0 => Reason::UnsupportedVersion

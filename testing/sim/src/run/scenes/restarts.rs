@@ -43,7 +43,13 @@ fn run_with_faults(world: &mut World, time_ms: u64) {
     let phone = world.dice.number() as usize % PHONES;
     world.crash_phone(phone);
     run_for(world, time_ms - part_ms);
+    start(world, server);
+}
+
+/// Starts a relay that has the file `await-restore`.
+fn start(world: &mut World, server: usize) {
     world.start(server);
+    world.with_node(server, |node| node.await_restore());
 }
 
 /// Takes these steps as `hawser admin restore` does, and repeats each until it is saved.
@@ -119,7 +125,7 @@ fn restored(
 
     world.ledger.is_lost = true;
     (0..NODES).for_each(|server| world.restore(server, Image::default()));
-    (0..NODES).for_each(|server| world.start(server));
+    (0..NODES).for_each(|server| start(world, server));
     stale.iter().for_each(|phone| world.set_online(*phone, true));
     run_for(&mut world, 10_000);
     // The first attempt is interrupted.
