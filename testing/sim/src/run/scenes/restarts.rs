@@ -125,7 +125,7 @@ fn restored(
 
     world.ledger.is_lost = true;
     (0..NODES).for_each(|server| world.restore(server, Image::default()));
-    (0..NODES).for_each(|server| start(world, server));
+    (0..NODES).for_each(|server| start(&mut world, server));
     stale.iter().for_each(|phone| world.set_online(*phone, true));
     run_for(&mut world, 10_000);
     // The first attempt is interrupted.
