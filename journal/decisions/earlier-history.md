@@ -71,6 +71,11 @@ In each of three runs, the new device's export was the old one's byte for byte.
 
 That is far inside the minute that was asked for, so parcels are not compressed, and nothing was tuned.
 
+## In the simulator
+
+In the scene `earlier_history`, four people link six phones while all write, edit, react and delete in two groups, one person is added and one removed, relays are killed, cut off and lose power, and phones die between writes.
+Each new phone must then show its sponsor's earlier messages exactly, with none doubled, disappearing or unread, and no other phone may show any from before its seat.
+
 ## A stall that is not explained
 
 One run of the browser's test of linking had not ended after 100 s, where it takes 30, and its output was lost. Repeats did not show it again.

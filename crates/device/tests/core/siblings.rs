@@ -1,5 +1,6 @@
 //! A person's new device gets her earlier messages, and her devices share read marks and mutes.
 
+mod app;
 mod apps;
 mod backups;
 

@@ -2,6 +2,7 @@
 
 mod balance;
 mod brief_connections;
+mod earlier_history;
 mod edges;
 mod hung_threads;
 mod restarts;

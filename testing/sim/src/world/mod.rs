@@ -36,6 +36,8 @@ use self::attackers::Hostile;
 use self::edges::{Edge, Wire};
 use self::links::Link;
 pub(crate) use self::phones::Phone;
+#[cfg(test)]
+pub(crate) use self::phones::Program;
 pub(crate) use self::releases::NEXT;
 pub(crate) use self::servers::{End, Image, Server, Thread, peer};
 use self::tripwire::Tripwire;

@@ -32,6 +32,7 @@ pub(crate) struct Phone {
     hangs_up_ms: Option<u64>,
     /// What a captured relay does to each notice for it.
     pub(crate) tamper: Option<Tamper>,
+    pub(crate) program: Option<Box<dyn Program>>,
     pub(super) run: u64,
     pub(super) clock_ms: i64,
     pub(super) config: Config,
@@ -51,8 +52,41 @@ pub(crate) struct Phone {
 
 type Tamper = Box<dyn FnMut(&mut Kind)>;
 
+/// What runs above a device, and saves its own state in the device's transactions.
+pub(crate) trait Program {
+    /// It has had all of the device's events, and nothing is being saved.
+    fn advance(&mut self, device: &mut Device, now_ms: u64);
+    /// A transaction begins, with these events.
+    fn begin(&mut self, device: &Device, events: &[Event], now_ms: u64);
+    /// That has reached the disk.
+    fn commit(&mut self);
+    /// The device has released an event that is not saved.
+    fn handle_event(&mut self, event: &Event);
+    /// The process has started again.
+    fn reload(&mut self, device: &Device);
+}
+
 /// A copy of a store, with how many commands and events it covers.
 type Backup = (BTreeMap<Vec<u8>, Vec<u8>>, usize, usize);
+
+impl Phone {
+    /// The device's next batch, once its program has had its turn.
+    fn poll_batch(&mut self, now_ms: u64) -> Option<Batch> {
+        let (device, program) = (&mut self.device, &mut self.program);
+        let Some(program) = program.as_mut().filter(|_| self.saving.is_none()) else {
+            return device.poll_batch();
+        };
+        let batch = device.poll_batch().or_else(|| {
+            program.advance(device, now_ms);
+            device.poll_batch()
+        });
+        program.begin(device, batch.as_ref().map_or(&[][..], |it| &it.events), now_ms);
+        if batch.is_none() {
+            program.commit();
+        }
+        batch
+    }
+}
 
 impl World {
     /// The authority's invitation for one device of this person.
@@ -126,6 +160,7 @@ impl World {
             jitter: Duration::ZERO,
             dies_in: None,
             tamper: None,
+            program: None,
             run: 0,
             clock_ms: self.dice.of([
                 0,
@@ -224,6 +259,7 @@ impl World {
                 load(phone.store.clone(), phone.config.clone(), seed).expect("the store loads")
             }
         };
+        phone.program.iter_mut().for_each(|it| it.reload(&phone.device));
         let online = phone.online;
         self.set_online(index, online);
     }
@@ -344,6 +380,7 @@ impl World {
             };
         }
         phone.durable = *commands;
+        phone.program.iter_mut().for_each(|it| it.commit());
         batch.events.clone().into_iter().for_each(|event| self.witness(index, event));
         if crate::harsh::on("backups") && self.dice.one_in(20) {
             let phone = &mut self.phones[index];
@@ -362,7 +399,7 @@ impl World {
             self.coverage.hit("recovery: saved commits are read after a gap");
             phone.device.handle_read(&key, phone.store.get(&key).map(Vec::as_slice), now_ms);
         }
-        if let Some(batch) = phone.device.poll_batch() {
+        if let Some(batch) = phone.poll_batch(now_ms) {
             phone.saving = Some((batch, phone.diary.commands.len()));
             let at = self.soon(self.shape.save_time);
             self.on_phone(at, index, PhoneStep::Writes);
@@ -371,6 +408,7 @@ impl World {
             self.act(index, action);
         }
         while let Some(event) = self.phones[index].device.poll_event() {
+            self.phones[index].program.iter_mut().for_each(|it| it.handle_event(&event));
             self.witness(index, event);
         }
         if let Some(due_ms) = self.phones[index].device.poll_timeout() {

@@ -1,93 +1,27 @@
 //! Phones that run an app: each has a history and its dealings with its siblings, saved as a driver saves them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use hawser_chat::backup::{Backup, BackupError, Restore};
 use hawser_chat::conversation::Item;
-use hawser_chat::earlier::{Imported, Store};
-use hawser_chat::history::{History, HistoryStore, Missing, SegmentId};
-use hawser_chat::preferences::GroupPreferences;
-use hawser_chat::siblings::Siblings;
-use hawser_chat::timeline::TimelineWriter;
+use hawser_chat::earlier::Imported;
 use hawser_chat::transcript::Transcript;
 use hawser_device::Device;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
+use super::app::App;
 use crate::files::Depot;
 use crate::world::{DAY_MS, World};
 
 pub(super) const PASSPHRASE: &str = "tide tables for may";
 
-pub(super) struct App {
-    pub(super) siblings: Siblings,
-    pub(super) history: History,
-    pub(super) preferences: BTreeMap<String, GroupPreferences>,
-    writer: TimelineWriter,
-    /// How many of the phone's saved events it has taken, and of its released ones.
-    taken: (usize, usize),
-    saved: Option<Vec<u8>>,
-    head: Option<Vec<u8>>,
-    summaries: BTreeMap<SegmentId, Vec<u8>>,
-    segments: BTreeMap<SegmentId, Vec<u8>>,
-}
-
-impl App {
-    fn new(device: &Device) -> Self {
-        let (siblings, mut history) = (Siblings::new(device), History::new(device.person()));
-        if siblings.has_room() {
-            history.make_room();
-        }
-        let (preferences, taken, saved, head, summaries, segments) = Default::default();
-        let writer = TimelineWriter::new(device);
-        Self { siblings, history, preferences, writer, taken, saved, head, summaries, segments }
-    }
-
-    /// Runs something again as the segments that it lacks are supplied.
-    pub(super) fn with<T>(
-        &mut self,
-        mut run: impl FnMut(&mut Siblings, &mut HistoryStore) -> Result<T, Missing>,
-    ) -> T {
-        loop {
-            let mut store =
-                HistoryStore { history: &mut self.history, preferences: &mut self.preferences };
-            match run(&mut self.siblings, &mut store) {
-                Ok(value) => return value,
-                Err(Missing(ids)) => ids
-                    .into_iter()
-                    .for_each(|id| self.history.supply(id, &self.segments[&id], 0).unwrap()),
-            }
-        }
-    }
-
-    fn save(&mut self) {
-        let changes = self.history.take_changes();
-        self.head = changes.head.or(self.head.take());
-        for (disk, list) in
-            [(&mut self.summaries, changes.summaries), (&mut self.segments, changes.segments)]
-        {
-            for (id, bytes) in list {
-                disk.remove(&id);
-                disk.extend(bytes.map(|it| (id, it)));
-            }
-        }
-        self.saved = self.siblings.take_change().and_then(|it| it.1).or(self.saved.take());
-    }
-
-    /// Whether these words are anywhere on its disk.
-    pub(super) fn holds(&self, words: &str) -> bool {
-        let all = self.saved.iter().chain(&self.head).chain(self.segments.values());
-        all.chain(self.summaries.values())
-            .any(|it| it.windows(words.len()).any(|it| it == words.as_bytes()))
-    }
-}
-
 pub(super) struct Apps {
     pub(super) world: World,
     pub(super) apps: Vec<App>,
+    /// How many of each phone's saved events its app has taken, and of its released ones.
+    taken: Vec<(usize, usize)>,
     pub(super) depot: Rc<RefCell<Depot>>,
 }
 
@@ -97,7 +31,7 @@ impl Apps {
         let depot = Rc::new(RefCell::new(Depot::keeping_until(world.now_ms + DAY_MS)));
         let answerer = depot.clone();
         world.intercept = Box::new(move |it| Some(vec![answerer.borrow_mut().answer(it)?]));
-        let mut apps = Self { world, apps: Vec::new(), depot };
+        let mut apps = Self { world, apps: Vec::new(), taken: Vec::new(), depot };
         apps.run(100);
         apps
     }
@@ -117,18 +51,13 @@ impl Apps {
         let (phone, now_ms) = (&mut self.world.phones[index], self.world.now_ms);
         if self.apps.len() == index {
             self.apps.push(App::new(&phone.device));
+            self.taken.push((0, 0));
         }
-        let app = &mut self.apps[index];
-        let events = &phone.history[app.taken.0..];
-        let entries = app.writer.write(&phone.device, events, now_ms);
-        app.siblings.note(&phone.device, events, &entries, now_ms);
-        entries.into_iter().for_each(|entry| _ = app.history.push(entry));
-        phone.shown[app.taken.1..].iter().for_each(|(_, it)| _ = app.siblings.handle_event(it));
-        app.taken = (phone.history.len(), phone.shown.len());
-        app.with(|siblings, store| {
-            store.history.advance(now_ms)?;
-            siblings.advance(&mut phone.device, store, now_ms)
-        });
+        let (app, taken) = (&mut self.apps[index], &mut self.taken[index]);
+        app.note(&phone.device, &phone.history[taken.0..], now_ms);
+        phone.shown[taken.1..].iter().for_each(|(_, it)| _ = app.siblings.handle_event(it));
+        *taken = (phone.history.len(), phone.shown.len());
+        app.advance(&mut phone.device, now_ms);
         app.save();
         self.world.pump(index);
     }
@@ -137,11 +66,8 @@ impl Apps {
     pub(super) fn crash(&mut self, phone: usize) {
         self.turn(phone);
         self.world.crash(phone);
-        let (app, phone) = (&mut self.apps[phone], &self.world.phones[phone]);
-        app.siblings = Siblings::load(app.saved.as_deref()).unwrap();
-        (app.writer, app.taken.1) = (TimelineWriter::new(&phone.device), phone.shown.len());
-        app.history = History::new(phone.device.person());
-        app.head.iter().for_each(|it| app.history.restore(it, app.summaries.values()).unwrap());
+        self.taken[phone].1 = self.world.phones[phone].shown.len();
+        self.apps[phone].reload(&self.world.phones[phone].device);
     }
 
     /// Enrols another device of a phone's owner, which that phone adds to its groups.
@@ -159,9 +85,8 @@ impl Apps {
     }
 
     pub(super) fn queue(&mut self, phone: usize, group: GroupId, payload: Payload) {
-        let (bytes, now_ms): (Bytes, _) = (payload.to_bytes(), self.world.now_ms);
-        let id = self.world.phones[phone].device.send(group, bytes.clone(), now_ms).unwrap();
-        self.apps[phone].writer.queued(group, id, bytes);
+        let (device, now_ms) = (&mut self.world.phones[phone].device, self.world.now_ms);
+        self.apps[phone].send(device, group, payload, now_ms).unwrap();
     }
 
     /// Returns the record of the group's last message.
@@ -173,12 +98,7 @@ impl Apps {
 
     /// A group's messages.
     pub(super) fn items(&mut self, phone: usize, group: GroupId) -> Vec<Item> {
-        let (mut before, mut all) = (u64::MAX, Vec::new());
-        while let Some((first, items)) = self.apps[phone].with(|_, it| it.page(group, before)) {
-            all.splice(..0, items.into_iter().filter(|it| it.said().is_some()));
-            before = first;
-        }
-        all
+        self.apps[phone].items(group)
     }
 
     /// Each message's words, or `-` if it is deleted, and then its reactions.

@@ -1,0 +1,126 @@
+//! A phone's app: its history and its dealings with its siblings, saved as a driver saves them.
+//!
+//! The simulator's phones run it too.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hawser_chat::conversation::Item;
+use hawser_chat::earlier::Store;
+use hawser_chat::history::{History, HistoryStore, Missing, SegmentId};
+use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::siblings::Siblings;
+use hawser_chat::timeline::TimelineWriter;
+use hawser_device::{CommandError, Device, Event};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Payload;
+
+pub(super) struct App {
+    pub(super) siblings: Siblings,
+    pub(super) history: History,
+    pub(super) preferences: BTreeMap<String, GroupPreferences>,
+    pub(super) disk: Disk,
+    writer: TimelineWriter,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Disk {
+    siblings: Option<Bytes>,
+    head: Option<Bytes>,
+    summaries: BTreeMap<SegmentId, Bytes>,
+    segments: BTreeMap<SegmentId, Bytes>,
+}
+
+impl App {
+    pub(super) fn new(device: &Device) -> Self {
+        let (siblings, mut history) = (Siblings::new(device), History::new(device.person()));
+        if siblings.has_room() {
+            history.make_room();
+        }
+        let (preferences, disk) = Default::default();
+        Self { siblings, history, preferences, disk, writer: TimelineWriter::new(device) }
+    }
+
+    /// Starts again from its disk, with a device that has just been loaded.
+    pub(super) fn reload(&mut self, device: &Device) {
+        let Disk { siblings, head, summaries, .. } = &self.disk;
+        self.siblings = Siblings::load(siblings.as_deref()).unwrap();
+        (self.writer, self.history) = (TimelineWriter::new(device), History::new(device.person()));
+        head.iter().for_each(|it| self.history.restore(it, summaries.values()).unwrap());
+    }
+
+    /// Takes the events of the device's batches.
+    pub(super) fn note(&mut self, device: &Device, events: &[Event], now_ms: u64) {
+        let entries = self.writer.write(device, events, now_ms);
+        self.siblings.note(device, events, &entries, now_ms);
+        entries.into_iter().for_each(|entry| _ = self.history.push(entry));
+    }
+
+    pub(super) fn advance(&mut self, device: &mut Device, now_ms: u64) {
+        self.with(|siblings, store| {
+            store.history.advance(now_ms)?;
+            siblings.advance(device, store, now_ms)
+        });
+    }
+
+    pub(super) fn send(
+        &mut self,
+        device: &mut Device,
+        group: GroupId,
+        payload: Payload,
+        now_ms: u64,
+    ) -> Result<(), CommandError> {
+        let bytes = payload.to_bytes();
+        device.send(group, bytes.clone(), now_ms).map(|id| self.writer.queued(group, id, bytes))
+    }
+
+    /// A group's messages.
+    pub(super) fn items(&mut self, group: GroupId) -> Vec<Item> {
+        let (mut before, mut all) = (u64::MAX, Vec::new());
+        while let Some((first, items)) = self.with(|_, it| it.page(group, before)) {
+            all.splice(..0, items.into_iter().filter(|it| it.said().is_some()));
+            before = first;
+        }
+        all
+    }
+
+    /// Runs something again as the segments that it lacks are supplied.
+    pub(super) fn with<T>(
+        &mut self,
+        mut run: impl FnMut(&mut Siblings, &mut HistoryStore) -> Result<T, Missing>,
+    ) -> T {
+        loop {
+            let mut store =
+                HistoryStore { history: &mut self.history, preferences: &mut self.preferences };
+            match run(&mut self.siblings, &mut store) {
+                Ok(value) => return value,
+                Err(Missing(ids)) => ids
+                    .into_iter()
+                    .for_each(|id| self.history.supply(id, &self.disk.segments[&id], 0).unwrap()),
+            }
+        }
+    }
+
+    pub(super) fn save(&mut self) {
+        let (changes, disk) = (self.history.take_changes(), &mut self.disk);
+        disk.head = changes.head.map(Bytes::from).or(disk.head.take());
+        for (saved, list) in
+            [(&mut disk.summaries, changes.summaries), (&mut disk.segments, changes.segments)]
+        {
+            for (id, bytes) in list {
+                saved.remove(&id);
+                saved.extend(bytes.map(|it| (id, it.into())));
+            }
+        }
+        let siblings = self.siblings.take_change().and_then(|it| it.1);
+        disk.siblings = siblings.map(Bytes::from).or(disk.siblings.take());
+    }
+
+    /// Whether these words are anywhere on its disk.
+    pub(super) fn holds(&self, words: &str) -> bool {
+        let Disk { siblings, head, summaries, segments } = &self.disk;
+        let all = siblings.iter().chain(head).chain(segments.values());
+        all.chain(summaries.values())
+            .any(|it| it.windows(words.len()).any(|it| it == words.as_bytes()))
+    }
+}
