@@ -3,7 +3,7 @@
 //! Only a message's first line begins in the first column, and all that is not the sender's own word
 //! comes before its first colon and space. So no sender can make up a line, or drive a terminal.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use hawser_device::GroupView;
@@ -26,7 +26,7 @@ pub fn line(text: &str) -> String {
 pub struct Transcript {
     group: GroupId,
     name: String,
-    doomed: BTreeSet<u64>,
+    doomed: BTreeMap<u64, bool>,
     /// The messages from here on have been written.
     before: Position,
     /// Newest first.
@@ -44,7 +44,7 @@ impl Transcript {
     pub fn advance<S: Store>(&mut self, store: &mut S) -> Result<bool, S::Error> {
         let Some((first, items)) = store.page(self.group, self.before)? else { return Ok(true) };
         let is_doomed = |it: &Item| {
-            it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
+            it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains_key(&it))
         };
         self.messages.extend(items.iter().rev().filter(|it| !is_doomed(it)).filter_map(message));
         self.before = first;

@@ -173,8 +173,10 @@ impl Beginning {
         let written = match (content, self.overtaken.deletion(record, sender.account)) {
             (Content::Text(written), None) => written,
             (content, deletion) => {
-                let by_admin = *content == Content::Deleted { by_admin: true }
-                    || deletion.is_some_and(|it| it.by.is_none());
+                let by_admin = match content {
+                    Content::Deleted { by_admin } => *by_admin,
+                    Content::Text(_) => deletion.is_some_and(|it| it.by.is_none()),
+                };
                 plan.push(at, record, deletion_of(record, by_admin));
                 return Some(false);
             }

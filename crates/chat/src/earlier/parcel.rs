@@ -2,12 +2,12 @@
 //!
 //! It has no place for a lifetime, a group's key or a notice.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use hawser_device::internal::{decode, encode};
 use hawser_device::{GroupView, Peer};
 use hawser_protocol::traits::{Aspect, Target};
-use hawser_protocol::wire::Attachment;
+use hawser_protocol::wire::{Attachment, Payload};
 use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -121,26 +121,29 @@ impl Parcel {
 
 impl Earlier {
     /// `None` for what must not travel. A message of an unknown kind may be one that is to disappear.
-    pub(crate) fn of(item: &Item, doomed: &BTreeSet<u64>) -> Option<Self> {
+    pub(crate) fn of(item: &Item, doomed: &BTreeMap<u64, bool>) -> Option<Self> {
         let said = item.said().filter(|it| it.expires_ms.is_none())?;
         let (record, epoch) = (said.record?, said.epoch?);
         let content = match &said.words {
             Words::Unreadable => return None,
             Words::DeletedByAdmin => Content::Deleted { by_admin: true },
-            Words::Text(body) if !doomed.contains(&record) => Content::Text(Box::new(Written {
-                body: body.clone(),
-                not_mentioned: said.not_mentioned().into(),
-                reply_to: said.reply_to,
-                file: said.file.as_deref().cloned(),
-                edited_in: said.edited_in(),
-                reactions: (said.reacted_in())
-                    .map(|(person, record)| {
-                        let emoji = said.reactions.get(person).cloned().unwrap_or_default();
-                        (record, person.clone(), emoji)
-                    })
-                    .collect(),
-            })),
-            Words::Text(_) | Words::Deleted => Content::Deleted { by_admin: false },
+            Words::Text(body) if !doomed.contains_key(&record) => {
+                Content::Text(Box::new(Written {
+                    body: body.clone(),
+                    not_mentioned: said.not_mentioned().into(),
+                    reply_to: said.reply_to,
+                    file: said.file.as_deref().cloned(),
+                    edited_in: said.edited_in(),
+                    reactions: (said.reacted_in())
+                        .map(|(person, record)| {
+                            let emoji = said.reactions.get(person).cloned().unwrap_or_default();
+                            (record, person.clone(), emoji)
+                        })
+                        .collect(),
+                }))
+            }
+            Words::Text(_) => Content::Deleted { by_admin: doomed[&record] },
+            Words::Deleted => Content::Deleted { by_admin: false },
         };
         Some(Self { record, epoch, time_ms: item.time_ms, sender: said.sender.clone(), content })
     }
@@ -150,8 +153,14 @@ impl Earlier {
     }
 }
 
-/// The records of the messages that the user has asked to delete, whether or not the log has that.
-pub(crate) fn queued_deletions(group: GroupView) -> BTreeSet<u64> {
-    let targets = group.pending().filter_map(|(_, payload)| Target::of(payload));
-    targets.filter(|it| it.aspect == Aspect::Whole).map(|it| it.record).collect()
+/// The records of the messages that the user has asked to delete, whether or not the log has that,
+/// and whether she first asked as an admin.
+pub(crate) fn queued_deletions(group: GroupView) -> BTreeMap<u64, bool> {
+    let mut doomed = BTreeMap::new();
+    for (_, payload) in group.pending() {
+        if let Some(Target { record, aspect: Aspect::Whole }) = Target::of(payload) {
+            doomed.entry(record).or_insert(Payload::needs_admin(payload));
+        }
+    }
+    doomed
 }
