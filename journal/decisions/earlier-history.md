@@ -75,6 +75,7 @@ That is far inside the minute that was asked for, so parcels are not compressed,
 
 In the scene `earlier_history`, four people link six phones while all write, edit, react and delete in two groups, one person is added and one removed, relays are killed, cut off and lose power, and phones die between writes.
 Each new phone must then show its sponsor's earlier messages exactly, with none doubled, disappearing or unread, and no other phone may show any from before its seat.
+In 9 of its first 40 seeds, a third phone said that an admin had deleted what its sender had deleted first. A parcel now has the last word on that, and 48 seeds pass.
 
 ## A stall that is not explained
 

@@ -1,7 +1,7 @@
 //! Linking phones, which get the earlier messages, while people talk and relays and phones fail.
 //!
 //! Four people begin with a phone each, in two groups. Person 3 comes late to the second, and person 2
-//! is removed from it. `SEEDS=4..40` runs other seeds.
+//! is removed from it. `SEEDS=7..48` runs other seeds.
 
 #[path = "../../../../../crates/device/tests/core/siblings/app.rs"]
 mod app;
@@ -295,7 +295,7 @@ fn link_under_faults(seed: u64) {
 
 #[test]
 fn a_linked_phone_shows_the_earlier_messages_as_its_sponsor_does_whatever_fails() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..4".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..7".into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is a range");
     std::thread::scope(|scope| {
         for seed in from.parse().unwrap()..to.parse().unwrap() {
