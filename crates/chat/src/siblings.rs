@@ -262,6 +262,7 @@ impl Siblings {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        self.channels.replace_lost(device, turn);
         self.inbox.advance(device, store, &mut self.intake, turn)?;
         self.marks.advance(device, store, turn)?;
         self.orders.advance(device, store, (&self.intake, &mut self.channels), turn)

@@ -48,7 +48,8 @@ impl GroupId {
         }
     }
 
-    fn with_generation(self, generation: u32) -> Self {
+    /// The id of this generation of the same direct conversation.
+    pub fn with_generation(self, generation: u32) -> Self {
         let first = self.low | u64::from(LAST_GENERATION);
         Self { low: first - u64::from(generation.min(LAST_GENERATION)), ..self }
     }

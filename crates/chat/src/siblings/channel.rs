@@ -76,6 +76,17 @@ impl Channels {
         turn.note_step();
         None
     }
+
+    /// Replaces those that the relays have lost, which the user can neither see nor restart.
+    pub(super) fn replace_lost(&mut self, device: &mut Device, turn: &mut Turn) {
+        let is_lost = |it: &GroupView| it.is_rolled_back() && !is_foreign(device, *it);
+        let lost = device.own_channels().filter(is_lost).flat_map(|channel| {
+            device.siblings().into_iter().filter(move |it| channel.is_staying(*it))
+        });
+        for sibling in Vec::from_iter(lost) {
+            self.reach(device, sibling, turn);
+        }
+    }
 }
 
 /// The channels in which the device can send, or soon will, and that hold nobody but its person.

@@ -7,15 +7,17 @@ use hawser_relay::admin::{Base64, Operator, Order, OrderError};
 use hawser_relay::federation::Directory;
 
 use crate::clerks::appoint;
-use crate::fleet::Fleet;
+use crate::earlier::link;
+use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
 
 fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
     let nodes = 0..fleet.federation.nodes.len();
     for node in nodes.clone() {
         fleet.end(node, "KILL");
-        fs::remove_dir_all(fleet.path(node, "data")).unwrap();
-        files.iter().for_each(|name| fs::write(fleet.path(node, name), "").unwrap());
+        let data = fleet.path(node, "data");
+        fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+        files.iter().for_each(|name| fs::write(data.join(name), "").unwrap());
     }
     nodes.clone().for_each(|node| fleet.launch(node));
     nodes.for_each(|node| fleet.await_ready(node));
@@ -181,4 +183,121 @@ fn an_admin_who_missed_two_removals_restarts_the_group_without_either() {
     cy.ok(&["restart", "@ana"]);
     cy.ok(&["send", "@ana", "still there?"]);
     ana.expect("@cy", &["cy: still there?"]);
+}
+
+#[test]
+fn a_direct_conversation_that_one_person_had_yet_to_fetch_is_not_begun_twice_under_one_id() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    fleet.admin(&["backup", "people"]);
+    ana.ok(&["send", "@ben", "lost"]);
+    ana.ok(&["send", "@cy", "lost"]);
+    ana.ok(&["disappear", "@cy", "1h"]);
+    lose_and_restore(&mut fleet, "people");
+
+    ben.ok(&["send", "@ana", "after"]);
+    ana.ok(&["status"]);
+    assert_eq!(said(&ana.ok(&["read", "@ben"])), ["ben: after"]);
+    ana.ok(&["send", "@ben", "reply"]);
+    ben.expect("@ana", &["ben: after", "ana: reply"]);
+
+    // Writing in a frozen one continues it, with the writer's settings.
+    ana.ok(&["send", "@cy", "brief"]);
+    let read = cy.ok(&["read", "@ana"]);
+    assert_eq!(read.iter().find(|it| it["text"] == "brief").unwrap()["lifetime_s"], 3600);
+}
+
+#[test]
+fn a_persons_devices_share_read_marks_and_history_again_after_a_restore() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben"]);
+    ana.ok(&["send", "Dock", "before"]);
+    let second = link(&fleet, &ana, "second");
+    eventually("the history", || second.ok(&["search", "Dock", "before"]).pop());
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    second.ok(&["status"]);
+    ana.ok(&["restart", "Dock"]);
+    let new = text(&ana.ok(&["show", "Dock"])[0]["group"]).to_owned();
+    ben.ok(&["send", &new, "after"]);
+
+    let unread = || {
+        ana.ok(&["status"]);
+        second.ok(&["groups"]).into_iter().find(|it| it["group"] == new).unwrap()["unread"].clone()
+    };
+    assert_eq!(unread(), 1);
+    ana.ok(&["read", &new, "--new"]);
+    eventually("the read mark", || (unread() == 0).then_some(()));
+    let third = link(&fleet, &ana, "third");
+    eventually("the history", || third.ok(&["search", &new, "after"]).pop());
+}
+
+/// Ana's group "Dock", of which Ben is an admin too. It is in the backup "people".
+fn dock(fleet: &Fleet) -> [Member; 3] {
+    let [ana, ben, eve] = ["ana", "ben", "eve"].map(|it| Member::enrol(fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben", "eve"]);
+    ana.ok(&["policy", "Dock", "--promote=ben"]);
+    fleet.admin(&["backup", "people"]);
+    [ana, ben, eve]
+}
+
+/// Open bug RS1.
+#[test]
+#[should_panic(expected = "eve is back")]
+fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    let device = ben.ok(&["status"]).remove(0);
+    ben.ok(&["remove", &ben.id("Dock"), "eve"]);
+    lose_and_restore(&mut fleet, "people");
+    fleet.admin(&["revoke", text(&device["device"])]);
+    ana.ok(&["restart", "Dock"]);
+    assert!(!people(&ana, "Dock").contains("eve"), "eve is back");
+}
+
+/// Open bug RS3.
+#[test]
+#[should_panic(expected = "the phone is back")]
+fn a_second_phone_that_left_a_group_stays_out_of_the_restarted_one() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let code = fleet.invite(&["ben", "--another-device"]).to_code();
+    let (second, device) = enrol(&fleet, "ben-2", &code);
+    ana.ok(&["create", "Dock", "ben"]);
+    let old = ana.id("Dock");
+    [&ben, &second].iter().for_each(|it| drop(it.ok(&["accept", &old])));
+    second.ok(&["leave", &old]);
+    ana.ok(&["send", "Dock", "before"]);
+    let has_it = || ana.ok(&["show", "Dock"])[0]["members"].to_string().contains(&device);
+    assert!(!has_it());
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    ana.ok(&["send", "Dock", "after"]);
+    assert!(!has_it(), "the phone is back");
+}
+
+/// Open bug RS4.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_restart_goes_on_once_an_admin_who_never_fetched_the_group_has_connected() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    lose_and_restore(&mut fleet, "people");
+    ana.fails(&["restart", "Dock"], 4, "may know of a removal: ben");
+    ben.ok(&["status"]);
+    assert!(ana.command(&["restart", "Dock"]).output().unwrap().status.success(), "it still waits");
+}
+
+/// Open bug RS5.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_direct_conversation_can_be_begun_without_a_lookup_after_a_restore() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ..] = dock(&fleet);
+    lose_and_restore(&mut fleet, "people");
+    let sent = ana.command(&["send", "@eve", "hello", "--no-wait"]).output().unwrap();
+    let told = [sent.stderr, ana.command(&["status"]).output().unwrap().stderr].concat();
+    assert!(!String::from_utf8_lossy(&told).contains("start it again"), "it was refused");
 }

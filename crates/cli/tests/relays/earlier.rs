@@ -34,8 +34,8 @@ fn quay(fleet: &Fleet) -> [Member; 2] {
     [ada, bram]
 }
 
-fn link(fleet: &Fleet, old: &Member) -> Member {
-    let (new, linking) = (Member::at(fleet, "new"), old.spawn(&["devices", "link"]));
+pub(crate) fn link(fleet: &Fleet, old: &Member, folder: &str) -> Member {
+    let (new, linking) = (Member::at(fleet, folder), old.spawn(&["devices", "link"]));
     new.ok(&["enrol", text(&linking.next()["code"])]);
     linking.succeeds();
     new
@@ -52,7 +52,7 @@ fn a_linked_device_gets_the_history_and_shares_read_marks_and_mutes() {
     bram.ok(&["disappear", "Quay", "1h"]);
     bram.ok(&["send", "Quay", "gate code"]);
     bram.ok(&["disappear", "Quay", "0"]);
-    let new = link(&fleet, &ada);
+    let new = link(&fleet, &ada, "new");
 
     // The old device is not running, and these reach the new one with its history or before.
     bram.ok(&["edit", "Quay", &record(&bram, "stale"), "fresh"]);

@@ -7,6 +7,7 @@ use hawser_protocol::{AccountId, Denial, GroupId};
 use super::Device;
 use crate::base::direct::DirectState;
 use crate::base::error::CommandError;
+use crate::base::event::GroupEvent;
 use crate::base::intent::Intent;
 use crate::base::peer::Person;
 use crate::group::GroupView;
@@ -39,8 +40,13 @@ impl Device {
         }
         let id = self.choose_generation(pair, generation)?;
         if self.groups.get(&id).is_none_or(|it| it.is_blank() && !it.has_seats()) {
+            let open = self.direct_with(&peer.person).filter(|it| !has_ended(it)).map(|it| it.id());
             let extensions = Policy::direct(&pair).to_extensions();
             self.create_with(id, extensions, &LabelTexts::default(), now_ms)?;
+            // It may be frozen unknown to the device, and the user's settings must hold from the first word.
+            if let Some(old) = open.filter(|it| *it != id) {
+                self.tell(old, |_, cx| cx.event(GroupEvent::RestartChanged(Some(id))));
+            }
         }
         // The device that made it may have been lost before it added her.
         let group = &self.groups[&id];
@@ -51,6 +57,7 @@ impl Device {
         }
         self.set_direct_peer(id, Some(peer));
         self.accept(id, now_ms)?;
+        self.take_up_restart(id);
         Ok(id)
     }
 

@@ -2,7 +2,7 @@
 
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::frozen::State;
-use hawser_protocol::wire::{Frozen, LastKnown, Reason, RestartPermit};
+use hawser_protocol::wire::{Frozen, LastKnown, RestartPermit};
 
 use super::Device;
 use crate::base::consent::Consent;
@@ -24,16 +24,7 @@ impl Device {
         if group.restart().is_some_and(|it| it.successor().is_some()) {
             return Ok(());
         }
-        if !id.is_direct() {
-            return self.command(id, now_ms, Group::want_restart);
-        }
-        let peer = group.direct_peer().filter(|_| group.may_restart()).cloned();
-        let peer =
-            peer.ok_or(Reason::Invalid.because("only a frozen conversation can be restarted"))?;
-        let successor = self.open_direct(peer, Some(id.generation() + 1), now_ms)?;
-        self.tell(id, |group, cx| group.give_way(successor, Vec::new(), cx));
-        self.hurry();
-        Ok(())
+        self.command(id, now_ms, Group::want_restart)
     }
 
     pub(super) fn handle_frozen(&mut self, Frozen { group: id, state }: Frozen) {
@@ -43,10 +34,15 @@ impl Device {
                 self.cx.output.request(known.into());
             }
             Some(State::AskAgain(has_roll)) => {
-                self.tell(id, |group, cx| group.report_last_known(has_roll, cx));
+                self.tell(id, |group, _| group.report_last_known(has_roll));
             }
             Some(State::Awaiting(it)) => {
                 self.tell(id, |group, cx| group.restart().handle_awaiting(it, cx))
+            }
+            Some(State::Permit(permit)) if id.is_direct() => {
+                self.continue_direct(id, permit.successor.generation()).unwrap_or_else(|| {
+                    self.tell(id, |it, cx| it.restart().handle_awaiting(<_>::default(), cx));
+                })
             }
             Some(State::Permit(permit)) => self.make_successor(id, &permit).unwrap_or_else(|| {
                 self.tell(id, |group, cx| group.restart().handle_awaiting(<_>::default(), cx));
@@ -57,6 +53,20 @@ impl Device {
             }
             None => {}
         }
+    }
+
+    /// Takes up a later generation that the device is in. Failing that, it begins one if the user has asked.
+    fn continue_direct(&mut self, old: GroupId, first_generation: u32) -> Option<()> {
+        let latest = *self.groups.range(old.generations()).next()?.0;
+        self.take_up_restart(latest);
+        self.groups.get(&old).filter(|it| it.wants_restart(self.account()))?;
+        let peer = self.group(old)?.direct_peer()?.clone();
+        let generation = first_generation.max(old.generation() + 1);
+        match self.open_direct(peer, Some(generation), self.cx.now_ms) {
+            Ok(successor) => self.tell(old, |group, cx| group.give_way(successor, Vec::new(), cx)),
+            Err(error) => self.tell(old, |group, cx| group.restart().refuse(error.to_string(), cx)),
+        }
+        Some(())
     }
 
     fn make_successor(&mut self, old: GroupId, permit: &RestartPermit) -> Option<()> {

@@ -53,7 +53,10 @@ impl Sequencer {
 
 /// The generation of this conversation that is open, or else the next.
 fn current_generation(state: &State, id: GroupId) -> u32 {
-    latest(state, id).map_or(0, |(id, group)| id.generation() + u32::from(has_ended(state, group)))
+    match latest(state, id) {
+        Some((id, group)) => id.generation() + u32::from(has_ended(state, group)),
+        None => state.first_generation(id),
+    }
 }
 
 /// Whether one of its two people may make this generation, or wait for a seat in it.

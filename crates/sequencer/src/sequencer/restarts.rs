@@ -31,9 +31,16 @@ impl Sequencer {
         }
         self.check_not_restoring()?;
         self.state.vouched(device)?;
-        if !self.state.is_restored() || known.group.is_direct() {
+        if !self.state.is_restored() {
             let why = "a group can be restarted only after `hawser admin restore`; make a new one";
             return Err(Reason::Invalid.because(why));
+        }
+        if known.group.is_direct() {
+            // This is the same whatever the two have done since, so it tells an outsider nothing.
+            let successor = known.group.with_generation(self.state.first_generation(known.group));
+            let permit = RestartPermit { successor, ..RestartPermit::default() };
+            self.notify(origin, frozen(known.group, Answer::Permit(permit)));
+            return Ok(());
         }
         let has_facts = known.roll.as_ref().is_some_and(|it| !it.facts.is_empty());
         let (wants_roll, is_news) = match self.state.frozen_group(known.group) {

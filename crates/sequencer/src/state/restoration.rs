@@ -19,6 +19,8 @@ use crate::paged_map::PagedMap;
 const UNSAVED_ITEMS: usize = 4 << 20;
 /// What such a group counts for besides.
 const GROUP_ITEMS: usize = 64;
+/// At one generation in this time, a direct conversation's 24 bits last until 2097.
+const GENERATION_MS: u64 = 4 * 60 * 1000;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Restoration {
@@ -135,6 +137,15 @@ impl State {
 
     pub(crate) fn frozen_group(&self, id: GroupId) -> Option<&FrozenGroup> {
         self.restoration(self.layout.group_shard(id)).groups.get(&id).map(Arc::as_ref)
+    }
+
+    /// The first generation of this direct conversation that the relays may take.
+    ///
+    /// Devices still hold the generations that were lost, and cannot enter a second group under one id.
+    /// No backup knows them all, so a restore goes on from a number that grows with the time.
+    pub(crate) fn first_generation(&self, id: GroupId) -> u32 {
+        let restoration = self.restoration(self.layout.group_shard(id));
+        restoration.backup.as_ref().map_or(0, |_| (restoration.began_ms / GENERATION_MS) as u32)
     }
 
     pub(crate) fn needs_step(&self, shard: ShardId, step: &RestoreStep) -> Result<bool, Denial> {

@@ -213,7 +213,7 @@ impl Group {
             }
             (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
                 self.feed.handle_rollback(cx);
-                self.report_last_known(false, cx);
+                self.report_last_known(false);
             }
             (Subject::Follow, _)
                 if denied && self.feed.was_current(cx) && self.may_have_read_the_end(cx) =>

@@ -443,10 +443,8 @@ impl Group {
     }
 
     /// Has the device say what it last knew.
-    pub(crate) fn report_last_known(&mut self, has_roll: bool, cx: &Scope) {
-        if !cx.group.is_direct() {
-            self.restart().ask(has_roll);
-        }
+    pub(crate) fn report_last_known(&mut self, has_roll: bool) {
+        self.restart().ask(has_roll);
     }
 
     pub(in crate::group) fn advance_restart(&mut self, cx: &mut Scope) {

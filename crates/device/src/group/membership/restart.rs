@@ -61,8 +61,12 @@ impl Restart {
         if !refusal.reason().is_final() {
             return cx.device.put_off(refusal, &mut self.repeat);
         }
+        self.refuse(refusal.detail.clone(), cx);
+    }
+
+    pub(crate) fn refuse(&mut self, why: String, cx: &mut Scope) {
         let wanted = self.wanted.take().inspect(|_| cx.touch(Part::Restart));
-        self.announce(wanted.map(|_| RestartState::Refused(refusal.detail.clone())), cx);
+        self.announce(wanted.map(|_| RestartState::Refused(why)), cx);
     }
 
     fn announce(&mut self, answer: Option<RestartState>, cx: &mut Scope) {

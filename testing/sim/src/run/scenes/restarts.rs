@@ -5,9 +5,12 @@
 use std::collections::BTreeSet;
 
 use hawser_client::{PolicyEdit, RestartState};
+use hawser_mls::rand_core::SeedableRng;
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::restore_step::Stage;
-use hawser_protocol::wire::{BackupPage, Message, RestoreStep};
+use hawser_protocol::wire::{BackupPage, Message, RestartPermit, RestoreStep, frozen, notice};
 use hawser_relay::admin::BackupCursor;
+use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::world::Image;
@@ -203,4 +206,24 @@ fn a_member_who_knows_better_sends_nothing_to_somebody_whom_a_restart_has_brough
     run_for(world, 20_000);
     let sent = world.with_device(4, |it, now_ms| it.device.send(new, "secret".into(), now_ms));
     assert_eq!(sent, Err(hawser_client::CommandError::RemovalFailed));
+}
+
+/// Open bug RS2. The altered app writes its own permit.
+#[test]
+#[should_panic(expected = "it was taken for the successor")]
+fn a_removed_admin_cannot_pass_off_her_own_group_to_those_who_missed_her_removal() {
+    let (mut world, old) = restored(1, &[0, 1, 2, 4, 5, 6, 7, 8, 9], &[REMOVER], true);
+    let (world, mut rng) = (&mut world, ChaCha8Rng::from_seed([0; 32]));
+    let successor = old.successor(world.phones[8].device.account(), 0, &mut rng);
+    let facts = ids(world, 0..PHONES).into_iter().map(|it| Fact::Seat(it).code()).collect();
+    let permit = RestartPermit { successor, facts, going: Vec::new() };
+    world.phones[8].tamper = Some(Box::new(move |notice| {
+        if let notice::Kind::Frozen(it) = notice {
+            it.state = Some(frozen::State::Permit(permit.clone()));
+        }
+    }));
+    assert!(restart(world, 8, old));
+    run_for(world, 20_000);
+    let taken = state(world, 4, old).and_then(|it| it.successor());
+    assert_eq!(taken, None, "it was taken for the successor");
 }
