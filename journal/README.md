@@ -384,7 +384,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 - [RS1: A restart brings back somebody whose removal no connected device saw](bugs/rs1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
 - [RS2: A removed admin can pass off a group as the restarted one](bugs/rs2-a-removed-admin-passes-off-a-group.md) (not reached)
-- [RS3: A restart seats a member's second phone that had been taken out of the group](bugs/rs3-a-restart-seats-a-members-removed-phone.md) (not reached)
 - [RS4: A restart goes on waiting for an admin's phone that never fetched the group](bugs/rs4-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
 - [RS5: A restored cluster refuses a direct conversation that was begun offline](bugs/rs5-a-restored-cluster-refuses-an-offline-start.md) (not reached)
 

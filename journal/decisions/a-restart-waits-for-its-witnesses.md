@@ -35,7 +35,7 @@ Queued messages fail with a reason, and are not carried over. Replies and reacti
 
 - A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. Such a member's device asks for the removal as it enters, which holds its own messages. That check covers the devices that were seated no later than it was.
 - Whether an admin was removed after the backup, if her altered app speaks before the admin who removed her. Members who read that removal do not take her group as the successor.
-- A valid device that was removed while its owner stayed is not added. But if it came by a later invitation than her others, the new group's roll takes it to be due a seat.
+- A valid device that was removed while its owner stayed is not added. But if it came by a later invitation than her others, the new group's roll takes it to be due a seat. The relays [no longer offer it one](../runs/trying-to-break-backups.md).
 - People who joined after the restarter's last epoch are not added, and the name is the restarter's.
 
 ## The backup

@@ -19,7 +19,11 @@ Its price is [RS5](../bugs/rs5-a-restored-cluster-refuses-an-offline-start.md). 
 
 **The guide's `touch` could not work with the package,** also by a reading. It put `may-found` beside `relay.toml`, which the unit mounts read-only, and a permit that cannot be deleted counts for nothing. Both files now go in `data_dir`, as the tests' do.
 
-RS1 to RS4 are [open](../README.md#open).
+**A second phone that had left, or been revoked since the backup, was seated by the new group's roll,** if it came by a later invitation than its owner's others. The roll could have inherited the spent invitations, but the old roster no longer has their grants. Instead the relays offer no seat to a device that came from the backup, unless a member has reserved its owner's place. Such a device is added by name, as a restart or an addition does. A captured relay could still offer one.
+
+**A removal that was asked for in a frozen group was not reported** until the device next connected, so another admin's restart seated that person. The check of the promises found this, and the revoked phone. A device now reports again whenever it has somebody new to remove.
+
+RS1, RS2 and RS4 are [open](../README.md#open).
 
 ## What held
 
@@ -27,6 +31,7 @@ RS1 to RS4 are [open](../README.md#open).
 - Phones that their owners had revoked after the backup were revoked again by the owners' other phones, as those connected. A stolen phone that a recovery code had ended could connect again, as the guide says, and got no seat from an admin who had read that.
 - A block made after the backup was in force again once the blocker had connected.
 - Queued messages failed with a reason. Names, topics, rules, mutes and lifetimes were carried over.
+- A restore finished although one of three relays was killed as it began. If one is down before the empty cluster is founded, the command waits.
 - Cut, altered, doubled, empty and foreign files were refused, and so was a cluster that had accounts.
 
 ## Rough edges

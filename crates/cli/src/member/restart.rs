@@ -1,15 +1,16 @@
 //! `hawser restart`.
 
 use anyhow::{Context, Result};
-use hawser_client::native::Ticket;
+use hawser_client::native::{Error, Ticket};
 use hawser_client::timeline::Operation;
-use hawser_client::{Device, GroupView, RestartState};
+use hawser_client::{CommandError, Device, GroupView, RestartState};
 use hawser_protocol::GroupId;
+use hawser_protocol::wire::Reason;
 
 use super::json as shape;
 use super::session::Session;
 use super::text::{line, short};
-use crate::exit::{Stop, in_part, usage};
+use crate::exit::{Stop, in_part};
 
 pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
     // Only the relays can say that a group is frozen, or that another admin has restarted it.
@@ -24,7 +25,10 @@ pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
     let state = session.finish(session.client.restart_group(group)).await?;
     let successor = match &state {
         RestartState::Done { successor, .. } => *successor,
-        RestartState::Refused(_) => return Err(usage(line(&state.to_string()))),
+        RestartState::Refused(_) => {
+            let refusal = Reason::Forbidden.because(line(&state.to_string()));
+            return Err(Error::from(CommandError::from(refusal)).into());
+        }
         RestartState::WithoutSeat => {
             let object = session.view(group, shape::group).await?;
             return session.say(object, state.to_string());

@@ -256,26 +256,43 @@ fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
     assert!(!people(&ana, "Dock").contains("eve"), "eve is back");
 }
 
-/// Open bug RS3.
 #[test]
-#[should_panic(expected = "the phone is back")]
-fn a_second_phone_that_left_a_group_stays_out_of_the_restarted_one() {
+fn a_removal_that_is_asked_for_in_a_frozen_group_holds_in_the_restarted_one() {
     let mut fleet = Fleet::start(1, "");
-    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
-    let code = fleet.invite(&["ben", "--another-device"]).to_code();
-    let (second, device) = enrol(&fleet, "ben-2", &code);
-    ana.ok(&["create", "Dock", "ben"]);
+    let [ana, ben, _] = dock(&fleet);
+    let old = ben.id("Dock");
+    ben.ok(&["accept", &old]);
+    lose_and_restore(&mut fleet, "people");
+    ben.ok(&["status"]);
+    ben.fails(&["remove", &old, "eve", "--timeout=4s"], 4, "");
+    ana.ok(&["restart", "Dock"]);
+    assert_eq!(people(&ana, "Dock"), "ana ben");
+}
+
+#[test]
+fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    let another = |fleet: &Fleet, folder| {
+        enrol(fleet, folder, &fleet.invite(&["ben", "--another-device"]).to_code())
+    };
+    let [(leaver, left), (_, stolen)] = ["ben-2", "ben-3"].map(|it| another(&fleet, it));
+    ana.ok(&["create", "Dock", "ben", "cy"]);
     let old = ana.id("Dock");
-    [&ben, &second].iter().for_each(|it| drop(it.ok(&["accept", &old])));
-    second.ok(&["leave", &old]);
-    ana.ok(&["send", "Dock", "before"]);
-    let has_it = || ana.ok(&["show", "Dock"])[0]["members"].to_string().contains(&device);
-    assert!(!has_it());
+    [&ben, &cy, &leaver].iter().for_each(|it| drop(it.ok(&["accept", &old])));
+    leaver.ok(&["leave", &old]);
     fleet.admin(&["backup", "people"]);
+    // Only Ana reads this, and Ben stays away.
+    ben.ok(&["devices", "revoke", &stolen]);
+    ana.ok(&["send", "Dock", "before"]);
     lose_and_restore(&mut fleet, "people");
     ana.ok(&["restart", "Dock"]);
-    ana.ok(&["send", "Dock", "after"]);
-    assert!(!has_it(), "the phone is back");
+    cy.ok(&["status"]);
+    // A phone that enrols later is still due a seat.
+    let (_, later) = another(&fleet, "ben-4");
+    [&cy, &ana].iter().for_each(|it| drop(it.ok(&["send", "Dock", "after"])));
+    let members = ana.ok(&["show", "Dock"])[0]["members"].to_string();
+    assert_eq!([left, stolen, later].map(|it| members.contains(&it)), [false, false, true]);
 }
 
 /// Open bug RS4.

@@ -253,6 +253,12 @@ impl Sequencer {
         let seated = account.devices().iter().filter(|it| group.find_seat(it.id).is_some());
         let serials = seated.clone().map(|it| it.certificate.grant.serial.saturating_add(1));
         let place = group.places.get(account.id());
+        // A restart may have left it out for a reason that the directory has lost, and the new roll lacks.
+        if self.state.predates_restore(account.id(), device)
+            && place.is_none_or(|it| !it.adder.is_reserver())
+        {
+            return None;
+        }
         let next_serial = place.map(|place| place.next_serial).or_else(|| serials.max())?;
         let grant = &device.certificate.grant;
         let is_fresh = time_ms <= grant.seat_by_ms() && account.has_first_claim(device);

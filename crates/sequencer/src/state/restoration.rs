@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::wire::restore_step::Stage;
 use hawser_protocol::wire::{BackupPage, LastKnown, Reason, RestoreStep};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
 
 use super::frozen::FrozenGroup;
@@ -146,6 +146,11 @@ impl State {
     pub(crate) fn first_generation(&self, id: GroupId) -> u32 {
         let restoration = self.restoration(self.layout.group_shard(id));
         restoration.backup.as_ref().map_or(0, |_| (restoration.began_ms / GENERATION_MS) as u32)
+    }
+
+    /// Whether this device of an account came from a backup.
+    pub(crate) fn predates_restore(&self, account: AccountId, device: &ListedDevice) -> bool {
+        device.enrolled_ms < self.restoration(self.layout.account_shard(account)).began_ms
     }
 
     pub(crate) fn needs_step(&self, shard: ShardId, step: &RestoreStep) -> Result<bool, Denial> {

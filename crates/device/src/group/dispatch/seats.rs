@@ -457,10 +457,17 @@ impl Group {
         let is_leaving = self.feed.is_refused() && self.intents.has_leave();
         if is_leaving && self.standing.roster().is_some() {
             restart.ask(true);
+        } else if self.feed.is_rolled_back()
+            && self.intents.going().any(|it| !restart.told.contains(&it))
+            && restart.report.is_none_or(|it| it.is_sent)
+        {
+            // The user has asked for a removal since.
+            restart.ask(restart.report.is_some_and(|it| it.has_roll));
         }
         let due = restart.report.as_mut().filter(|it| cx.device.connected && !it.is_sent);
         let Some(report) = due else { return };
         report.is_sent = true;
+        restart.told = self.intents.going().collect();
         let (has_roll, successor) = (report.has_roll, restart.wanted.filter(|_| !is_leaving));
         let roll = has_roll
             .then(|| Box::new(self.legacy().map(|it| it.roll(cx.device)).unwrap_or_default()));

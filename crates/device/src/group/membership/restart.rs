@@ -1,5 +1,7 @@
 //! A device's exchange with the relays about a group that they have lost.
 
+use std::collections::BTreeSet;
+
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Refusal;
 use hawser_protocol::wire::frozen::Awaiting;
@@ -23,6 +25,9 @@ pub(crate) struct Restart {
     /// The report that they have yet to answer.
     #[serde(skip)]
     pub(in crate::group) report: Option<Report>,
+    /// Those whom its last report had as going.
+    #[serde(skip)]
+    pub(in crate::group) told: BTreeSet<u64>,
     #[serde(skip)]
     pub(in crate::group) repeat: RetryTimer,
 }
