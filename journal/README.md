@@ -382,10 +382,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
-- [RS1: A restart brings back somebody whose removal no connected device saw](bugs/rs1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
-- [RS2: A removed admin can pass off a group as the restarted one](bugs/rs2-a-removed-admin-passes-off-a-group.md) (not reached)
-- [RS4: A restart goes on waiting for an admin's phone that never fetched the group](bugs/rs4-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
-- [RS5: A restored cluster refuses a direct conversation that was begun offline](bugs/rs5-a-restored-cluster-refuses-an-offline-start.md) (not reached)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
+- [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md) (not reached)
+- [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
+- [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md) (not reached)
 
 ### Fixed
 

@@ -13,7 +13,7 @@ Somebody who had not written [backups and restarts](../decisions/a-restart-waits
 | Let a device hold two groups under one id | Every store is keyed by the id |
 | **Begin all generations after a restore at the time, in steps of four minutes** | Chosen. It stores nothing new |
 
-Its price is [RS5](../bugs/rs5-a-restored-cluster-refuses-an-offline-start.md). Two restores within four minutes can still share a generation. Writing to somebody while connected now continues a frozen conversation by itself, with the writer's lifetime for messages.
+Its price is [BR4](../bugs/br4-a-restored-cluster-refuses-an-offline-start.md). Two restores within four minutes can still share a generation. Writing to somebody while connected now continues a frozen conversation by itself, with the writer's lifetime for messages.
 
 **Read marks and mutes were no longer shared,** by a reading of the code. The hidden group of a person's devices froze like any other, and only an order to send history made a new one. A device now replaces a lost one.
 
@@ -23,7 +23,7 @@ Its price is [RS5](../bugs/rs5-a-restored-cluster-refuses-an-offline-start.md). 
 
 **A removal that was asked for in a frozen group was not reported** until the device next connected, so another admin's restart seated that person. The check of the promises found this, and the revoked phone. A device now reports again whenever it has somebody new to remove.
 
-RS1, RS2 and RS4 are [open](../README.md#open).
+BR1, BR2 and BR3 are [open](../README.md#open).
 
 ## What held
 

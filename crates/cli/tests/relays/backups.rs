@@ -242,7 +242,7 @@ fn dock(fleet: &Fleet) -> [Member; 3] {
     [ana, ben, eve]
 }
 
-/// Open bug RS1.
+/// Open bug BR1.
 #[test]
 #[should_panic(expected = "eve is back")]
 fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
@@ -295,7 +295,7 @@ fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
     assert_eq!([left, stolen, later].map(|it| members.contains(&it)), [false, false, true]);
 }
 
-/// Open bug RS4.
+/// Open bug BR3.
 #[test]
 #[should_panic(expected = "it still waits")]
 fn a_restart_goes_on_once_an_admin_who_never_fetched_the_group_has_connected() {
@@ -307,7 +307,7 @@ fn a_restart_goes_on_once_an_admin_who_never_fetched_the_group_has_connected() {
     assert!(ana.command(&["restart", "Dock"]).output().unwrap().status.success(), "it still waits");
 }
 
-/// Open bug RS5.
+/// Open bug BR4.
 #[test]
 #[should_panic(expected = "it was refused")]
 fn a_direct_conversation_can_be_begun_without_a_lookup_after_a_restore() {

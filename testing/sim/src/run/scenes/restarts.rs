@@ -208,7 +208,7 @@ fn a_member_who_knows_better_sends_nothing_to_somebody_whom_a_restart_has_brough
     assert_eq!(sent, Err(hawser_client::CommandError::RemovalFailed));
 }
 
-/// Open bug RS2. The altered app writes its own permit.
+/// Open bug BR2. The altered app writes its own permit.
 #[test]
 #[should_panic(expected = "it was taken for the successor")]
 fn a_removed_admin_cannot_pass_off_her_own_group_to_those_who_missed_her_removal() {

@@ -1,6 +1,6 @@
 # A restart goes on waiting for an admin's phone that never fetched the group
 
-Bug: RS4
+Bug: BR3
 
 Found by: the independent test of backups at `1804ba25`.
 

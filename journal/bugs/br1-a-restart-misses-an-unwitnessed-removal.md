@@ -1,6 +1,6 @@
 # A restart brings back somebody whose removal no connected device saw
 
-Bug: RS1
+Bug: BR1
 
 Found by: the independent test of backups at `1804ba25`.
 

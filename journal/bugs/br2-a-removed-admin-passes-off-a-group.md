@@ -1,6 +1,6 @@
 # A removed admin can pass off a group as the restarted one
 
-Bug: RS2
+Bug: BR2
 
 Found by: the independent test of backups at `1804ba25`.
 

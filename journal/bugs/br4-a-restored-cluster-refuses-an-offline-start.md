@@ -1,6 +1,6 @@
 # A restored cluster refuses a direct conversation that was begun offline
 
-Bug: RS5
+Bug: BR4
 
 Found by: the independent test of backups at `1804ba25`.
 
