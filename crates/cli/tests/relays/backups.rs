@@ -273,9 +273,7 @@ fn a_removal_that_is_asked_for_in_a_frozen_group_holds_in_the_restarted_one() {
 fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
     let mut fleet = Fleet::start(1, "");
     let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
-    let another = |fleet: &Fleet, folder| {
-        enrol(fleet, folder, &fleet.invite(&["ben", "--another-device"]).to_code())
-    };
+    let another = |fleet: &Fleet, folder| enrol(fleet, folder, &fleet.invite(&["ben"]).to_code());
     let [(leaver, left), (_, stolen)] = ["ben-2", "ben-3"].map(|it| another(&fleet, it));
     ana.ok(&["create", "Dock", "ben", "cy"]);
     let old = ana.id("Dock");
