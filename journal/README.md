@@ -386,6 +386,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md) (not reached)
 - [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
 - [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md) (not reached)
+- [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
 
 ### Fixed
 

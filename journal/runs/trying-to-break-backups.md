@@ -23,7 +23,7 @@ Its price is [BR4](../bugs/br4-a-restored-cluster-refuses-an-offline-start.md). 
 
 **A removal that was asked for in a frozen group was not reported** until the device next connected, so another admin's restart seated that person. The check of the promises found this, and the revoked phone. A device now reports again whenever it has somebody new to remove.
 
-BR1, BR2 and BR3 are [open](../README.md#open).
+BR1 to BR5 are [open](../README.md#open).
 
 ## What held
 

@@ -287,10 +287,30 @@ fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
     ana.ok(&["restart", "Dock"]);
     cy.ok(&["status"]);
     // A phone that enrols later is still due a seat.
-    let (_, later) = another(&fleet, "ben-4");
+    let (_, later) = enrol(&fleet, "cy-2", &fleet.invite(&["cy"]).to_code());
     [&cy, &ana].iter().for_each(|it| drop(it.ok(&["send", "Dock", "after"])));
     let members = ana.ok(&["show", "Dock"])[0]["members"].to_string();
     assert_eq!([left, stolen, later].map(|it| members.contains(&it)), [false, false, true]);
+}
+
+/// Open bug BR5.
+#[test]
+#[should_panic(expected = "her message waits")]
+fn a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let (_, stolen) = enrol(&fleet, "ben-2", &fleet.invite(&["ben"]).to_code());
+    ana.ok(&["create", "Dock", "ben"]);
+    fleet.admin(&["backup", "people"]);
+    ben.ok(&["devices", "revoke", &stolen]);
+    ana.ok(&["send", "Dock", "before"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    enrol(&fleet, "ben-3", &fleet.invite(&["ben"]).to_code());
+    ana.ok(&["status"]);
+    let sent = ana.command(&["send", "Dock", "after", "--timeout=8s"]).output().unwrap();
+    let told = String::from_utf8_lossy(&sent.stderr);
+    assert!(sent.status.success() || !told.contains("has been revoked"), "her message waits");
 }
 
 /// Open bug BR3.
