@@ -386,6 +386,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
+- [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md) (not reached)
+- [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
+- [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md) (not reached)
+- [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
 
 ### Fixed
 
@@ -1195,3 +1200,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
 - [The long checks](runs/the-long-checks.md)
 - [Trying to break earlier history](runs/trying-to-break-earlier-history.md)
+- [Trying to break backups](runs/trying-to-break-backups.md)

@@ -1,5 +1,7 @@
 //! A device's exchange with the relays about a group that they have lost.
 
+use std::collections::BTreeSet;
+
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Refusal;
 use hawser_protocol::wire::frozen::Awaiting;
@@ -23,6 +25,9 @@ pub(crate) struct Restart {
     /// The report that they have yet to answer.
     #[serde(skip)]
     pub(in crate::group) report: Option<Report>,
+    /// Those whom its last report had as going.
+    #[serde(skip)]
+    pub(in crate::group) told: BTreeSet<u64>,
     #[serde(skip)]
     pub(in crate::group) repeat: RetryTimer,
 }
@@ -61,8 +66,12 @@ impl Restart {
         if !refusal.reason().is_final() {
             return cx.device.put_off(refusal, &mut self.repeat);
         }
+        self.refuse(refusal.detail.clone(), cx);
+    }
+
+    pub(crate) fn refuse(&mut self, why: String, cx: &mut Scope) {
         let wanted = self.wanted.take().inspect(|_| cx.touch(Part::Restart));
-        self.announce(wanted.map(|_| RestartState::Refused(refusal.detail.clone())), cx);
+        self.announce(wanted.map(|_| RestartState::Refused(why)), cx);
     }
 
     fn announce(&mut self, answer: Option<RestartState>, cx: &mut Scope) {
