@@ -98,3 +98,8 @@ That follower rejected the heir's first append, and Raft probed it, which waits 
 ## A wrong guess
 
 **That these frames are what the peak runs out of.** On forty machines at the peak, the mean relay sent its peers 4,000 frames a second, and its devices 34,000 packets. Slow relays handed their shards over, so that 26 nodes led during those two minutes, and not 15.
+
+## A bug that bulletins made
+
+The reports had also been what timed the node's thread in a quiet cluster. Once they no longer woke it, a leader whose thread had hung was not noticed, and `a_relay_with_a_hung_thread_gives_up_its_shards_and_its_devices_and_recovers` failed.
+A bulletin now wakes a node that has had nothing urgent for 100 ms. The figures above are from before that, which adds at most ten wake-ups a second.

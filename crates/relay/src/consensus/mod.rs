@@ -273,7 +273,8 @@ impl Consensus {
     fn report(&mut self, now: Now) -> Report {
         self.take_events();
         let health = Health::of(&self.cluster, now.instant);
-        let has_news = self.events.iter().any(|it| !matches!(it, Event::Bulletin { .. }));
+        let probes = self.window.needs_probe(self.clock.awake());
+        let has_news = self.events.iter().any(|it| probes || !matches!(it, Event::Bulletin { .. }));
         let is_urgent = std::mem::replace(&mut self.health, health) != health || has_news;
         self.serial += 1;
         if is_urgent {

@@ -17,6 +17,8 @@ const DATAGRAM_BYTES: u64 = 128 << 20;
 const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many, later reports are timed together.
 const TIMED_REPORTS: usize = 4096;
+/// A node that has had nothing urgent for this long is woken by a bulletin, to show that it runs.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Window {
     /// The node's last word.
@@ -50,6 +52,11 @@ impl Window {
             Some((last, _)) => *last = serial,
             None => self.unfinished.push_back((serial, awake)),
         }
+    }
+
+    /// Whether nothing would show it if the node had hung.
+    pub(super) fn needs_probe(&self, awake: Duration) -> bool {
+        self.unfinished.is_empty() && awake >= self.finished_at + PROBE_EVERY
     }
 
     /// The age of the oldest report that the node has not finished.

@@ -231,7 +231,9 @@ fn one_device_cannot_hold_every_connection_of_a_relay() {
 
 #[test]
 fn one_persons_unfinished_frames_do_not_keep_out_a_large_commit() {
-    const EACH: usize = 960 << 10;
+    // They fill the memory exactly, and each is smaller than the commit.
+    const EACH: usize = PARTIAL_BYTES[1] / 256;
+    const { assert!(EACH < 1 << 20) };
     let (mut bench, mut hoard) = (Bench::new(), Vec::new());
     let unfinished = [header(FRAME_BYTES), vec![0; EACH]].concat();
     for place in 0..PARTIAL_BYTES[1] / EACH {
