@@ -107,3 +107,32 @@ The drain's limit is its 924 million deliveries at the best rate that the forty 
 
 The log was 47 MB/s from the first second, and every relay served throughout. Phones were 8 ms late to act at p99, but **335 ms late to read,** which counts in the waits. So much of the way from 0.17 to 0.44 s may be the load machines'.
 The slowest relay, which lost 2.6 cores, kept 2,500 devices where the best took 26,000. The longest wait for a quorum was on another slow one, which led a shard for a few seconds.
+
+### Over WebSocket
+
+One run, with seed 401303, for 243 core-hours, on load machines that were not chosen. **Every promise held, and nothing was owed at the limit.**
+
+| | The limit | Half | 90% | Last, or slowest 1% |
+|---|---|---|---|---|
+| **Send to decrypt, above distance** | 0.08 s; 1.5 s at p99 | **0.38 s** | | **1.8 s**; the longest 133 s |
+| A removal; a join | | 0.59 s; 1.2 s | | 1.8 s; 3.2 s |
+| The drain: a relay has served 99.9% of its part | 93 s | 108 s | 125 s | 133 s |
+| Cores computing; in the kernel | | 1.5; 2.4 | 1.8; 2.5 | 1.9; 2.6 |
+| Cores withheld; idle | | 0.8; 3.1 | 1.9; 3.4 | 4.4; 3.6 |
+| The tunnel's thread, % busy | | **91** | 94 | 97 |
+| The thread that applies the log; the disk | | 56; 21 | 66; 24 | 75; 33 |
+| Mean wait to the leader; for the pulse, in ms | | 55; 33 | 69; 36 | 108; 37 |
+| For a quorum | 70 to 80 | **213** | 235 | 259 |
+| In the gateway; in the socket | | **164**; 43 | 204; 55 | 220; 61 |
+
+Its limit is the bare program's over TCP, at 30,000 writes a second beside a log of 45 MB/s. A relay made 33,000 writes and received 47,000 packets, where over QUIC it made 57,000 and received 22,000.
+One load machine lost four cores and had 0.4 idle, and phones were 6 s late to read at p99. **The five longest waits, of about two minutes, are not traced:** nobody saw those messages for 40 to 130 s after they were sent.
+
+## What stands in the way
+
+**The link.** Its thread is 78 to 91% busy while a third of the cores are idle, and the queues behind it double or treble the time to a quorum.
+Over QUIC the p99 is about twice the bare program's, and the median four times. Of that median's 169 ms, about 75 is the quorum's wait beyond distance, 35 the pulse, and 26 the gateway and the socket.
+
+- A shorter pulse would send more packets, which is what the link lacks. It was not tried.
+- Edges take phones' packets off that link. [With them](the-peak-with-collectors-and-edges.md) an earlier build had a quorum of 111 ms, while it still logged every tree twice. They were not run again, and that is the first thing to try.
+- No run here can show 100 ms until phones read sooner, which needs about twice the load machines.
