@@ -18,7 +18,7 @@ One run, with seed 401101, for 256 core-hours. **It collapsed.** All 17,979,791 
 
 | | The limit | Half | 90% | Last, or slowest 1% |
 |---|---|---|---|---|
-| **Send to decrypt, above distance** | 0.04 s; 0.23 s at p99 | **2.6 s** | | **50 s** |
+| **Send to decrypt, above distance** | 0.03 s; 0.23 s at p99 | **2.6 s** | | **50 s** |
 | A removal; a join | | 2.6 s; 5.8 s | | 15 s; 40 s |
 | Load machines: enrolling; creating groups | | 72 s; 81 s | 75 s; 84 s | 78 s; 85 s |
 | The drain | 250 s | Not in 300 s | | |
@@ -79,7 +79,7 @@ One run, with seed 401202, for 279 core-hours. **Every promise held, and nothing
 
 | | The limit | Half | 90% | Last, or slowest 1% |
 |---|---|---|---|---|
-| **Send to decrypt, above distance** | 0.04 s; 0.23 s at p99 | **0.17 s** | | **0.44 s**; the longest 4.8 s |
+| **Send to decrypt, above distance** | 0.03 s; 0.23 s at p99 | **0.17 s** | | **0.44 s**; the longest 4.8 s |
 | A removal; a join | | 0.32 s; 0.70 s | | 0.72 s; 1.2 s |
 | Load machines: enrolling; creating groups | | 54 s; 81 s | 55 s; 83 s | 56 s; 84 s |
 | The drain: a relay has served 99.9% of its part | 111 s | 123 s | 139 s | 146 s |
@@ -130,8 +130,8 @@ One load machine lost four cores and had 0.4 idle, and phones were 6 s late to r
 
 ## What stands in the way
 
-**The link.** Its thread is 78 to 91% busy while a third of the cores are idle, and the queues behind it double or treble the time to a quorum.
-Over QUIC the p99 is about twice the bare program's, and the median four times. Of that median's 169 ms, about 75 is the quorum's wait beyond distance, 35 the pulse, and 26 the gateway and the socket.
+**The link.** Its thread is 78 to 91% busy while a third of the cores are idle. A quorum takes two or three times its distance, and we infer that the queues behind that thread are why.
+Over QUIC the p99 is about twice the bare program's, and the median five times. Of that median's 169 ms, about 75 is the quorum's wait beyond distance, 35 the pulse, and 26 the gateway and the socket.
 
 - A shorter pulse would send more packets, which is what the link lacks. It was not tried.
 - Edges take phones' packets off that link. [With them](the-peak-with-collectors-and-edges.md) an earlier build had a quorum of 111 ms, while it still logged every tree twice. They were not run again, and that is the first thing to try.
