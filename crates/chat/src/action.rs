@@ -59,9 +59,9 @@ pub enum ActionError {
     /// Only an admin may do that to another's message.
     #[error("message #{0} is not yours, and you are not an admin")]
     NotAdmin(u64),
-    /// It is beyond its kind's limits. Only a reaction has any.
-    #[error("a reaction is at most {} bytes", hawser_protocol::limits::EMOJI_BYTES)]
-    DoesNotFit,
+    /// It is beyond its kind's limits, which are these.
+    #[error("{0}")]
+    DoesNotFit(&'static str),
     /// The name and the topic are too long by so many characters.
     #[error("this is too long, so take out {0} or more of its characters")]
     LabelTooLong(usize),
@@ -113,7 +113,7 @@ impl GroupAction {
         // The last admin's successor is named by the next commit, which the message would wait for.
         let may_be_admin = || group.is_admin(device.account()) || group.awaits_succession();
         match (traits.target.map(|it| it.record), traits.sender) {
-            _ if !traits.fits => Err(ActionError::DoesNotFit),
+            _ if !traits.fits => Err(ActionError::DoesNotFit(traits.limits)),
             (Some(record), _) if target.and_then(MessageView::text).is_none() => {
                 Err(ActionError::NoMessage(record))
             }

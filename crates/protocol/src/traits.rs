@@ -15,6 +15,8 @@ pub struct Traits<'a> {
     pub sender: Sender,
     /// Whether it is within its kind's limits. An amendment that is not counts for nothing.
     pub fits: bool,
+    /// Those limits in words, for a sender who is beyond them.
+    pub limits: &'static str,
     /// Whether it wakes devices, and first those that its words mention.
     pub alerts: bool,
     /// Whether releases that do not know its kind [pass it over](Payload::is_passed_over), and never
@@ -73,6 +75,7 @@ impl Payload {
             target: None,
             sender: Sender::Anyone,
             fits: true,
+            limits: "",
             alerts: true,
             is_ignorable: false,
             words: None,
@@ -94,6 +97,7 @@ impl Payload {
             },
             Some(Kind::Reaction(it)) => Traits {
                 fits: it.emoji.len() <= EMOJI_BYTES,
+                limits: "a reaction is at most 64 bytes",
                 ..amending(it.record, Aspect::Response(Response::Reaction))
             },
             Some(Kind::Edit(it)) => Traits {
@@ -187,6 +191,12 @@ mod tests {
         let joined = [Payload::text("ahoy").to_bytes(), Payload::admin_deletion(1).to_bytes()];
         assert!(Payload::needs_admin(&joined.concat()) && !Payload::needs_admin(&joined[0]));
         assert!(!Payload::needs_admin(&Payload::deletion(1).to_bytes()));
+    }
+
+    #[test]
+    fn a_reactions_limit_is_worded_as_it_is_held() {
+        let limits = Payload::reaction(1, "").traits().limits;
+        assert_eq!(limits, format!("a reaction is at most {EMOJI_BYTES} bytes"));
     }
 
     #[test]
