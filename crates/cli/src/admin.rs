@@ -79,8 +79,8 @@ enum Command {
     },
     /// Put a backup into an empty cluster, so that its devices connect again
     ///
-    /// First start every node with an empty `data_dir`, and with two empty files beside its
-    /// relay.toml: `may-found` and `await-restore`. It needs the authority's key.
+    /// First start every node with nothing in its `data_dir` but two empty files:
+    /// `may-found` and `await-restore`. It needs the authority's key.
     Restore {
         /// What `hawser admin backup` wrote
         file: PathBuf,
