@@ -346,6 +346,7 @@ Measurements, soaks and independent checks.
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
 - [Checking the promises with collectors, and the checks that were changed](runs/checking-collectors-and-the-changed-checks.md)
 - [Checking the promises with edges](runs/checking-the-promises-with-edges.md)
+- [A newcomer follows the guides](runs/a-newcomer-follows-the-guides.md)
 
 ## Bugs
 

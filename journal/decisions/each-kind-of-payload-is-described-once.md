@@ -9,23 +9,23 @@ And an unknown kind showed as an unreadable message, as every read confirmation 
 ## The design
 
 `Payload::traits` is one exhaustive match. It gives a kind's target, which *aspect* of that it replaces (the words, one person's response, or the whole),
-whom it counts from, its limits, and whether it alerts. `Traits::counts` and `Aspect::supersedes` decide for both delayed messages and conversations.
+whom it counts from, its limits and their wording, and whether it alerts. `Traits::counts` and `Aspect::supersedes` decide for both delayed messages and conversations.
 `MessageView::apply` says how a payload reads, for conversations and for the browser's queue.
 
 ## What a new kind touches
 
-These are all the exhaustive matches on kinds, found by search. The compiler names each of 2 to 4.
+[A vote with a tally](../tried/a-new-kind.patch) was [tried](../runs/a-newcomer-follows-the-guides.md#a-new-kind-of-payload), and touched these eleven files. The exhaustive matches on kinds are in 2, 3, `json.rs` and `text.rs`, so the compiler names those.
 
 1. The schema: `crates/protocol/proto/hawser/v1/payload.proto`.
 2. Its description: `crates/protocol/src/traits.rs`. A vote, a confirmation or a pin is another `Response`.
-3. How it reads: `crates/chat/src/conversation/kinds.rs`, or a file of its own that this calls.
-4. The command line's renderers: `crates/cli/src/member/json.rs` and `text.rs`.
-5. To show it elsewhere: `crates/web/src/rows.rs` with the app's component, and the bindings' `Message` in `crates/ffi`.
+3. How it reads: one arm in `crates/chat/src/conversation/kinds.rs`, and a file of its own that this calls. It keeps its state in `MessageView::extras`, which the browser stores, and which a deletion erases.
+4. The command line's renderers: `crates/cli/src/member/json.rs`, `text.rs` and `messages.rs`.
+5. To show it elsewhere: `crates/chat/src/view.rs`, the generated `web/src/views.ts`, the app's `Rows.tsx`, and the bindings' `Message` in `crates/ffi/src/message.rs`.
 
-The core and the native store need nothing. Two things are not yet that cheap:
+The core, both stores and the shared actions need nothing. Each app that is to send it needs a command of its own, which calls `GroupAction::Send`. Two things are not yet that cheap:
 
-- **A kind that adds to what a message holds,** such as a tally, also needs a field in `conversation/message_view.rs`, cleared in its `abridge`, and a section in `history/stored.rs`,
-  since the browser stores messages as they read. The first such kind should make that one general section. It was not built with nothing to put in it.
+- **Earlier history does not carry a new kind.** A parcel, for a new device or a backup, names a message's words, file, edit and reactions one by one, and has no place for `extras`. So a tally compiles, and is silently missing on a new phone.
+  The first such kind must change `earlier/parcel.rs`, its format's number and `earlier/intake.rs`. It should carry each response as its payload's bytes, so that no later kind has to.
 - **Where only admins post, nobody else can respond.** The relay's gate decides that, and cannot see kinds. It needs a `Purpose` of its own.
 
 ## The flag
