@@ -31,7 +31,7 @@ The aim was that a new kind touches only the schema, its description, one file o
 The patch has no command or button that sends a vote, and its TypeScript was not compiled.
 
 **The aim holds for a kind that is read, stored and shown. It fails for one whose state must reach a new phone or a backup.**
-A parcel of earlier history has no place for `extras`, so the tally is left out, and the compiler says nothing. Of the patch's two tests, that of the tally passes and `votes_reach_a_new_device` fails.
+A parcel of earlier history has no place for `extras`, so the tally is left out, and the compiler says nothing. Of the patch's two tests, that of the tally passes, and the one that votes reach a new device fails.
 No kind has extras today, so nothing is lost yet. The cure changes the parcels' format, and [was not built](../decisions/each-kind-of-payload-is-described-once.md#what-a-new-kind-touches).
 
 - **One more file was needed, and no longer is.** `action.rs` refused anything beyond its kind's limits with "a reaction is at most 64 bytes". Each kind's `Traits` now word its limits.
