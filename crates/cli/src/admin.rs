@@ -79,7 +79,7 @@ enum Command {
     },
     /// Put a backup into an empty cluster, so that its devices connect again
     ///
-    /// First start every node with nothing in its `data_dir` but two empty files:
+    /// First start every node with a `data_dir` that holds only two empty files,
     /// `may-found` and `await-restore`. It needs the authority's key.
     Restore {
         /// What `hawser admin backup` wrote

@@ -7,15 +7,17 @@ use hawser_relay::admin::{Base64, Operator, Order, OrderError};
 use hawser_relay::federation::Directory;
 
 use crate::clerks::appoint;
-use crate::fleet::Fleet;
+use crate::earlier::link;
+use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
 
 fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
     let nodes = 0..fleet.federation.nodes.len();
     for node in nodes.clone() {
         fleet.end(node, "KILL");
-        fs::remove_dir_all(fleet.path(node, "data")).unwrap();
-        files.iter().for_each(|name| fs::write(fleet.path(node, name), "").unwrap());
+        let data = fleet.path(node, "data");
+        fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+        files.iter().for_each(|name| fs::write(data.join(name), "").unwrap());
     }
     nodes.clone().for_each(|node| fleet.launch(node));
     nodes.for_each(|node| fleet.await_ready(node));
@@ -104,8 +106,7 @@ fn a_bad_file_or_a_cluster_that_is_not_empty_is_refused_and_a_repeat_revives_not
     fleet.admin_refuses(&["restore", "people"], "the cluster is not empty");
     ana.ok(&["status"]);
 
-    // Without `await-restore` too, a phone that has enrolled before leaves the cluster empty.
-    lose_everything(&mut fleet, &["may-found"]);
+    lose_everything(&mut fleet, &["may-found", "await-restore"]);
     drop(ana.command(&["status", "--timeout=2s"]).output());
     let operator = Operator::load(&Directory::open(fleet.dir.path()).unwrap()).unwrap();
     let unsigned = Order::Restore { step: Base64(vec![24, 1]), signature: Base64(vec![0; 64]) };
@@ -181,4 +182,156 @@ fn an_admin_who_missed_two_removals_restarts_the_group_without_either() {
     cy.ok(&["restart", "@ana"]);
     cy.ok(&["send", "@ana", "still there?"]);
     ana.expect("@cy", &["cy: still there?"]);
+}
+
+#[test]
+fn a_direct_conversation_that_one_person_had_yet_to_fetch_is_not_begun_twice_under_one_id() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    fleet.admin(&["backup", "people"]);
+    ana.ok(&["send", "@ben", "lost"]);
+    ana.ok(&["send", "@cy", "lost"]);
+    ana.ok(&["disappear", "@cy", "1h"]);
+    lose_and_restore(&mut fleet, "people");
+
+    ben.ok(&["send", "@ana", "after"]);
+    ana.ok(&["status"]);
+    assert_eq!(said(&ana.ok(&["read", "@ben"])), ["ben: after"]);
+    ana.ok(&["send", "@ben", "reply"]);
+    ben.expect("@ana", &["ben: after", "ana: reply"]);
+
+    // Writing in a frozen one continues it, with the writer's settings.
+    ana.ok(&["send", "@cy", "brief"]);
+    let read = cy.ok(&["read", "@ana"]);
+    assert_eq!(read.iter().find(|it| it["text"] == "brief").unwrap()["lifetime_s"], 3600);
+}
+
+#[test]
+fn a_persons_devices_share_read_marks_and_history_again_after_a_restore() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben"]);
+    ana.ok(&["send", "Dock", "before"]);
+    let second = link(&fleet, &ana, "second");
+    eventually("the history", || second.ok(&["search", "Dock", "before"]).pop());
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    second.ok(&["status"]);
+    ana.ok(&["restart", "Dock"]);
+    let new = text(&ana.ok(&["show", "Dock"])[0]["group"]).to_owned();
+    ben.ok(&["send", &new, "after"]);
+
+    let unread = || {
+        ana.ok(&["status"]);
+        second.ok(&["groups"]).into_iter().find(|it| it["group"] == new).unwrap()["unread"].clone()
+    };
+    assert_eq!(unread(), 1);
+    ana.ok(&["read", &new, "--new"]);
+    eventually("the read mark", || (unread() == 0).then_some(()));
+    let third = link(&fleet, &ana, "third");
+    eventually("the history", || third.ok(&["search", &new, "after"]).pop());
+}
+
+/// Ana's group "Dock", of which Ben is an admin too. It is in the backup "people".
+fn dock(fleet: &Fleet) -> [Member; 3] {
+    let [ana, ben, eve] = ["ana", "ben", "eve"].map(|it| Member::enrol(fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben", "eve"]);
+    ana.ok(&["policy", "Dock", "--promote=ben"]);
+    fleet.admin(&["backup", "people"]);
+    [ana, ben, eve]
+}
+
+/// Open bug BR1.
+#[test]
+#[should_panic(expected = "eve is back")]
+fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    let device = ben.ok(&["status"]).remove(0);
+    ben.ok(&["remove", &ben.id("Dock"), "eve"]);
+    lose_and_restore(&mut fleet, "people");
+    fleet.admin(&["revoke", text(&device["device"])]);
+    ana.ok(&["restart", "Dock"]);
+    assert!(!people(&ana, "Dock").contains("eve"), "eve is back");
+}
+
+#[test]
+fn a_removal_that_is_asked_for_in_a_frozen_group_holds_in_the_restarted_one() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    let old = ben.id("Dock");
+    ben.ok(&["accept", &old]);
+    lose_and_restore(&mut fleet, "people");
+    ben.ok(&["status"]);
+    ben.fails(&["remove", &old, "eve", "--timeout=4s"], 4, "");
+    ana.ok(&["restart", "Dock"]);
+    assert_eq!(people(&ana, "Dock"), "ana ben");
+}
+
+#[test]
+fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    let another = |fleet: &Fleet, folder| enrol(fleet, folder, &fleet.invite(&["ben"]).to_code());
+    let [(leaver, left), (_, stolen)] = ["ben-2", "ben-3"].map(|it| another(&fleet, it));
+    ana.ok(&["create", "Dock", "ben", "cy"]);
+    let old = ana.id("Dock");
+    [&ben, &cy, &leaver].iter().for_each(|it| drop(it.ok(&["accept", &old])));
+    leaver.ok(&["leave", &old]);
+    fleet.admin(&["backup", "people"]);
+    // Only Ana reads this, and Ben stays away.
+    ben.ok(&["devices", "revoke", &stolen]);
+    ana.ok(&["send", "Dock", "before"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    cy.ok(&["status"]);
+    // A phone that enrols later is still due a seat.
+    let (_, later) = enrol(&fleet, "cy-2", &fleet.invite(&["cy"]).to_code());
+    [&cy, &ana].iter().for_each(|it| drop(it.ok(&["send", "Dock", "after"])));
+    let members = ana.ok(&["show", "Dock"])[0]["members"].to_string();
+    assert_eq!([left, stolen, later].map(|it| members.contains(&it)), [false, false, true]);
+}
+
+/// Open bug BR5.
+#[test]
+#[should_panic(expected = "her message waits")]
+fn a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let (_, stolen) = enrol(&fleet, "ben-2", &fleet.invite(&["ben"]).to_code());
+    ana.ok(&["create", "Dock", "ben"]);
+    fleet.admin(&["backup", "people"]);
+    ben.ok(&["devices", "revoke", &stolen]);
+    ana.ok(&["send", "Dock", "before"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    enrol(&fleet, "ben-3", &fleet.invite(&["ben"]).to_code());
+    ana.ok(&["status"]);
+    let sent = ana.command(&["send", "Dock", "after", "--timeout=8s"]).output().unwrap();
+    let told = String::from_utf8_lossy(&sent.stderr);
+    assert!(sent.status.success() || !told.contains("has been revoked"), "her message waits");
+}
+
+/// Open bug BR3.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_restart_goes_on_once_an_admin_who_never_fetched_the_group_has_connected() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    lose_and_restore(&mut fleet, "people");
+    ana.fails(&["restart", "Dock"], 4, "may know of a removal: ben");
+    ben.ok(&["status"]);
+    assert!(ana.command(&["restart", "Dock"]).output().unwrap().status.success(), "it still waits");
+}
+
+/// Open bug BR4.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_direct_conversation_can_be_begun_without_a_lookup_after_a_restore() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ..] = dock(&fleet);
+    lose_and_restore(&mut fleet, "people");
+    let sent = ana.command(&["send", "@eve", "hello", "--no-wait"]).output().unwrap();
+    let told = [sent.stderr, ana.command(&["status"]).output().unwrap().stderr].concat();
+    assert!(!String::from_utf8_lossy(&told).contains("start it again"), "it was refused");
 }

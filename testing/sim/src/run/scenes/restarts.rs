@@ -5,9 +5,12 @@
 use std::collections::BTreeSet;
 
 use hawser_client::{PolicyEdit, RestartState};
+use hawser_mls::rand_core::SeedableRng;
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::restore_step::Stage;
-use hawser_protocol::wire::{BackupPage, Message, RestoreStep};
+use hawser_protocol::wire::{BackupPage, Message, RestartPermit, RestoreStep, frozen, notice};
 use hawser_relay::admin::BackupCursor;
+use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::world::Image;
@@ -43,7 +46,13 @@ fn run_with_faults(world: &mut World, time_ms: u64) {
     let phone = world.dice.number() as usize % PHONES;
     world.crash_phone(phone);
     run_for(world, time_ms - part_ms);
+    start(world, server);
+}
+
+/// Starts a relay that has the file `await-restore`.
+fn start(world: &mut World, server: usize) {
     world.start(server);
+    world.with_node(server, |node| node.await_restore());
 }
 
 /// Takes these steps as `hawser admin restore` does, and repeats each until it is saved.
@@ -119,7 +128,7 @@ fn restored(
 
     world.ledger.is_lost = true;
     (0..NODES).for_each(|server| world.restore(server, Image::default()));
-    (0..NODES).for_each(|server| world.start(server));
+    (0..NODES).for_each(|server| start(&mut world, server));
     stale.iter().for_each(|phone| world.set_online(*phone, true));
     run_for(&mut world, 10_000);
     // The first attempt is interrupted.
@@ -203,4 +212,24 @@ fn a_member_who_knows_better_sends_nothing_to_somebody_whom_a_restart_has_brough
     run_for(world, 20_000);
     let sent = world.with_device(4, |it, now_ms| it.device.send(new, "secret".into(), now_ms));
     assert_eq!(sent, Err(hawser_client::CommandError::RemovalFailed));
+}
+
+/// Open bug BR2. The altered app writes its own permit.
+#[test]
+#[should_panic(expected = "it was taken for the successor")]
+fn a_removed_admin_cannot_pass_off_her_own_group_to_those_who_missed_her_removal() {
+    let (mut world, old) = restored(1, &[0, 1, 2, 4, 5, 6, 7, 8, 9], &[REMOVER], true);
+    let (world, mut rng) = (&mut world, ChaCha8Rng::from_seed([0; 32]));
+    let successor = old.successor(world.phones[8].device.account(), 0, &mut rng);
+    let facts = ids(world, 0..PHONES).into_iter().map(|it| Fact::Seat(it).code()).collect();
+    let permit = RestartPermit { successor, facts, going: Vec::new() };
+    world.phones[8].tamper = Some(Box::new(move |notice| {
+        if let notice::Kind::Frozen(it) = notice {
+            it.state = Some(frozen::State::Permit(permit.clone()));
+        }
+    }));
+    assert!(restart(world, 8, old));
+    run_for(world, 20_000);
+    let taken = state(world, 4, old).and_then(|it| it.successor());
+    assert_eq!(taken, None, "it was taken for the successor");
 }
