@@ -1200,5 +1200,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
 - [The long checks](runs/the-long-checks.md)
+- [What was left undone, and the leads that were not followed](runs/what-was-left-undone.md)
 - [Trying to break earlier history](runs/trying-to-break-earlier-history.md)
 - [Trying to break backups](runs/trying-to-break-backups.md)
