@@ -67,3 +67,13 @@ In A and B one starved load machine made the p99. It would take more load machin
 | Frames, millions | 7.14, 7.31, 7.23 | 8.08, 7.98, 7.95 |
 
 On a shared machine, at a load of 13 to 50, `failover.toml` on `33dc0d4e` stalled sends for 1.3 to 2.4 s, and every promise held. At 50 to 80, `region-out.toml` stalled them for 6.0 and 4.2 s.
+
+## Nine relays on one quiet machine
+
+`harbor-day` over WebSocket on 32 cores, alternately, three times each, without the phones' habits. Only the ranges were kept.
+
+| | `f1688e7b` | `351a3d50` |
+|---|---|---|
+| Excess p99, ms | 99 to 102 | 19 to 23 |
+
+At `351a3d50` the median was 9.4 ms, a join took 335 ms at the median, and the longest removal 319 to 479 ms. Relays used about 4% more CPU, and sent 8% more frames.
