@@ -387,6 +387,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
+- [RV1: A revocation is known before its list, and a rollback then hides the thief's phone](bugs/rv1-a-revocation-is-known-before-its-list.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
 - [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md) (not reached)
 - [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)

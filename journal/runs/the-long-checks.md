@@ -1,7 +1,7 @@
 # The long checks
 
 They had not run since edges, collectors and the new cold start. All ran on a shared 32-core machine at a load of 100 to 430, on the optimised programs of `a7310dc6` unless a row says otherwise.
-**None found a loss, a leak or a fork.** Most failures were of scripts that the product had outgrown.
+**None found a loss or a fork, and one found a leak.** Most failures were of scripts that the product had outgrown.
 
 ## What ran
 
@@ -29,7 +29,7 @@ Every known issue names a test or script that is expected to fail, but for [N516
 | `regions.py cut_links`, seed 323023350 | The log crossed 6.3 times, against a limit of 6. The whole case sent 3,674 messages. | 3.0 times, with 12,570 messages. The figure counts heartbeats too, which probably explains it. |
 | `steady-month`, seed 739336381 | [N631](../bugs/n631-memory-grew-after-day-30.md): memory rose by two steps of 2 MiB on days 32 and 33. `verdict.py` does not excuse that. | Not repeated. |
 
-**D100's test still fails in 4 runs of 10, and that is not traced.** It gives up waiting for the first alarm, `FalseDeviceList`, in a step that we did not change. We do not know whom that device added in those runs.
+**D100's test still failed in 4 runs of 10,** as it waited for the first alarm. That was a leak, [RV1](../bugs/rv1-a-revocation-is-known-before-its-list.md).
 
 **A lead.** In the history of `weather.py` that we read, a `send` was refused in the moment between a device's reading of its removal and of its next seat, with a moot leave queued. That may be what is left of [N188](../bugs/n188-a-moot-leave-refused-commands.md). Nothing was lost.
 

@@ -11,6 +11,7 @@ Paths that are not merged now go in [`tried/`](../tried) as patches.
 
 - **For people:** confirmed notices, other languages, onboarding by a steward, polls, pins, voice notes and forwarding.
 - **A new kind's state does not reach a new phone.** A parcel of earlier history carries only words, files and reactions, so a poll would have to change that too.
+- A fix for the leak [RV1](../bugs/rv1-a-revocation-is-known-before-its-list.md), which was traced last of all.
 - The five checkers of promises are still five.
 - Edges do not share out backlogs among themselves.
 
@@ -36,9 +37,8 @@ Paths that are not merged now go in [`tried/`](../tried) as patches.
 
 ## Leads
 
-The first three may be more than delays.
+The first two may be more than delays.
 
-- **D100's test misses its first alarm in four runs of ten.** We do not know whom the device added in those, so a leak is not ruled out. `make test` does not run it.
 - **Two newcomers had not entered a group of 24,000** at the end of two storms, one of them after 110 s online.
 - **`blackout.toml` stalled sends for 96 s** on a starved machine, and has had no quiet run since.
 - At the peak over WebSocket, a few messages were seen by nobody for two minutes.

@@ -1,6 +1,6 @@
 //! Attacks by members, which the client's tests play in memory, repeated against real relays.
 //!
-//! They add no rule of their own, so only `audit/promises/insiders.sh` runs them.
+//! They add no rule of their own, so only `audit/promises/insiders.sh` runs them, but for an open bug's.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -417,6 +417,18 @@ fn a_mask_for_a_member_that_never_returns_leaves_the_disk_after_sixty_days() {
 #[test]
 #[ignore = "`make promises` runs it"]
 fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new_phone() {
+    roll_back_after_a_revocation(true);
+}
+
+/// Bug RV1.
+#[test]
+#[should_panic = "it added the thief's phone"]
+fn nor_does_one_that_has_yet_to_see_the_list_with_that_revocation() {
+    roll_back_after_a_revocation(false);
+}
+
+/// Handset 0 reads a revocation in a group, and then every relay forgets it.
+fn roll_back_after_a_revocation(sees_list: bool) {
     let mut quay = open(3);
     let [ana, stolen] = ["ana"; 2].map(|it| {
         let at = quay.enrol(it);
@@ -428,13 +440,20 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
     quay.set_online(stolen, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "data", "backup");
     let device = quay.id(stolen);
+    if !sees_list {
+        quay.handsets[0].passes = |it| !matches!(it.kind, Some(request::Kind::Lookup(_)));
+    }
     quay.handsets[ana].device.revoke(device, now_ms());
     quay.run_until("the revocation", |quay| {
         quay.handsets[ana].events.contains(&Event::Revoked { device, result: Ok(()) })
             && quay.handsets[0].device.group(other).unwrap().member(device).is_none()
     });
+    if sees_list {
+        quay.settle();
+    }
     quay.set_online(ana, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "backup", "data");
+    quay.handsets[0].passes = |_| true;
     quay.set_online(stolen, true);
     let invitation = quay.handsets[stolen].device.sponsor(600_000, now_ms());
     let impostor = quay.enrol_with(invitation);
@@ -446,7 +465,11 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
     quay.set_online(stolen, false);
     let (device, log) = (quay.id(impostor), tap(&mut quay, 2));
     quay.handsets[0].device.request_change(group, add_ana.clone(), now_ms()).unwrap();
-    quay.run_until("an alarm", |quay| quay.lies(0).contains(&RelayMisbehaviour::FalseDeviceList));
+    quay.run_until("an alarm", |quay| {
+        let has_alarm = quay.lies(0).contains(&RelayMisbehaviour::FalseDeviceList);
+        assert!(has_alarm || quay.view(0).member(device).is_none(), "it added the thief's phone");
+        has_alarm
+    });
     quay.say(0, "for those who are here", 1..3);
 
     // A member that has not heard of the revocation adds the thief's phone, if it has not seated it unasked.
