@@ -43,8 +43,6 @@ class Message:
         self.seen_at = inf
         # The earliest epoch that a reader was in as it read this. The log has it after that epoch's commit.
         self.read_in = None
-        # The last epoch that its sender had entered as it was sent.
-        self.sent_in = 0
         self.readers = array("I")
 
 
@@ -63,6 +61,8 @@ class Seat:
         self.number, self.tenures, self.inside = number, [], False
         self.heard, self.last_record, self.last_read_in = {}, -1, -inf
         self.removed_at, self.removed_in = [], []
+        # For each epoch, a time by which it had entered that. The audit's people tell of these after all their sends.
+        self.entered_by = {}
         # The lowest epoch that it decrypted while in each epoch.
         self.oldest_read = {}
         # Each long absence or restore excuses one rejoin, and the lapses before it.
@@ -139,7 +139,6 @@ class Checker:
     def on_send(self, group, seat, event):
         message = group.messages[event["device"], event["n"]]
         message.sent_at, message.file = event["t"], event.get("file")
-        message.sent_in = seat.last_epoch()
         self.agree(message, "hash", event["hash"], event)
 
     def on_ack(self, group, seat, event):
@@ -202,6 +201,7 @@ class Checker:
             self.fail("P5", f"another derived {secret}, but {event}")
         if self.secrets.setdefault(event["secret"], (self.where, epoch)) != (self.where, epoch):
             self.fail("P5", f"the secret of {self.secrets[event['secret']]} again in {event}")
+        seat.entered_by.setdefault(epoch, event["t"])
         last = seat.last_epoch()
         reads_on = seat.rejoining and seat.inside and epoch == last + 1
         self.end_lapse(seat, epoch)
@@ -431,7 +431,8 @@ class Checker:
                 elif before is not None and not (message.abandoned or message.refused and seat.restored and removals):
                     # What is queued goes on in the next seat, so it may arrive after the removal for which this was refused.
                     saved = (it.epoch for it in arrived if not message.refused or it.seen_at <= message.sent_at)
-                    since = max(since if hole else 0, max(saved, default=0), min(message.sent_in, before))
+                    sent_in = max((epoch for epoch, t in seat.entered_by.items() if t <= message.sent_at), default=0)
+                    since = max(since if hole else 0, max(saved, default=0), min(sent_in, before))
                     hole = n
 
     def check_wishes(self, group):
