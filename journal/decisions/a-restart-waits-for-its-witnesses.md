@@ -35,12 +35,12 @@ Queued messages fail with a reason, and are not carried over. Replies and reacti
 
 - A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. Such a member's device asks for the removal as it enters, which holds its own messages. That check covers the devices that were seated no later than it was.
 - Whether an admin was removed after the backup, if her altered app speaks before the admin who removed her. Members who read that removal do not take her group as the successor.
-- A valid device that was removed while its owner stayed is not added. But if it came by a later invitation than her others, the new group's roll takes it to be due a seat.
+- A valid device that was removed while its owner stayed is not added. But if it came by a later invitation than her others, the new group's roll takes it to be due a seat. The relays [no longer offer it one](../runs/trying-to-break-backups.md).
 - People who joined after the restarter's last epoch are not added, and the name is the restarter's.
 
 ## The backup
 
-`0cac4d30` merged a backup into whatever the cluster held, and so needed rules for lists that had diverged. Restoring only into an empty cluster deletes those. But phones dial all the time, and an empty cluster would enrol one whose invitation is still valid, revoked or not. So an empty directory turns away every device that has been enrolled before, and with `await-restore` every device. From the first step to the last, all Hellos wait.
+`0cac4d30` merged a backup into whatever the cluster held, and so needed rules for lists that had diverged. Restoring only into an empty cluster deletes those. But phones dial all the time, and an empty cluster would enrol one whose invitation is still valid, revoked or not. So with `await-restore` an empty directory turns every device away. At first it did so without that file too, for devices that had been enrolled before, but then an operator who founded afresh saw them dial for ever. If the file is forgotten and a device enrols, the restore is refused, and the disks must be emptied again. From the first step to the last, all Hellos wait.
 
 The authority signs the file, so a restore checks one signature and not three for each person. The backup is one relay's word, as a snapshot is: checking signatures would not show a revocation that it had left out.
 

@@ -40,6 +40,21 @@ Each parcel is therefore also sealed by HPKE to the one device, under the X25519
 
 A message or an amendment of the old epoch can be logged after the new device's seat, where neither the first pass nor the new device would have it. The old device sends those *stragglers* after all.
 
+## When the sender is revoked
+
+At first nothing was taken from a revoked device, as a thief could have made it up. But people link a phone and then revoke the old one, and [that lost all of the history](../runs/trying-to-break-earlier-history.md).
+
+| Option | Verdict |
+|---|---|
+| Take whatever was logged before the revocation | A phone that is stolen a year later could plant history on a sleeping laptop. |
+| Take it if the sender revoked itself | So can a thief, and it does not help if the new phone revokes the old. |
+| The old phone awaits a receipt | Both must be running, and a script that links and then revokes would stop. |
+| **Take what was logged in the taker's first seven days** | Chosen. She has just held both phones. It leaves [EH2](../bugs/eh2-late-history-goes-with-its-sender.md). |
+
+Only a parcel that the channel's log has is taken, and that log takes no message between a device's revocation and its removal. So it was sent before. Comparing times instead would set two shards' clocks against each other, and could drop the last parcel.
+
+Parcels are queued a few at a time, so a device's revocation of itself also waits for a turn in which it has queued none and has nothing else to do.
+
 ## Deletions
 
 | The deletion was logged | What honours it |
@@ -70,6 +85,12 @@ In each of three runs, the new device's export was the old one's byte for byte.
 | `restore` | 2.8, 3.1, 3.5 | 2.0 to 2.3 |
 
 That is far inside the minute that was asked for, so parcels are not compressed, and nothing was tuned.
+
+## In the simulator
+
+In the scene `earlier_history`, four people link six phones while all write, edit, react and delete in two groups, one person is added and one removed, relays are killed, cut off and lose power, and phones die between writes.
+Each new phone must then show its sponsor's earlier messages exactly, with none doubled, disappearing or unread, and no other phone may show any from before its seat.
+In 9 of its first 40 seeds, a third phone said that an admin had deleted what its sender had deleted first. A parcel now has the last word on that, and 48 seeds pass.
 
 ## A stall that is not explained
 
