@@ -346,6 +346,7 @@ Measurements, soaks and independent checks.
 - [Trying to break cold starts and emptied voters](runs/trying-to-break-cold-starts.md)
 - [Checking the promises with collectors, and the checks that were changed](runs/checking-collectors-and-the-changed-checks.md)
 - [Checking the promises with edges](runs/checking-the-promises-with-edges.md)
+- [Checking the promises on the final code](runs/checking-the-promises-on-the-final-code.md)
 
 ## Bugs
 
@@ -383,6 +384,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [N631: A relay's memory grew after day 30](bugs/n631-memory-grew-after-day-30.md) (tried)
 - [PD3: A surge on thin links outlasts the limits on waiting](bugs/pd3-a-surge-on-thin-links-outlasts-the-limits.md) (not reached)
 - [R21: With the largest minority dead, one restart stopped the cluster](bugs/r21-a-restart-stops-a-bare-majority.md) (tried)
+- [RS3: A second restore of one backup stalls a restart](bugs/rs3-a-second-restore-stalls-a-restart.md) (not reached)
 - [V4: On a thin uplink, QUIC hardly sends where WebSocket does](bugs/v4-on-a-thin-uplink-quic-hardly-sends.md) (not reached)
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
@@ -979,6 +981,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [R18: One shard's stamp proved a rollback of another](bugs/r18-one-shards-stamp-proved-anothers-rollback.md)
 - [R19: `relay --check` did not read the directory key](bugs/r19-the-check-skipped-the-directory-key.md)
 - [R20: A replacement that was ordered in an outage could not be called off](bugs/r20-an-order-in-an-outage-could-not-be-called-off.md)
+- [RS1: A restart missed a removal that was queued in the frozen group](bugs/rs1-a-restart-missed-a-queued-removal.md)
+- [RS2: A restarted group seated a revoked phone](bugs/rs2-a-restarted-group-seated-a-revoked-phone.md)
 - [S1: `admin remove` counts nodes with full disks as up](bugs/s1-admin-remove-counts-nodes-with-full-disks.md)
 - [S2: In an outage, a folder that has certified a spare node can neither `declare-dead` nor `forget`](bugs/s2-in-an-outage-a-folder-that-has.md)
 - [S3: `declare-dead --skip-wait` never releases a cold start](bugs/s3-declare-dead-skip-wait-never-releases-a.md)

@@ -21,7 +21,7 @@ def lose_and_restore(world):
     for node in world.nodes:
         world.wipe(node)
         for name in "may-found", "await-restore":
-            (node.folder / name).touch()
+            (node.data / name).touch()
     world.start().order("restore", world.folder / "backup")
 
 
