@@ -30,7 +30,7 @@ We estimate 4.2 million records a second from these forty if all are kept busy a
 ## The design
 
 - A gateway times its queue of long backlogs, and is *crowded* while the first has waited 250 ms.
-- A crowded relay tells its neighbours of that wait, and refers an eighth of its waiting backlogs at each review, less as theirs nears half its own. Nothing is sent otherwise.
+- A crowded relay tells its neighbours of that wait, and refers a quarter of its waiting backlogs at each review, less as theirs nears half its own. Nothing is sent otherwise.
 - In a crowd, a session reads one page at a time, ends it before it begins another group's, and has nothing read ahead. Open groups are exempt.
 - A history thread with over 4,000 inputs a second begins a round every 4 ms, so that datagrams for one keeper share a write.
 - An open group's read is marked. It goes in the keepers' queue for short reads, and crosses an edge's link with the answers, where it had waited behind every other page.
@@ -54,3 +54,8 @@ One page at a time changes nothing in the first scene, whose phones share one gr
 | Sharing backlogs among edges | No run has shown the need |
 
 **A wrong first version** let a session in a crowd have one read under way. One group that could not be read then held up all its others, which an existing test caught. The wait now ends at the next sweep.
+
+## How many to refer at once
+
+It was an eighth at first, and the figures above and [the peak's](../runs/where-the-time-goes.md) are for that. After other changes the scene took 22 s of its 20, so we compared shares on seeds 1 to 8.
+An eighth took 15 to 22 s, a quarter 15 to 17, and a third 15 to 18. A quarter may overshoot more among forty relays, which is not measured.

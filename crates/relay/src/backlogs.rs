@@ -14,7 +14,7 @@ use crate::balance::{Destination, FRESH};
 pub(crate) const CROWDED: Duration = Duration::from_millis(250);
 /// If every neighbour is idle, one waiting backlog in this many is referred at each review. News
 /// of the move then arrives before many more have followed.
-const REVIEWS: f64 = 8.0;
+const REVIEWS: f64 = 4.0;
 
 /// What a node knows of the waits for history, its own and its neighbours'.
 #[derive(Debug, Default)]
