@@ -489,6 +489,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EG1: A second Challenge could bear any name](bugs/eg1-a-second-challenge-could-bear-any-name.md)
 - [EG2: A lying edge could keep its devices for good](bugs/eg2-a-lying-edge-could-keep-its-devices.md)
 - [EG3: Orders to edges reported false success](bugs/eg3-orders-to-edges-reported-false-success.md)
+- [CB1: A relay lingered for 5 s after its clock went back](bugs/cb1-a-relay-lingered-after-its-clock-went-back.md)
 - [QR1: A dial hung at a relay that was starting](bugs/qr1-a-dial-hung-at-a-starting-relay.md)
 - [EG4: An edge could pass for a relay, by spelling its name otherwise](bugs/eg4-an-edge-could-pass-for-a-relay.md)
 - [EG5: More false answers about edges](bugs/eg5-more-false-answers-about-edges.md)

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::error::RelayError;
 use super::shared::Shared;
+use crate::node::NodeError;
 
 /// How long the others are waited for once a thread has failed. One may be stuck on the same disk.
 const GRACE: Duration = Duration::from_secs(5);
@@ -45,7 +46,10 @@ impl Threads {
             std::thread::sleep(POLL_INTERVAL);
             for ended in handles.extract_if(.., |handle| handle.is_finished()) {
                 if let Ok(Err(error)) = ended.join() {
-                    failure.get_or_insert((Instant::now() + GRACE, error));
+                    // After a setback the others' timers are far off, and one may never wake.
+                    let is_setback = matches!(error, RelayError::Node(NodeError::ClockWentBack(_)));
+                    let grace = if is_setback { Duration::ZERO } else { GRACE };
+                    failure.get_or_insert((Instant::now() + grace, error));
                 }
             }
         }
@@ -62,20 +66,35 @@ impl Drop for Threads {
 
 #[cfg(test)]
 mod tests {
+    use hawser_sequencer::Now;
+
     use super::*;
+    use crate::clock::LocalClock;
     use crate::runtime::mailbox::Mailbox;
 
     #[test]
     fn a_failure_is_returned_though_another_thread_hangs() {
+        fail_beside_a_hung_thread(RelayError::Panicked("node"), 24 * GRACE);
+    }
+
+    #[test]
+    fn no_thread_is_waited_for_once_the_clock_has_gone_back() {
+        let now = Now { instant: Instant::now(), wall_ms: 0 };
+        let mut clock = LocalClock::new(now.instant + Duration::from_hours(1));
+        clock.read(now);
+        fail_beside_a_hung_thread(NodeError::from(clock.check().unwrap_err()).into(), GRACE);
+    }
+
+    fn fail_beside_a_hung_thread(error: RelayError, hangs_for: Duration) {
         let mut threads =
             Threads::new(Shared::new(Mailbox::new(|| {}), Mailbox::new(|| {}), Vec::new()));
         let (release, hang) = std::sync::mpsc::channel();
         let storing = move |_: &Shared| {
-            _ = hang.recv_timeout(24 * GRACE);
+            _ = hang.recv_timeout(hangs_for);
             Ok(())
         };
         threads.spawn("storing", storing).unwrap();
-        threads.spawn("node", |_| Err(RelayError::Panicked("node"))).unwrap();
+        threads.spawn("node", |_| Err(error)).unwrap();
         assert!(threads.join().is_err());
         assert!(release.send(()).is_ok(), "the hung thread was waited for");
     }
