@@ -32,6 +32,7 @@ impl Rig {
             Settings { index: 0, node: cast::NODE.into(), trust, connections: 9, limits };
         let now = Now { instant: Instant::now(), wall_ms: cast::NOW_MS };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
+        gateway.handle_update(now, Update::Version(VERSION));
         gateway.handle_update(now, Update::Serving(true));
         Self { gateway, now, identity, session: None }
     }

@@ -16,7 +16,7 @@ use crate::base::intent::IntentId;
 
 /// Rises once in each release that changes the layout or meaning of a stored value, with a
 /// [migration](crate::store::migration).
-pub(crate) const FORMAT: u32 = 28;
+pub(crate) const FORMAT: u32 = 29;
 
 /// Changes to save in one transaction.
 #[derive(Default)]

@@ -76,7 +76,7 @@ pub use refusal::{About, Denial};
 pub use relays::{EDGE_SUFFIX, relays_digest};
 pub use retention::Shortening;
 pub use trust::Trust;
-pub use version::{VERSION, Versions};
+pub use version::{V7, VERSION, Versions};
 pub use window::Window;
 pub use wire::{AccountId, DeviceId, GroupId};
 

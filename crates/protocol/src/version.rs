@@ -9,7 +9,10 @@ use crate::planted::planted;
 use crate::wire::Reason;
 
 /// This release's version. It rises once in each release that changes a format.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = V7;
+
+/// The version of release 0.3.0. What is new in it is written only where this one is in force.
+pub const V7: u32 = 7;
 
 /// The first that a later release supports too. Earlier ones each stood alone.
 const FIRST: u32 = 6;

@@ -103,7 +103,7 @@ mod tests {
             hawser_archive::DATAGRAM_VERSION.into(),
             hawser_mls::PublicGroup::CHECKPOINT_VERSION,
         ];
-        let (version, highest) = (6, [3, 15, 1, 3, 10, 2]);
+        let (version, highest) = (7, [3, 16, 1, 3, 10, 2]);
         assert_eq!(hawser_protocol::VERSION, version, "give the new version's formats here");
         assert!(present.iter().zip(highest).all(|(it, highest)| *it <= highest), "{present:?}");
     }

@@ -10,12 +10,16 @@
 //! must depend on nothing but its input, as every replica must reach the same state.
 
 use bytes::Bytes;
+use hawser_protocol::{V7, Versions};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The version that is written. It rises once in each release that changes a stored type, even
+/// The newest version. It rises once in each release that changes a stored type, even
 /// by adding a variant, so that peers and disks of different releases are told apart.
-pub const VERSION: u8 = 15;
+pub const VERSION: u8 = 16;
+/// The version that release 0.2.0 wrote, and the last that it reads. Messages, Welcomes and checkpoints
+/// have not changed since, so they keep this number, and all else does until the upgrade is finished.
+pub(crate) const V15: u8 = 15;
 /// The version that release `f1688e7b` wrote. A device's first key packages were not acknowledged by every shard.
 pub(crate) const V14: u8 = 14;
 /// The version that release `414cbc76` wrote, and the last whose commits and Welcomes expire along with messages.
@@ -30,7 +34,7 @@ pub(crate) const V9: u8 = 9;
 pub enum Unreadable {
     /// They were written by another version.
     #[error(
-        "stored data has format {0}, but this relay reads only formats {V9}, {V10}, {V14} and {VERSION}"
+        "stored data has format {0}, but this relay reads only formats {V9}, {V10}, {V14}, {V15} and {VERSION}"
     )]
     Version(u8),
     /// They do not parse.
@@ -38,8 +42,14 @@ pub enum Unreadable {
     Malformed,
 }
 
+/// The version of the entries that a leader makes while these versions hold.
+pub(crate) fn in_force(versions: Versions) -> u8 {
+    if versions.in_force >= V7 { VERSION } else { V15 }
+}
+
+/// Writes a value whose layout and meaning are those of [`V15`].
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    encode_as(VERSION, value)
+    encode_as(V15, value)
 }
 
 /// Writes an item of history that each replica derives from a log entry. A restart derives it again,
@@ -48,19 +58,15 @@ pub(crate) fn encode_derived(value: &impl Serialize) -> Bytes {
     encode_as(V9, value)
 }
 
-fn encode_as(version: u8, value: &impl Serialize) -> Bytes {
+pub(crate) fn encode_as(version: u8, value: &impl Serialize) -> Bytes {
     let size = postcard::experimental::serialized_size(value).unwrap_or(0);
     let mut bytes = Vec::with_capacity(1 + size);
-    put(version, value, &mut bytes);
+    encode_into(version, value, &mut bytes);
     bytes.into()
 }
 
-/// Like [`encode`], but without first going through the value to find its size.
-pub(crate) fn encode_into(value: &impl Serialize, out: &mut Vec<u8>) {
-    put(VERSION, value, out);
-}
-
-fn put(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
+/// Like [`encode_as`], but without first going through the value to find its size.
+pub(crate) fn encode_into(version: u8, value: &impl Serialize, out: &mut Vec<u8>) {
     out.push(version);
     postcard::to_io(value, out).expect("our types always serialise into memory");
 }
@@ -79,7 +85,7 @@ pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<(u8,
 #[inline]
 pub(crate) fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
     match bytes {
-        [V9 | V10 | V14 | VERSION, body @ ..] => Ok(body),
+        [V9 | V10 | V14 | V15 | VERSION, body @ ..] => Ok(body),
         [other, ..] => Err(Unreadable::Version(*other)),
         [] => Err(Unreadable::Malformed),
     }
@@ -92,6 +98,6 @@ mod tests {
     #[test]
     fn only_the_formats_that_a_release_wrote_are_read() {
         let read = (0..=u8::MAX).filter(|version| decode::<u8>(&[*version, 7]) == Ok(7));
-        assert_eq!(Vec::from_iter(read), [9, 10, 14, VERSION]);
+        assert_eq!(Vec::from_iter(read), [9, 10, 14, 15, VERSION]);
     }
 }

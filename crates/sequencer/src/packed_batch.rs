@@ -65,7 +65,7 @@ impl PackedBatch {
         let record = MessageRecord::parse(record)?;
         let is_usual =
             |it: &Alert| it.mentions.is_empty() && it.sender as u16 == record.sender.low as u16;
-        if entry[0] != format::VERSION
+        if entry[0] != format::V15
             || time_ms != record.stamp.time_ms
             || delayed_ms.is_some_and(|it| it != time_ms)
             || !alert.as_ref().is_none_or(is_usual)
@@ -140,7 +140,7 @@ impl UnpackedBatch {
         let record = MessageRecord::unpack(group, *stamp, packed)?;
 
         let start = out.len();
-        out.push(format::VERSION);
+        out.push(format::V15);
         put_number(stamp.time_ms, out);
         out.push((flags & DELAYED != 0).into());
         if flags & DELAYED != 0 {

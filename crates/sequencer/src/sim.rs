@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Lookup, Notice, Who};
-use hawser_protocol::{Authority, DeviceId, GroupId};
+use hawser_protocol::{Authority, DeviceId, GroupId, VERSION, Versions};
 
 pub use self::entries::{Entries, Entry};
 use crate::entry::{Action, LogEntry};
@@ -62,7 +62,7 @@ impl Host {
     pub fn new(authority: &Authority, wall_ms: u64, page_items: usize) -> Self {
         let now = Now { instant: Instant::now(), wall_ms };
         let keys = DirectoryKeys::from(authority);
-        let mut sequencer = Sequencer::new(now, LAYOUT, keys.clone());
+        let mut sequencer = upgraded(now, &keys);
         sequencer.lead(now, 0);
         let (stalled, uncommitted, stuck_reads, history, unreadable_trees) = Default::default();
         Self {
@@ -86,7 +86,7 @@ impl Host {
     /// Another node takes over, with only a snapshot and the history. What was uncommitted is lost.
     pub fn fail_over(&mut self) {
         let snapshot = self.sequencer.snapshot(0).encode();
-        self.sequencer = Sequencer::new(self.now, LAYOUT, self.keys.clone());
+        self.sequencer = upgraded(self.now, &self.keys);
         let snapshot = Snapshot::decode(&snapshot).expect("it was just encoded");
         self.sequencer.restore(self.now, 0, snapshot);
         self.sequencer.lead(self.now, 0);
@@ -167,6 +167,13 @@ impl Host {
         }
         None
     }
+}
+
+/// A sequencer of a cluster that writes this release's formats.
+fn upgraded(now: Now, keys: &DirectoryKeys) -> Sequencer {
+    let mut sequencer = Sequencer::new(now, LAYOUT, keys.clone());
+    sequencer.set_versions(Versions::default().following(VERSION));
+    sequencer
 }
 
 fn mark_deferral(entry: &[u8]) -> Bytes {

@@ -300,6 +300,11 @@ macro_rules! of_each_release {
             fn from_f1688e7b() {
                 super::$test("f1688e7b/federation");
             }
+
+            #[test]
+            fn from_598afa08() {
+                super::$test("598afa08/federation");
+            }
         }
     )*};
 }

@@ -38,7 +38,7 @@ use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
 
 const FILE: &str = "device.db";
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// That of release 0.1.0, which had no index.
 const RELEASED_VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.

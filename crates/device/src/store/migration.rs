@@ -26,10 +26,11 @@ pub(crate) type Pairs = BTreeMap<Key, Zeroizing<Vec<u8>>>;
 type Step = fn(&mut Pairs) -> Result<(), LoadError>;
 
 /// Each format that a release wrote, and the steps from it to the next one here, or else to [`FORMAT`].
-const STEPS: [(u32, &[Step]); 3] = [
+const STEPS: [(u32, &[Step]); 4] = [
     (21, &[intents::replace_times, names::keep_signed]), // 0.1.0
     (22, &[blocks::part_edits]),                         // 414cbc76
     (27, &[verdicts::forget]),                           // f1688e7b
+    (28, &[]),                                           // 0.2.0
 ];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.

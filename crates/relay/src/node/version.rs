@@ -1,4 +1,4 @@
-//! Telling a node's other threads which version is in force.
+//! Telling a node's sequencer and other threads which version is in force.
 
 use super::Node;
 use crate::history::{Order, Task};
@@ -6,6 +6,7 @@ use crate::link::Update;
 
 impl Node {
     pub(super) fn announce_version(&mut self) {
+        self.sequencer.set_versions(self.cluster.versions());
         let version = self.cluster.versions().in_force;
         if std::mem::replace(&mut self.announced_version, version) != version {
             self.updates.push_back(Update::Version(version));

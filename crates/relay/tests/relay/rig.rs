@@ -67,6 +67,7 @@ impl Rig {
         let (trust, connections) = (authority.trust(), limits.connections);
         let settings = Settings { index: 0, node: "one".into(), trust, connections, limits };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
+        gateway.handle_update(now, Update::Version(hawser_protocol::VERSION));
         gateway.handle_update(now, Update::Serving(true));
         let (logs, updates, reads, read_bytes, passed_on, ended, adder, phones) =
             Default::default();

@@ -1,6 +1,7 @@
 //! The sequencer itself: its inputs, and which part handles each.
 
 mod additions;
+mod appending;
 mod arrivals;
 mod backups;
 mod blocks;
@@ -49,7 +50,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
-use hawser_protocol::{About, Denial, DeviceId, GroupId};
+use hawser_protocol::{About, Denial, DeviceId, GroupId, Versions};
 
 pub use self::backups::BackupCursor;
 use self::expulsions::Revokers;
@@ -67,13 +68,12 @@ pub use self::offers::OfferScan;
 pub use self::quota::DAILY_BYTES;
 use self::quota::Quota;
 use crate::continuity::StampKey;
-use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::message_run::MessageRun;
 use crate::origin::{Now, Origin};
-use crate::output::{Fence, Output, Purpose, Ticket};
+use crate::output::{Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
 use crate::state::{Applied, State, stranger};
@@ -105,6 +105,7 @@ pub enum ApplyError {
 ///   [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline).
 pub struct Sequencer {
     keys: Arc<DirectoryKeys>,
+    versions: Versions,
     state: State,
     trees: Trees,
     loads: HashMap<(GroupId, u64), Load>,
@@ -142,6 +143,7 @@ impl Sequencer {
     pub fn new(now: Now, layout: Layout, keys: DirectoryKeys) -> Self {
         Self {
             keys: Arc::new(keys),
+            versions: Versions::default(),
             state: State::new(layout),
             trees: Trees::default(),
             loads: HashMap::default(),
@@ -167,6 +169,11 @@ impl Sequencer {
             now,
             out: VecDeque::new(),
         }
+    }
+
+    /// Says which version is in force. Until then, entries are written for the oldest that is supported.
+    pub fn set_versions(&mut self, versions: Versions) {
+        self.versions = versions;
     }
 
     /// Sets what one person may add to history in a day. It must not be zero.
@@ -519,47 +526,6 @@ impl Sequencer {
             }
         };
         Ok((scheduler, &self.state))
-    }
-
-    /// The time that the shard's next entry will carry.
-    fn log_time_ms(&self, shard: ShardId) -> u64 {
-        let proposed_ms = self.leaderships[usize::from(shard)]
-            .as_ref()
-            .map_or(0, |leadership| leadership.time_ms);
-        proposed_ms.max(self.now.wall_ms)
-    }
-
-    /// The MAC for a record with this time. It means nothing unless this node leads the shard.
-    fn time_tag(&mut self, shard: ShardId, time_ms: u64) -> u64 {
-        let latest = self.leadership(shard).ok().and_then(|leadership| leadership.time_tag);
-        let known = latest.filter(|(of_ms, _)| *of_ms == time_ms);
-        let tag = known.map_or_else(|| self.stamp_key(shard).tag(time_ms), |(_, tag)| tag);
-        if let Ok(leadership) = self.leadership(shard) {
-            leadership.time_tag = Some((time_ms, tag));
-        }
-        tag
-    }
-
-    /// Until the shard has a key, this node's is the one that its first entry will give it.
-    fn stamp_key(&self, shard: ShardId) -> StampKey {
-        self.state.shard(shard).continuity.key().unwrap_or_else(|| self.spare_stamp_key.of(shard))
-    }
-
-    /// Appends to a shard's log, if this node still leads it.
-    fn propose(&mut self, shard: ShardId, action: Action) {
-        self.propose_behind(Fence::None, shard, action);
-    }
-
-    fn propose_behind(&mut self, fence: Fence, shard: ShardId, action: Action) {
-        let time_ms = self.log_time_ms(shard);
-        if let Ok(leadership) = self.leadership(shard) {
-            leadership.time_ms = time_ms;
-            let in_flight = (leadership.applied < leadership.proposed).then_some(time_ms);
-            let delayed_ms = leadership.delayed_ms.take().max(in_flight);
-            leadership.proposed += 1;
-            let entry = format::encode(&LogEntry { time_ms, delayed_ms, action });
-            self.out.push_back(Output::Propose { shard, entry, fence });
-        }
     }
 
     fn start(&mut self, work: Work) {

@@ -84,7 +84,7 @@ impl Snapshot {
 
     /// Appends the same bytes to a buffer.
     pub fn encode_into(&self, out: &mut Vec<u8>) {
-        format::encode_into(self, out);
+        format::encode_into(format::V15, self, out);
     }
 
     /// Reads what [`encode`](Self::encode) wrote.

@@ -25,8 +25,10 @@ impl Store {
                  DELETE FROM notes WHERE name = 'trimmed'",
             )?;
         }
-        if found < VERSION {
+        if found < 5 {
             self.copy_all_timers()?;
+        }
+        if found < VERSION {
             tx.pragma_update(None, "user_version", VERSION)?;
         }
         Ok(tx.commit()?)

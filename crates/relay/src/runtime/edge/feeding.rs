@@ -278,7 +278,7 @@ mod tests {
             let [version, region, address] = texts.map(String::from);
             judge(
                 &federation,
-                Versions::up_to(VERSION),
+                Versions::up_to(VERSION).following(VERSION),
                 "quay",
                 &Hello { protocol, version, region, address },
             )
@@ -286,8 +286,8 @@ mod tests {
         };
         let sound = ["0.2.0", "east", "quay.example:7400"];
         assert_eq!(
-            [VERSION - 1, VERSION, VERSION + 1].map(|it| is_taken(it, sound)),
-            [false, true, true]
+            [VERSION - 2, VERSION - 1, VERSION, VERSION + 1].map(|it| is_taken(it, sound)),
+            [false, true, true, true]
         );
         for (place, text) in [(0, "\x1b[2J"), (1, "west"), (2, "quay.example"), (2, "a\nb:7400")] {
             let mut texts = sound;

@@ -42,6 +42,7 @@ impl Bench {
         let (trust, limits) = (authority.trust(), Limits::default());
         let settings = Settings { index: 0, node: "one".into(), trust, connections: 1000, limits };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
+        gateway.handle_update(now, Update::Version(VERSION));
         gateway.handle_update(now, Update::Serving(true));
         let tls = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
