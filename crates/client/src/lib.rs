@@ -25,10 +25,10 @@ pub use hawser_chat::{
 #[doc(inline)]
 pub use hawser_device::{
     Absence, Action, Announcement, Arrival, AskedBy, Askers, Batch, Change, CommandError, Config,
-    Device, DirectState, Entered, Event, Failure, FetchError, FetchId, FrameQueue, GapCause,
-    GroupEvent, GroupRequest, GroupView, HandleSet, Hold, Intent, IntentId, Label, Limit, LinkId,
-    Listing, LoadError, LookupId, MessageId, NAME_BYTES, NotMembers, Outcome, PAYLOAD_BYTES, Peer,
-    Person, PolicyEdit, PushStatus, Quota, Received, RelayMisbehaviour, RestartState, Shared,
-    Status, Task, Transfer, Trouble, UnverifiedRejoin, Upload, VerifyJob, Via, Wait,
-    agreement_code, page_key_prefix,
+    ConversationId, Device, DirectState, Entered, Event, Failure, FetchError, FetchId, FrameQueue,
+    GapCause, GroupEvent, GroupRequest, GroupView, HandleSet, Hold, Intent, IntentId, Label, Limit,
+    LinkId, Listing, LoadError, LookupId, MessageId, NAME_BYTES, NotMembers, Outcome,
+    PAYLOAD_BYTES, Peer, Person, PolicyEdit, PushStatus, Quota, Received, RelayMisbehaviour,
+    RestartState, Shared, Status, Task, Transfer, Trouble, UnverifiedRejoin, Upload, VerifyJob,
+    Via, Wait, agreement_code, page_key_prefix,
 };

@@ -4,6 +4,7 @@ pub(crate) mod absence;
 pub(crate) mod agreement;
 pub(crate) mod askers;
 pub(crate) mod consent;
+pub(crate) mod conversation;
 pub(crate) mod direct;
 pub(crate) mod error;
 pub(crate) mod event;

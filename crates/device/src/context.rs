@@ -52,6 +52,7 @@ pub(crate) struct Context {
     /// all groups, as the answers count against one daily quota. This is not saved.
     pub(crate) rations: BTreeMap<AccountId, u64>,
     pub(crate) directs: crate::base::direct::Directs,
+    pub(crate) predecessors: crate::base::conversation::Predecessors,
     /// Set while a [`FrameQueue`](crate::FrameQueue) delivers a frame.
     pub(crate) checked: Option<Box<CheckedAhead>>,
 }

@@ -6,6 +6,7 @@ mod backlogs;
 mod blocking;
 mod chunks;
 mod commands;
+mod conversations;
 mod cursors;
 mod declines;
 mod direct;
@@ -179,6 +180,7 @@ impl Device {
                 uploads: Uploads::default(),
                 rations: BTreeMap::new(),
                 directs: Default::default(),
+                predecessors: Default::default(),
                 checked: None,
             },
             federation,

@@ -24,6 +24,7 @@ pub use base::absence::{Absence, NotMembers};
 pub use base::agreement::agreement_code;
 pub use base::askers::{AskedBy, Askers};
 pub use base::consent::{GroupRequest, Limit, Quota};
+pub use base::conversation::ConversationId;
 pub use base::direct::DirectState;
 pub use base::error::CommandError;
 pub use base::event::{

@@ -83,6 +83,9 @@ impl Device {
             if is_upgraded {
                 group.note_upgrade(&mut device.cx.scope(id));
             }
+            if let Some(new) = group.view(id, &device.cx).restart().and_then(|it| it.successor()) {
+                device.cx.predecessors.link(id, new);
+            }
             // Its adder may have been judged by rosters that were out of date.
             device.inbox.provisional.extend(group.consent.request().map(|_| id));
             device.groups.insert(id, group);
