@@ -113,6 +113,11 @@ impl Group {
         self.intents.rewind();
     }
 
+    /// Whether the relay has taken the device's cursor, and so has not lost the group.
+    pub(crate) fn is_found_live(&self) -> bool {
+        self.feed.has_head()
+    }
+
     /// The relay was stalled, so it has not been ignoring the group's requests.
     pub(crate) fn excuse_silence(&mut self) {
         self.repeats().into_iter().for_each(RetryTimer::excuse);

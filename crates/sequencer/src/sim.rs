@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Lookup, Notice, Who};
+use hawser_protocol::wire::{Lookup, Notice, RestoreStep, Who, restore_step::Stage};
 use hawser_protocol::{Authority, DeviceId, GroupId, VERSION, Versions};
 
 pub use self::entries::{Entries, Entry};
@@ -92,6 +92,20 @@ impl Host {
         self.sequencer.lead(self.now, 0);
         self.uncommitted.clear();
         self.stalled = false;
+    }
+
+    /// The steps that restore a backup of its present state.
+    pub fn steps_to_restore(&self) -> Vec<RestoreStep> {
+        let step = |stage: Stage| RestoreStep { stage: stage.into(), ..RestoreStep::default() };
+        let (mut steps, mut next) = (vec![step(Stage::Begin)], Some(<_>::default()));
+        while let Some(from) = next {
+            let page;
+            (page, next) = self.sequencer.backup_page(0, from).expect("the cluster is open");
+            let number = steps.len() as u64;
+            steps.push(RestoreStep { number, page: Some(page), ..step(Stage::Page) });
+        }
+        steps.push(step(Stage::Finish));
+        steps
     }
 
     /// Commits the oldest entry, even while stalled. Returns whether there was one.

@@ -33,6 +33,9 @@ impl Device {
                 let known = LastKnown { group: id, roll: Some(Box::default()), ..<_>::default() };
                 self.cx.output.request(known.into());
             }
+            // Whoever has named this device as a witness must not learn the roll of a live group.
+            Some(State::AskAgain(_))
+                if self.groups.get(&id).is_some_and(|it| it.is_found_live()) => {}
             Some(State::AskAgain(has_roll)) => {
                 self.tell(id, |group, _| group.report_last_known(has_roll));
             }

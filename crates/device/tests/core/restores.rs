@@ -1,7 +1,7 @@
 //! Nothing that was saved earlier is believed until it has been held against the log.
 
 use hawser_device::{GapCause, GroupEvent, Intent, Outcome, Status, Trouble};
-use hawser_protocol::wire::{Reason, Subject, notice::Kind};
+use hawser_protocol::wire::{Frozen, Reason, Subject, frozen::State, notice::Kind};
 
 use crate::world::{DAY_MS, World};
 
@@ -124,4 +124,21 @@ fn a_leap_of_the_devices_clock_does_not_move_the_relays() {
     assert!(relays_ms.abs_diff(now_ms) < DAY_MS);
     device.handle_timeout(leapt_ms);
     assert_eq!(device.clock_skew_ms(leapt_ms), None);
+}
+
+/// Bug XG8.
+#[test]
+fn a_device_says_nothing_of_a_group_that_it_is_following_when_it_is_named_as_a_witness() {
+    let (mut world, group) = World::with_group(2);
+    let (sender, reports) = std::sync::mpsc::channel();
+    world.intercept = Box::new(move |request| {
+        (request.about().subject == Subject::LastKnown).then(|| sender.send(request.about().group));
+        None
+    });
+    let unknown = hawser_protocol::GroupId::from_bytes([9; 16]);
+    for group in [group, unknown] {
+        world.tell(1, Frozen { group, state: Some(State::AskAgain(true)) });
+    }
+    world.settle();
+    assert_eq!(Vec::from_iter(reports.try_iter()), [unknown]);
 }

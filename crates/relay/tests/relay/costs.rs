@@ -11,9 +11,10 @@ use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
     ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, GAP_NOTE_BYTES,
     HANDLE_BYTES, KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS,
-    PROPOSAL_BYTES, RANGE_BYTES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
+    PROPOSAL_BYTES, RANGE_BYTES, ROLL_ENTRIES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::{
     Ask, Block, BlockList, ChunkCredit, Claim, Commit, Create, Credit, DatedPost, DeviceFrame,
     Enter, Federation, Fetch, Follow, GapNote, Hold, LastKnown, Lookup, Message, MessageBody, Need,
@@ -179,9 +180,15 @@ fn costliest(
             ("BlockList", 2, list.into())
         }
         Kind::LastKnown(_) => {
-            let facts = (0..hawser_protocol::limits::GROUP_MEMBERS as u64).collect();
-            let roll = Some(Box::new(last_known::Roll { facts, ..<_>::default() }));
-            ("LastKnown", 8, LastKnown { group, roll, ..LastKnown::default() }.into())
+            // Each device makes up a group with itself as the admin, and keeps asking for its permit.
+            let group = GroupId { high: 2, low: place as u64 };
+            let own = [Fact::Seat(me.device()), Fact::NoAdmins].map(Fact::code);
+            let more = if nth == 0 { large(16 * ROLL_ENTRIES).len() as u64 / 8 } else { 0 };
+            let facts = own.into_iter().chain(100..100 + more).collect();
+            let admins = me.device().to_bytes().to_vec().into();
+            let roll = Some(Box::new(last_known::Roll { facts, admins, ..<_>::default() }));
+            let successor = Some(GroupId { high: 3, ..group });
+            ("LastKnown", MANY, LastKnown { group, roll, successor, ..<_>::default() }.into())
         }
         Kind::Hold(_) => ("Hold", MANY, Hold { is_wanted: true }.into()),
         Kind::Sleep(_) => ("Sleep", MANY, Sleep {}.into()),
@@ -235,6 +242,13 @@ fn population() -> (Vec<Identity>, Identity, Bytes) {
         let new = Identity::enrol(&link, SigningKey::from_seed(&rig.rng.random())).unwrap();
         request(new.device(), new.hello(&<_>::default()).into());
         eve.push(new);
+    }
+    // Only a cluster that has been restored takes a LastKnown.
+    let steps = host.steps_to_restore();
+    let mut host = Host::new(&rig.authority, rig.now.wall_ms, 1);
+    for step in steps {
+        host.sequencer.restore_step(host.now, (&step, &step.encode_to_vec().into()), true).unwrap();
+        while host.poll().is_some() {}
     }
     let devices = Vec::from_iter(eve.iter().map(Identity::device));
     assert!(devices.iter().all(|device| host.sequencer.owner(*device).is_ok()));

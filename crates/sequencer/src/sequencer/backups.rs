@@ -65,11 +65,11 @@ impl Sequencer {
                 Some(rest.map_or(FrozenGroups(GroupId::default()), Groups))
             }
             FrozenGroups(first) => {
-                let groups = self.state.restoration(shard).groups.iter_from(&first);
+                let groups = self.state.frozen_groups_from(shard, first);
                 let rest = fill(&mut page.groups, groups, |id, it| {
-                    it.save(**id, it.successor.map(|it| it.1).filter(|it| self.has_made(*it)))
+                    it.save(*id, it.successor.map(|it| it.1).filter(|it| self.has_made(*it)))
                 });
-                Some(rest.map_or(Accounts(String::new()), |id| FrozenGroups(*id)))
+                Some(rest.map_or(Accounts(String::new()), FrozenGroups))
             }
             Accounts(first) => {
                 let accounts = state.directory.accounts_from(&first);

@@ -30,6 +30,7 @@ mod push;
 mod queries;
 mod quota;
 mod reseats;
+mod restart_rates;
 mod restarts;
 mod restores;
 mod retention;
@@ -130,6 +131,7 @@ pub struct Sequencer {
     group_rate: u64,
     revokers: Revokers,
     rewinds: restores::Rewinds,
+    restart_rates: restart_rates::RestartRates,
     /// The count of the device that wants the most attestations, if that is more than others do.
     highest_count: Option<hawser_protocol::wire::NodeCount>,
     shut_out: ShutOutChecks,
@@ -163,6 +165,7 @@ impl Sequencer {
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
             rewinds: Default::default(),
+            restart_rates: Default::default(),
             highest_count: None,
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout, now.instant),
@@ -365,9 +368,9 @@ impl Sequencer {
             }
             Applied::Blocked(account, list) => self.announce_block_list(account, &list),
             Applied::OwnerWanted(to, of, lookup) => self.look_up_owner(shard, to, of, lookup),
-            Applied::LastKnown(origin, known) => {
+            Applied::LastKnown(origin, known, ends_wait) => {
                 self.charge(time_ms, origin.device, entry.len());
-                self.last_known_applied(origin, &known);
+                self.last_known_applied(origin, &known, ends_wait);
             }
             Applied::Restored => self.acknowledge_endings_everywhere(),
             Applied::Swept(swept) => self.note_swept(shard, swept),

@@ -1,102 +1,157 @@
 //! Hearing what devices last knew of a frozen group, and letting one admin's restart it.
 //!
-//! Whatever changes anything is logged, and the leader then answers from the state.
+//! Whatever changes anything is logged, and the leader then answers from the state. A request's sender
+//! pays for the work [before it is done](super::restart_rates), and has a share of what is kept.
+
+use std::time::Duration;
 
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::frozen::{Awaiting, State as Answer};
-use hawser_protocol::wire::{Frozen, LastKnown, Message, Reason, RestartPermit, Subject};
-use hawser_protocol::{About, Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{Frozen, LastKnown, Message, Reason, Refusal, RestartPermit, Subject};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
 use super::Sequencer;
+use super::restart_rates::Task;
 use crate::entry::Action;
+use crate::format;
 use crate::origin::Origin;
 use crate::output::Output;
-use crate::state::frozen::{FACTS, FrozenGroup, NAMED};
+use crate::state::frozen::{self, FACTS, FrozenGroup, NAMED};
 
 /// How many of the devices that a restart waits for are named to its asker, and prompted.
 const SHOWN: usize = 16;
+/// The items that one person's reports may add to frozen groups, for good. It is about 50 MiB, or a
+/// hundred groups of 8,000 that the backup lacks and that nobody else reports first.
+const PERSON_ITEMS: u64 = 3 << 20;
+
+/// Why a request has no answer.
+enum Unanswered {
+    Refused(Denial),
+    /// Its sender may repeat it after this long.
+    OverRate(Duration),
+}
+
+impl From<Denial> for Unanswered {
+    fn from(denial: Denial) -> Self {
+        Self::Refused(denial)
+    }
+}
+
+/// `None` if an entry has been proposed, and the answer follows that.
+type Outcome = Result<Option<Answer>, Unanswered>;
 
 impl Sequencer {
-    pub(super) fn take_last_known(
-        &mut self,
-        origin: Origin,
-        mut known: LastKnown,
-    ) -> Result<(), Denial> {
+    pub(super) fn take_last_known(&mut self, from: Origin, known: LastKnown) -> Result<(), Denial> {
+        let (group, person) = (known.group, self.owner(from.device)?);
+        let outcome = self.judge_report(from, person, known);
+        self.tell_outcome(from, group, outcome);
+        Ok(())
+    }
+
+    fn judge_report(&mut self, origin: Origin, person: AccountId, mut known: LastKnown) -> Outcome {
         let (device, shard) = (origin.device, self.state.layout.group_shard(known.group));
         let is_large = known.roll.as_ref().is_some_and(|it| {
             it.facts.len() > FACTS || it.admins.len() + it.removers.len() > 16 * NAMED
         });
         if is_large || known.going.len() > NAMED {
-            return Err(Reason::TooLarge.because("no group has so many members"));
+            return Err(Reason::TooLarge.because("no group has so many members").into());
         }
         self.check_not_restoring()?;
-        self.state.vouched(device)?;
         if !self.state.is_restored() {
             let why = "a group can be restarted only after `hawser admin restore`; make a new one";
-            return Err(Reason::Invalid.because(why));
+            return Err(Reason::Invalid.because(why).into());
         }
         if known.group.is_direct() {
             // This is the same whatever the two have done since, so it tells an outsider nothing.
             let successor = known.group.with_generation(self.state.first_generation(known.group));
-            let permit = RestartPermit { successor, ..RestartPermit::default() };
-            self.notify(origin, frozen(known.group, Answer::Permit(permit)));
-            return Ok(());
+            return Ok(Some(Answer::Permit(RestartPermit { successor, ..<_>::default() })));
         }
-        let has_facts = known.roll.as_ref().is_some_and(|it| !it.facts.is_empty());
-        let (wants_roll, is_news) = match self.state.frozen_group(known.group) {
+        if self.state.group(known.group).is_some() {
+            let why = "the relays still have this group, so it cannot be restarted; make a new one";
+            return Err(Reason::Invalid.because(why).into());
+        }
+        let (payer, now) = ((person, Task::Report), self.now.instant);
+        let admitted = self.restart_rates.admit(payer, frozen::items(&known), now);
+        admitted.map_err(Unanswered::OverRate)?;
+
+        let group = self.state.frozen_group(known.group);
+        let has_room = format::in_force(self.versions) > format::V15
+            || self.state.restoration(shard).has_common_room();
+        let (wants_roll, is_news) = match group {
             Some(group) if self.successor_of(group).is_some() => (false, false),
             Some(group) => {
                 let asks = known.successor.is_some() && group.may_ask(device);
                 let has_going = !group.news_in(device, &known.going).is_empty();
                 (group.wants_roll(device, known.epoch), asks || has_going)
             }
-            None if self.state.restoration(shard).has_room() => {
-                (has_facts || known.roll.is_none(), false)
+            None if has_room => (frozen::has_facts(&known) || known.roll.is_none(), false),
+            None => {
+                let why = "the backup does not have this group, and the relays have no room for it \
+                    until `hawser admin finish-upgrade`";
+                return Err(Reason::TooLarge.because(why).into());
             }
-            None => return Err(Reason::TooLarge.because("the backup does not have this group")),
         };
         if wants_roll && known.roll.is_none() {
-            self.notify(origin, frozen(known.group, Answer::AskAgain(true)));
-        } else if wants_roll || is_news {
-            known.roll.take_if(|_| !wants_roll);
-            self.propose(shard, Action::LastKnown(origin, known.encode_to_vec().into()));
-        } else {
-            self.answer_last_known(origin, &known);
+            return Ok(Some(Answer::AskAgain(true)));
+        } else if !wants_roll && !is_news {
+            return self.judge_restart(origin, &known);
         }
-        Ok(())
+        known.roll.take_if(|_| !wants_roll);
+        self.restart_rates.charge(payer, group.map_or(0, |it| it.items_passed_by(&known)), now);
+        if group.is_none_or(|it| it.may_grow_by(device, &known)) {
+            let (items, lookups) = self.state.reported_by(person);
+            self.restart_rates.charge(payer, lookups, now);
+            if items >= PERSON_ITEMS {
+                let why = "this person has told the relays more of frozen groups than they keep";
+                return Err(Reason::TooLarge.because(why).into());
+            }
+        }
+        self.propose(shard, Action::LastKnown(origin, known.encode_to_vec().into()));
+        Ok(None)
     }
 
-    /// A device's report, or the permit that it asked for, has been applied.
-    pub(super) fn last_known_applied(&mut self, origin: Origin, known: &LastKnown) {
+    /// A device's report, or the permit that it asked for, has been applied. `ends_wait` if that
+    /// was something that a restart may have been waiting for.
+    pub(super) fn last_known_applied(&mut self, from: Origin, known: &LastKnown, ends_wait: bool) {
+        let (person, now) = (self.state.person(from.device).unwrap_or_default(), self.now.instant);
         if let Some(group) = self.state.frozen_group(known.group) {
-            let prompted = match group.asker {
-                _ if group.successor.is_some() => Vec::new(),
-                Some(asker) if asker == origin.device => self.awaited(group, known.epoch),
-                asker => Vec::from_iter(asker),
+            // Every node has done this work, whichever leader admitted it.
+            let items = frozen::items(known) + group.items_passed_by(known);
+            self.restart_rates.charge((person, Task::Report), items, now);
+            let (prompted, is_owed) = match group.asker {
+                _ if group.successor.is_some() => (Vec::new(), false),
+                Some(asker) if asker != from.device => (vec![asker], ends_wait),
+                _ if known.successor.is_some() => (self.awaited(group, known.epoch), false),
+                _ => (Vec::new(), false),
             };
             for to in prompted {
-                let notice = Box::new(frozen(known.group, Answer::AskAgain(false)).into());
-                self.out.push_back(Output::Push { to, notice });
+                if is_owed || self.restart_rates.may_prompt(person, to, now) {
+                    let notice = Box::new(notice(known.group, Answer::AskAgain(false)).into());
+                    self.out.push_back(Output::Push { to, notice });
+                }
             }
         }
         if self.leadership(self.state.layout.group_shard(known.group)).is_ok() {
-            self.answer_last_known(origin, known);
+            let outcome = self.judge_restart(from, known);
+            self.tell_outcome(from, known.group, outcome);
         }
     }
 
-    fn answer_last_known(&mut self, to: Origin, known: &LastKnown) {
-        match self.judge_restart(to, known) {
-            Ok(Some(answer)) => self.notify(to, frozen(known.group, answer)),
+    fn tell_outcome(&mut self, to: Origin, group: GroupId, outcome: Outcome) {
+        let about = About { subject: Subject::LastKnown, group, number: 0 };
+        match outcome {
+            Ok(Some(answer)) => self.notify(to, notice(group, answer)),
             Ok(None) => {}
-            Err(denial) => {
-                let about = About { subject: Subject::LastKnown, group: known.group, number: 0 };
-                self.refuse(to, about, denial);
+            Err(Unanswered::Refused(denial)) => self.refuse(to, about, denial),
+            Err(Unanswered::OverRate(wait)) => {
+                let denial = Reason::Overloaded.because("this person is restarting too much");
+                let retry_after_ms = wait.as_millis() as u32 + 1;
+                self.notify(to, Refusal { retry_after_ms, ..about.refusal(denial) });
             }
         }
     }
 
-    /// `None` if a permit has been proposed, after which this is asked again.
-    fn judge_restart(&mut self, to: Origin, known: &LastKnown) -> Result<Option<Answer>, Denial> {
+    fn judge_restart(&mut self, to: Origin, known: &LastKnown) -> Outcome {
         let (device, awaiting) = (to.device, |it| Ok(Some(Answer::Awaiting(it))));
         let group = self.state.frozen_group(known.group);
         if let Some(successor) = group.and_then(|it| self.successor_of(it)) {
@@ -106,24 +161,30 @@ impl Sequencer {
             return awaiting(Awaiting::default());
         };
         let owner = self.owner(device)?;
+        let permitted = group.successor.filter(|(founder, _)| *founder == device);
         // By its own epoch, a device could put itself beyond any other's word.
-        let is_admin = |since| {
-            let stands = |fact| group.stands(fact, since);
-            stands(Fact::Seat(device)) && (stands(Fact::Admin(owner)) || stands(Fact::NoAdmins))
+        let is_admin = |since: &u64| {
+            let stands = |fact| group.stands(fact, *since);
+            let has_right = stands(Fact::Admin(owner)) || stands(Fact::NoAdmins);
+            stands(Fact::Seat(device)) && (has_right || permitted.is_some())
         };
+        let Some(since) = group.admin_since(device).filter(is_admin) else {
+            let why = "by the backup, or by another member, this device is no longer an admin's, \
+                or the admin who made it one has yet to connect";
+            return Err(Reason::Forbidden.because(why).into());
+        };
+        let admitted =
+            self.restart_rates.admit((owner, Task::Answer), group.items(), self.now.instant);
+        admitted.map_err(Unanswered::OverRate)?;
+        // An answer must show nothing of a roll that lacks the device.
+        let epoch = if group.stands(Fact::Seat(device), known.epoch) { known.epoch } else { since };
+        if let Some((_, successor)) = permitted {
+            let (facts, going) = (group.standing(epoch), group.going.iter().copied().collect());
+            return Ok(Some(Answer::Permit(RestartPermit { successor, facts, going })));
+        }
         let awaited = match group.successor {
-            Some((founder, successor)) if founder == device => {
-                let (facts, going) = (group.standing(known.epoch), group.going.clone());
-                let going = going.into_iter().collect();
-                return Ok(Some(Answer::Permit(RestartPermit { successor, facts, going })));
-            }
-            _ if !group.admin_since(device).is_some_and(is_admin) => {
-                let why = "by the backup, or by another member, this device is no longer an admin's, \
-                    or the admin who made it one has yet to connect";
-                return Err(Reason::Forbidden.because(why));
-            }
-            Some((founder, _)) if self.state.active(founder).is_ok() => vec![founder],
-            _ => self.awaited(group, known.epoch),
+            Some((it, _)) if self.state.active(it).is_ok() && group.may_ask(it) => vec![it],
+            _ => self.awaited(group, epoch),
         };
         if !awaited.is_empty() || group.lacks_latest_roll() {
             let handle = |it: &DeviceId| {
@@ -137,7 +198,7 @@ impl Sequencer {
         self.check_not_restoring()?;
         let (replaces, shard) =
             (group.successor.map(|it| it.1), self.state.layout.group_shard(known.group));
-        let (group, epoch) = (known.group, known.epoch);
+        let group = known.group;
         self.propose(
             shard,
             Action::PermitRestart { to, group, epoch, replaces, successor: wanted },
@@ -157,8 +218,17 @@ impl Sequencer {
     pub(super) fn has_made(&self, id: GroupId) -> bool {
         self.state.group(id).is_some() || self.state.frozen_group(id).is_some()
     }
+
+    /// Keeps a frozen group's id from a new group, which would leave the old one no way to restart.
+    /// A founder that is still repeating its Create may go on, as nobody else has been in that group.
+    pub(super) fn check_not_frozen(&self, id: GroupId, creator: DeviceId) -> Result<(), Denial> {
+        match self.state.frozen_group(id).is_none_or(|it| it.was_only_founded_by(creator)) {
+            true => Ok(()),
+            false => Err(Reason::RolledBack.because("a frozen group has this id")),
+        }
+    }
 }
 
-fn frozen(group: GroupId, answer: Answer) -> Frozen {
+fn notice(group: GroupId, answer: Answer) -> Frozen {
     Frozen { group, state: Some(answer) }
 }

@@ -54,8 +54,9 @@ pub(crate) enum Applied {
     OwnerWanted(Origin, DeviceId, Box<Lookup>),
     /// A step of a restore, which may have brought endings.
     Restored,
-    /// This device has spoken of a frozen group, and awaits an answer.
-    LastKnown(Origin, Box<LastKnown>),
+    /// This device has spoken of a frozen group, and awaits an answer. With whether a restart may have
+    /// been waiting for that.
+    LastKnown(Origin, Box<LastKnown>, bool),
 }
 
 /// Where an entry's effects go.
@@ -241,14 +242,14 @@ impl StateMachine {
             }
             Action::LastKnown(origin, known) => {
                 let known = decode(known)?;
-                self.restoration.take_report(origin.device, &known);
-                return Ok(Applied::LastKnown(origin, Box::new(known)));
+                let ends_wait = self.restoration.take_report(version, origin.device, &known);
+                return Ok(Applied::LastKnown(origin, Box::new(known), ends_wait));
             }
             Action::PermitRestart { to, group, epoch, replaces, successor } => {
                 self.restoration.permit(group, replaces, (to.device, successor));
                 let successor = Some(successor);
                 let known = LastKnown { group, epoch, successor, ..LastKnown::default() };
-                return Ok(Applied::LastKnown(to, Box::new(known)));
+                return Ok(Applied::LastKnown(to, Box::new(known), false));
             }
             Action::LookUpOwner { asker, device, nonce, node_count } => {
                 let node_count = node_count.map(Box::new);

@@ -16,6 +16,22 @@ use serde::{Deserialize, Serialize};
 pub(crate) const FACTS: usize = 2 * ROLL_ENTRIES;
 /// The most witnesses of a group, and the most facts that are going.
 pub(crate) const NAMED: usize = 2 * GROUP_MEMBERS;
+/// How many items a witness counts as.
+const WITNESS_ITEMS: usize = 3;
+/// What a group counts for besides its contents.
+pub(super) const GROUP_ITEMS: usize = 64;
+
+/// A report's size in *items*. One is a fact, and takes about 16 bytes to keep.
+pub(crate) fn items(known: &LastKnown) -> usize {
+    let witnesses = |it: &Roll| (it.admins.len() + it.removers.len()) / size_of::<DeviceId>();
+    let roll = known.roll.as_ref().map_or(0, |it| it.facts.len() + WITNESS_ITEMS * witnesses(it));
+    roll + known.going.len()
+}
+
+/// Whether a report has the roll of a device that has a tree.
+pub(crate) fn has_facts(known: &LastKnown) -> bool {
+    known.roll.as_ref().is_some_and(|it| !it.facts.is_empty())
+}
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FrozenGroup {
@@ -67,6 +83,31 @@ impl FrozenGroup {
         LastKnown { group, epoch, roll: Some(roll.into()), going, successor }
     }
 
+    /// Its size, in the units of [`items`].
+    pub(crate) fn items(&self) -> usize {
+        GROUP_ITEMS + self.facts.len() + self.going.len() + WITNESS_ITEMS * self.witnesses.len()
+    }
+
+    /// The most of those that applying this report visits.
+    pub(crate) fn items_passed_by(&self, known: &LastKnown) -> usize {
+        if has_facts(known) || known.successor.is_some() { self.items() } else { 0 }
+    }
+
+    /// Whether taking this report could add to them.
+    pub(crate) fn may_grow_by(&self, device: DeviceId, known: &LastKnown) -> bool {
+        let has_more = |roll: &Roll| {
+            (known.epoch >= self.next_epoch && roll.facts.len() > self.facts.len())
+                || roll.witnesses().any(|(it, _)| !self.witnesses.contains_key(&it))
+        };
+        known.roll.as_deref().is_some_and(has_more)
+            || !self.news_in(device, &known.going).is_empty()
+    }
+
+    /// Whether nothing is known of it after its first epoch, in which this device had a seat.
+    pub(crate) fn was_only_founded_by(&self, device: DeviceId) -> bool {
+        self.next_epoch <= 1 && self.wanted_epoch == 0 && self.stands(Fact::Seat(device), 0)
+    }
+
     /// Whether this device's word counts. Only a witness's can make another a witness.
     pub(crate) fn hears(&self, device: DeviceId) -> bool {
         self.witnesses.contains_key(&device) || self.stands(Fact::Seat(device), u64::MAX)
@@ -91,8 +132,12 @@ impl FrozenGroup {
     }
 
     /// Takes a device's report. The first roll of a group that no backup has is taken on trust.
-    pub(crate) fn take(&mut self, device: DeviceId, known: &LastKnown) {
-        let is_first = self.next_epoch == 0;
+    /// Says whether it was something that a restart may have been waiting for.
+    pub(crate) fn take(&mut self, device: DeviceId, known: &LastKnown) -> bool {
+        let waits = |it: &Self| {
+            (it.witnesses.get(&device).is_some_and(|it| !it.has_answered), it.lacks_latest_roll())
+        };
+        let (is_first, waited) = (self.next_epoch == 0, waits(self));
         if let Some(roll) = &known.roll
             && (is_first || self.wants_roll(device, known.epoch))
         {
@@ -107,11 +152,13 @@ impl FrozenGroup {
             self.witnesses.entry(device).and_modify(|it| it.has_answered = true);
         }
         self.going.extend(self.news_in(device, &known.going));
+        waits(self) != waited
     }
 
     /// The result does not depend on the order of the rolls.
     fn merge(&mut self, epoch: u64, roll: &Roll, names_witnesses: bool, names_admins: bool) {
         let (next, facts) = (epoch.saturating_add(1), BTreeSet::from_iter(roll.facts.iter()));
+        crate::steps::count(roll.facts.len() + self.facts.len());
         if next > self.next_epoch {
             self.facts = facts.into_iter().map(|it| (*it, self.lacked_before(*it))).collect();
             self.next_epoch = next;
@@ -145,6 +192,7 @@ impl FrozenGroup {
 
     /// All the facts of which that is so, but for those that are going.
     pub(crate) fn standing(&self, epoch: u64) -> Vec<u64> {
+        crate::steps::count(self.facts.len());
         self.facts.iter().filter(|(_, before)| *before <= epoch).map(|it| it.0).collect()
     }
 
@@ -160,8 +208,8 @@ impl FrozenGroup {
 
     /// The witnesses that may know of a removal after this epoch, and have yet to say.
     pub(crate) fn awaited(&self, epoch: u64) -> impl Iterator<Item = DeviceId> {
-        let silent = self.witnesses.iter().filter(move |(_, it)| it.until >= epoch);
-        silent.filter(|(_, it)| !it.has_answered).map(|(device, _)| *device)
+        let all = self.witnesses.iter().inspect(|_| crate::steps::count(1));
+        all.filter(move |(_, it)| it.until >= epoch && !it.has_answered).map(|(device, _)| *device)
     }
 
     /// Whether a witness has read further than any roll shows.

@@ -24,6 +24,7 @@ mod roll_index;
 mod sweep;
 mod v10;
 mod v14;
+mod v16;
 mod v9;
 
 use std::sync::Arc;
@@ -84,7 +85,10 @@ impl Snapshot {
 
     /// Appends the same bytes to a buffer.
     pub fn encode_into(&self, out: &mut Vec<u8>) {
-        format::encode_into(format::V15, self, out);
+        match v16::Added::of(self) {
+            Some(added) => format::encode_into(format::VERSION, &(self, added), out),
+            None => format::encode_into(format::V15, self, out),
+        }
     }
 
     /// Reads what [`encode`](Self::encode) wrote.
@@ -93,7 +97,8 @@ impl Snapshot {
             [format::V9, ..] => format::decode::<v9::Snapshot>(bytes).map(Self::from),
             [format::V10, ..] => format::decode::<v10::Snapshot>(bytes).map(Self::from),
             [format::V14, ..] => format::decode::<v14::Snapshot>(bytes).map(Self::from),
-            _ => format::decode(bytes),
+            [format::V15, ..] => format::decode(bytes),
+            _ => format::decode::<(Self, v16::Added)>(bytes).map(|(it, added)| added.complete(it)),
         }
     }
 }

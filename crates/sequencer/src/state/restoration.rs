@@ -9,16 +9,14 @@ use hawser_protocol::wire::{BackupPage, LastKnown, Reason, RestoreStep};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
 
-use super::frozen::FrozenGroup;
+use super::frozen::{FrozenGroup, GROUP_ITEMS};
 use super::{State, StateMachine};
+use crate::format::V15;
 use crate::layout::ShardId;
 use crate::paged_map::PagedMap;
 
-/// Only members speak for a group that is younger than the backup, and anyone can make one up. So a
-/// shard keeps no more of those than could take this many facts and witnesses.
+/// Entries of format 15 share this much room among all of a shard's groups that the backup lacks.
 const UNSAVED_ITEMS: usize = 4 << 20;
-/// What such a group counts for besides.
-const GROUP_ITEMS: usize = 64;
 /// At one generation in this time, a direct conversation's 24 bits last until 2097.
 const GENERATION_MS: u64 = 4 * 60 * 1000;
 
@@ -30,28 +28,47 @@ pub(crate) struct Restoration {
     /// The numbers of the pages that have been applied, until it is finished.
     pages: BTreeSet<u64>,
     is_finished: bool,
-    pub(crate) groups: PagedMap<GroupId, Arc<FrozenGroup>>,
+    /// One whose id a live group has counts for nothing.
+    groups: PagedMap<GroupId, Arc<FrozenGroup>>,
     unsaved_items: usize,
+    /// The items that each device's reports have added to them. A snapshot of format 16 has it apart.
+    #[serde(skip)]
+    pub(super) reported: PagedMap<DeviceId, u64>,
+    /// The same for entries of format 15, whose snapshots have no place for it. So nodes may differ here.
+    #[serde(skip)]
+    reported_in_15: PagedMap<DeviceId, u64>,
 }
 
 impl Restoration {
-    /// Whether the first report of a group that the backup lacks can be kept.
-    pub(crate) fn has_room(&self) -> bool {
+    /// Whether an entry of format 15 can keep the first report of a group that the backup lacks.
+    pub(crate) fn has_common_room(&self) -> bool {
         self.unsaved_items < UNSAVED_ITEMS
     }
 
-    pub(super) fn take_report(&mut self, device: DeviceId, known: &LastKnown) {
-        let facts = known.roll.as_ref().map_or(0, |it| it.facts.len() + it.witnesses().count());
-        if facts > 0 && self.groups.get(&known.group).is_none() && self.has_room() {
+    /// Takes a report from an entry of this format, and counts what it adds against its device. Says
+    /// whether a restart may have been waiting for it.
+    pub(super) fn take_report(&mut self, version: u8, device: DeviceId, known: &LastKnown) -> bool {
+        let before = self.groups.get(&known.group).map(|it| it.items());
+        let named = known.roll.as_ref().map_or(0, |it| it.facts.len() + it.witnesses().count());
+        if named > 0 && before.is_none() && (version > V15 || self.has_common_room()) {
             self.groups.insert(known.group, Arc::default());
-            self.unsaved_items += facts + known.going.len() + GROUP_ITEMS;
-        }
-        if let Some(group) = self.groups.get_mut(&known.group).map(Arc::make_mut) {
-            group.take(device, known);
-            if known.successor.is_some() && group.may_ask(device) {
-                group.asker = Some(device);
+            if version <= V15 {
+                self.unsaved_items += named + known.going.len() + GROUP_ITEMS;
             }
         }
+        let Some(group) = self.groups.get_mut(&known.group).map(Arc::make_mut) else {
+            return false;
+        };
+        let ends_wait = group.take(device, known);
+        if known.successor.is_some() && group.may_ask(device) {
+            group.asker = Some(device);
+        }
+        let added = group.items().saturating_sub(before.unwrap_or(0)) as u64;
+        if added > 0 {
+            let counts = if version > V15 { &mut self.reported } else { &mut self.reported_in_15 };
+            counts.insert(device, counts.get(&device).unwrap_or(&0) + added);
+        }
+        ends_wait
     }
 
     /// A compare-and-set, so that of two admins only one makes a group.
@@ -135,8 +152,30 @@ impl State {
         &self.machines[usize::from(shard)].restoration
     }
 
+    /// An id is live or frozen, never both. A report can race a Create into the log, and the live group wins.
     pub(crate) fn frozen_group(&self, id: GroupId) -> Option<&FrozenGroup> {
-        self.restoration(self.layout.group_shard(id)).groups.get(&id).map(Arc::as_ref)
+        let frozen = self.restoration(self.layout.group_shard(id)).groups.get(&id);
+        frozen.filter(|_| self.group(id).is_none()).map(Arc::as_ref)
+    }
+
+    /// A shard's frozen groups from this id on, in order.
+    pub(crate) fn frozen_groups_from(
+        &self,
+        shard: ShardId,
+        first: GroupId,
+    ) -> impl Iterator<Item = (GroupId, &FrozenGroup)> {
+        let ids = self.restoration(shard).groups.iter_from(&first).map(|(id, _)| *id);
+        ids.filter_map(|id| Some((id, self.frozen_group(id)?)))
+    }
+
+    /// The items that all of a person's devices, past and present, have added to frozen groups, and
+    /// how many lookups it took to find that.
+    pub(crate) fn reported_by(&self, person: AccountId) -> (u64, usize) {
+        let account = self.account(person);
+        let shards = self.machines.iter().map(|it| &it.restoration);
+        let counts = shards.flat_map(|it| [&it.reported, &it.reported_in_15]);
+        let items = counts.flat_map(|it| account.devices().iter().filter_map(|of| it.get(&of.id)));
+        (items.sum(), account.devices().len() * self.machines.len())
     }
 
     /// The first generation of this direct conversation that the relays may take.

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::rand_core::SeedableRng;
-use hawser_mls::{Epoch, Group, LeafIndex, Proposal, SigningKey};
+use hawser_mls::{Epoch, LeafIndex, Proposal, SigningKey};
 use hawser_protocol::wire::{
     Amendment, Ask, Commit, Create, Enter, Entry, Federation, Hello, Invitation, Need, Policy,
-    Reason, Removal, Request, Turn, Who, amendment::Action, notice::Kind, record::Body,
+    Reason, Removal, Request, RestoreStep, Turn, Who, amendment::Action, notice::Kind,
+    record::Body,
 };
 use hawser_protocol::{AccountId, Authority, DeviceId, Terms};
 use rand_chacha::ChaCha20Rng;
@@ -63,19 +64,25 @@ impl Dock {
 
     pub(crate) fn new(members: usize, who: Who) -> Self {
         let mut dock = Self::enrolled(members);
-        let (who, admins) = (who.into(), vec![dock.phones[0].identity.account()]);
-        let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
-        let Phone { identity, trust, rng, .. } = &mut dock.phones[0];
-        let group =
-            Group::create(&GROUP.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
-        let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
-        dock.phones[0].group = Some(group);
-        dock.send(0, Create { group: GROUP, group_info: group_info.into(), tree: tree.into() });
+        let create = dock.phones[0].found(GROUP, who);
+        dock.send(0, create);
 
         let adds = (1..members).map(|phone| dock.add(phone)).collect();
         dock.commit(0, adds);
         (1..members).for_each(|phone| dock.join(phone));
         dock
+    }
+
+    /// Replaces the node with an empty one. Returns the steps that restore a backup of the old.
+    pub(crate) fn lose(&mut self) -> Vec<RestoreStep> {
+        let lost = std::mem::replace(&mut self.node, Node::new(&self.authority)).host;
+        self.node.host.now.wall_ms = lost.now.wall_ms;
+        self.node.host.sequencer.await_restore();
+        lost.steps_to_restore()
+    }
+
+    pub(crate) fn lose_and_restore(&mut self) {
+        self.lose().iter().for_each(|step| assert_eq!(self.node.restore_step(step), Ok(true)));
     }
 
     pub(crate) fn invite(&mut self) -> Invitation {

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Message, Notice, Record, Request, notice::Kind};
-use hawser_protocol::{Authority, DeviceId};
+use hawser_protocol::wire::{Message, Notice, Record, Request, RestoreStep, notice::Kind};
+use hawser_protocol::{Authority, Denial, DeviceId};
 use hawser_sequencer::Origin;
 use hawser_sequencer::sim::{Host, Operation};
 
@@ -17,12 +17,19 @@ pub(crate) struct Node {
     /// Those who answer a presence query.
     pub(crate) online: Vec<DeviceId>,
     notices: HashMap<DeviceId, Vec<Notice>>,
+    pushes: HashMap<DeviceId, usize>,
 }
 
 impl Node {
     pub(crate) fn new(authority: &Authority) -> Self {
-        let (records, online, notices) = Default::default();
-        Self { host: Host::new(authority, 1_800_000_000_000, PAGE), records, online, notices }
+        let (records, online, notices, pushes) = Default::default();
+        Self {
+            host: Host::new(authority, 1_800_000_000_000, PAGE),
+            records,
+            online,
+            notices,
+            pushes,
+        }
     }
 
     pub(crate) fn request(&mut self, device: DeviceId, request: impl Into<Request>) {
@@ -34,6 +41,19 @@ impl Node {
     pub(crate) fn notices(&mut self, device: DeviceId) -> Vec<Kind> {
         let notices = self.notices.remove(&device).unwrap_or_default();
         notices.into_iter().filter_map(|notice| notice.kind).collect()
+    }
+
+    /// How many notices a device has been sent unasked, since the last look.
+    pub(crate) fn pushed(&mut self, device: DeviceId) -> usize {
+        self.pushes.remove(&device).unwrap_or(0)
+    }
+
+    /// Gives a step of a restore, and says whether it has then been applied.
+    pub(crate) fn restore_step(&mut self, step: &RestoreStep) -> Result<bool, Denial> {
+        let encoded = step.encode_to_vec().into();
+        self.host.sequencer.restore_step(self.host.now, (step, &encoded), true)?;
+        self.settle();
+        self.host.sequencer.restore_step(self.host.now, (step, &encoded), false)
     }
 
     /// Lets time pass, stopping at every deadline.
@@ -92,7 +112,7 @@ impl Node {
                     let present: Vec<Origin> = self.online.iter().copied().map(origin).collect();
                     self.host.sequencer.handle_present(self.host.now, group, &present);
                 }
-                Operation::Push(..) => {}
+                Operation::Push(to, _) => *self.pushes.entry(to).or_default() += 1,
                 Operation::Revoked(device) => self.online.retain(|online| *online != device),
             }
         }

@@ -9,8 +9,8 @@ use hawser_mls::{
 use hawser_protocol::roll::Roll;
 use hawser_protocol::rules::{judge_commit, unix_time};
 use hawser_protocol::wire::{
-    Commit, Entry, Invitation, Message, Policy, Post, Propose, Record, Removal, Turn, Warrants,
-    record::Body,
+    Commit, Create, Entry, Invitation, Message, Policy, Post, Propose, Record, Removal, Turn,
+    Warrants, Who, record::Body,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, Trust, sequence_data};
 use rand_chacha::ChaCha20Rng;
@@ -43,6 +43,17 @@ impl Phone {
             commits: vec![],
             updates: vec![],
         }
+    }
+
+    /// Makes a group with its owner as the admin, in place of the one that it had.
+    pub(crate) fn found(&mut self, id: GroupId, who: Who) -> Create {
+        let Self { identity, trust, rng, .. } = self;
+        let (who, admins) = (who.into(), vec![identity.account()]);
+        let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
+        let group = Group::create(&id.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
+        let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
+        self.group = Some(group);
+        Create { group: id, group_info: group_info.into(), tree: tree.into() }
     }
 
     pub(crate) fn id(&self) -> DeviceId {
