@@ -276,6 +276,7 @@ pub(crate) fn accounts_after_start(federation: &Path) -> Result<Accounts> {
     time::tell_nodes(&console, &console.survey(&[]));
     let accounts = accounts(federation)?;
     time::end_any_leap(&console)?;
+    accounts.wait_until_open()?;
     if let Some(warning) = resume::warning(console.survey(&[]).best()?.1) {
         eprintln!("Warning: {warning}");
     }

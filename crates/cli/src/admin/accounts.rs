@@ -16,7 +16,7 @@ use hawser_protocol::{
     AccountId, Authority, DeviceId, Ending, InvitationState, Terms, Trust, handle,
 };
 use hawser_relay::admin::{
-    AccountQuery, AccountReport, DeviceReport, InvitationReport, Order, Status,
+    AccountQuery, AccountReport, DeviceReport, InvitationReport, Order, Phase, Status,
 };
 use hawser_relay::federation::{Member, load_authority};
 use serde_json::{Value, json};
@@ -63,6 +63,20 @@ impl Accounts {
 
     pub(super) fn at(console: Console, node: Member) -> Self {
         Self { console, node }
+    }
+
+    pub(super) fn phase(&self) -> Result<Phase> {
+        Ok(self.console.order::<Status>(&self.node, &Order::Status)?.phase)
+    }
+
+    /// Waits for a restore, if one is awaited or under way, and says so.
+    pub(super) fn wait_until_open(&self) -> Result<()> {
+        self.phase()?.advice().inspect(|advice| eprintln!("Waiting: {advice}."));
+        // A relay that is busy with the restore may be slow to answer.
+        while !self.phase().is_ok_and(|it| it == Phase::Open) {
+            self.console.pause()?;
+        }
+        Ok(())
     }
 
     /// Cancels a clerk's open invitations, and shows the valid devices that it has enrolled.

@@ -1,30 +1,35 @@
 //! `hawser admin backup` and `hawser admin restore`.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hawser_protocol::wire::restore_step::Stage;
-use hawser_protocol::wire::{BackupPage, Message, RestoreStep};
+use hawser_protocol::wire::{BackupPage, ListEntry, Message, RestoreStep};
 use hawser_relay::admin::backup_file::{BadBackup, Reader, Summary, Writer};
-use hawser_relay::admin::{BackupCursor, Base64, Order, OrderError, Status};
+use hawser_relay::admin::{BackupCursor, Base64, Order, OrderError, Phase, Status};
 use hawser_relay::federation::{Member, load_authority};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::de::DeserializeOwned;
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use super::accounts::date;
 use super::console::{Console, Survey, member};
+use super::node_count;
+use super::time::own_ms;
 use crate::exit::{Stop, usage};
 
 /// How many orders are under way at once.
 const THREADS: usize = 16;
 /// How long one page is tried for.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// A file whose date is this far ahead of this machine's clock is taken to be dated wrongly.
+const MISDATED_MS: u64 = 10 * 60 * 1000;
 
 /// What a backup cannot know, and what to do about it.
 const AFTERMATH: &str = "\
@@ -42,8 +47,7 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
     let named = from.map(|name| member(federation, name)).transpose()?;
     let folder = std::path::absolute(path)?.with_file_name(".");
     let draft = NamedTempFile::new_in(&folder).with_context(|| format!("cannot write {shown}"))?;
-    let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let file = Mutex::new(Writer::new(draft, &authority, time_ms)?);
+    let file = Mutex::new(Writer::new(draft, &authority, own_ms())?);
 
     let first = console.survey(&[]);
     first.best()?;
@@ -81,7 +85,8 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
     draft.persist_noclobber(path)?;
     File::open(folder)?.sync_all()?;
     progress.finish_and_clear();
-    report(console, &summary, &format!("Saved in {shown}"), "")
+    let (object, contents) = describe(&summary);
+    console.say(object, format!("Saved in {shown}. {contents}"))
 }
 
 pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
@@ -90,11 +95,18 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
     let read = || Reader::new(File::open(path)?, authority.trust());
     let check = || {
         ensure!(path.metadata()?.is_file(), "it must be a file, as it is read twice");
-        Ok(read()?.check()?)
+        let mut file = read()?;
+        let latest_ms =
+            file.try_fold(0, |ms, page| page.map(|it| latest_change_ms(&it).max(ms)))?;
+        Ok((file.check()?, latest_ms))
     };
-    let summary = check()
+    let (summary, latest_ms) = check()
         .map_err(|error| usage(format!("nothing was restored from {}: {error}", path.display())))?;
-    console.survey(&[]).best().context("a backup is restored into a running cluster")?;
+    let survey = console.survey(&[]);
+    survey.best().context("a backup is restored into a running cluster")?;
+    // The file is dated by the machine that made it, and a wrong clock there must not make it useless.
+    let made_ms = Some(summary.time_ms).filter(|it| *it < own_ms() + MISDATED_MS);
+    let not_before_ms = own_ms().max(made_ms.unwrap_or(0)).max(latest_ms + 1);
 
     let shards = 0..u32::from(federation.layout().shards());
     let leaders = Vec::from_iter(shards.clone().map(|_| Target::default()));
@@ -111,16 +123,27 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
         target.order::<()>(console, &order, leader, "a shard has no leader")
     };
     let in_all = |stage: Stage| {
-        let step = |shard| RestoreStep { shard, stage: stage.into(), ..RestoreStep::default() };
+        let stage = stage.into();
+        let step = |shard| RestoreStep { shard, stage, not_before_ms, ..RestoreStep::default() };
         in_parallel(shards.clone().map(step), take)
     };
     in_all(Stage::Check).context("nothing was restored")?;
+    // The check has shown that it was this backup.
+    if survey.statuses().any(|it| it.restored) {
+        return report_restore(console, &summary, false);
+    }
 
     let progress = progress(Some(summary.accounts));
     let fill = || {
         in_all(Stage::Begin)?;
         let mut file = read()?;
-        in_parallel((0..).zip(&mut file), |(number, page)| {
+        // Release 0.2.0 could save an id twice. The live group came first, and a report of it later.
+        let mut ids = HashSet::new();
+        let pages = file.by_ref().map(|mut page| {
+            page.iter_mut().for_each(|it| it.groups.retain(|it| ids.insert(it.group)));
+            page
+        });
+        in_parallel((0..).zip(pages), |(number, page)| {
             let page = page?;
             let (shard, count, stage) = (page.shard, page.accounts.len(), Stage::Page.into());
             take(RestoreStep { shard, stage, number, page: Some(page), ..RestoreStep::default() })?;
@@ -128,18 +151,43 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
             Ok(())
         })?;
         ensure!(file.check()? == summary, BadBackup::Damaged);
-        in_all(Stage::Finish)
+        // Devices may have slept through changes of the nodes, whose counts were lost with the logs.
+        node_count::log(console, &authority)?;
+        in_all(Stage::Finish)?;
+        anyhow::Ok(ids.len() as u64)
     };
-    fill().context("the restore is not complete, and devices wait for it; repeat this command")?;
+    let groups = fill()
+        .context("the restore is not complete, and devices wait for it; repeat this command")?;
     progress.finish_and_clear();
-    let done = format!("Restored, as of {}", date(summary.time_ms));
-    report(console, &summary, &done, &format!("\n{AFTERMATH}"))
+    // The operator's next command may go to any node.
+    let (began, is_behind) = (Instant::now(), |it: &Status| it.serving && it.phase != Phase::Open);
+    while began.elapsed() < TIMEOUT && console.survey(&[]).statuses().any(is_behind) {
+        console.pause()?;
+    }
+    report_restore(console, &Summary { groups, ..summary }, true)
 }
 
-fn report(console: &Console, summary: &Summary, done: &str, advice: &str) -> Result<()> {
+/// When the last of a page's device lists changed, by the lost cluster's time.
+fn latest_change_ms(page: &BackupPage) -> u64 {
+    let entries = page.accounts.iter().filter_map(|it| it.list.entries.last().cloned());
+    entries.filter_map(|it| ListEntry::decode(it).ok()).map(|it| it.time_ms).max().unwrap_or(0)
+}
+
+/// What a backup holds, for programs and for people.
+fn describe(summary: &Summary) -> (Value, String) {
     let Summary { time_ms, accounts, groups, .. } = summary;
     let object = json!({ "accounts": accounts, "groups": groups, "time_ms": time_ms });
-    console.say(object, format!("{done}. Accounts: {accounts}. Groups: {groups}.{advice}"))
+    (object, format!("Accounts: {accounts}. Groups: {groups}."))
+}
+
+fn report_restore(console: &Console, summary: &Summary, has_changed: bool) -> Result<()> {
+    let ((mut object, contents), date) = (describe(summary), date(summary.time_ms));
+    object["changed"] = json!(has_changed);
+    let done = match has_changed {
+        true => format!("Restored, as of {date}"),
+        false => format!("This backup of {date} was restored before, so nothing has changed"),
+    };
+    console.say(object, format!("{done}. {contents}\n{AFTERMATH}"))
 }
 
 /// The node that some orders go to, which is chosen again whenever it does not answer.

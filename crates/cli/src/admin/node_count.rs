@@ -4,6 +4,7 @@
 //! none, nor after a restore from before the cluster doubled.
 
 use anyhow::{Result, ensure};
+use hawser_protocol::Authority;
 use hawser_relay::admin::{Decree, Status};
 use hawser_relay::federation::{Federation, load_authority};
 
@@ -18,12 +19,27 @@ pub(super) fn correct(console: &Console, may_be_needed: bool) -> Result<()> {
     let view = survey.best().ok().map(|(_, it)| it).filter(|it| it.ready && it.counted_nodes > 0);
     match (load_authority(&directory.path, &directory.federation), view) {
         (Ok(authority), Some(view)) if may_be_needed || warning.is_some() => {
-            let count = authority.count_nodes(view.counted_nodes, view.time_ms);
-            console.decree(Decree::CountNodes(count))?;
+            decree(console, &authority, view)?;
         }
         _ => warning.iter().for_each(|it| eprintln!("Warning: {it}")),
     }
     Ok(())
+}
+
+/// Has the cluster log the authority's count in any case, and waits for a node that can give it.
+pub(super) fn log(console: &Console, authority: &Authority) -> Result<()> {
+    loop {
+        let survey = console.survey(&[]);
+        let (_, view) = survey.best()?;
+        if view.takes_devices() {
+            return decree(console, authority, view);
+        }
+        console.pause()?;
+    }
+}
+
+fn decree(console: &Console, authority: &Authority, view: &Status) -> Result<()> {
+    console.decree(Decree::CountNodes(authority.count_nodes(view.counted_nodes, view.time_ms)))
 }
 
 /// The same, for a `resume`, which may end a restore or an upgrade. Earlier releases' nodes signed no

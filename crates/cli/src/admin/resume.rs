@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use hawser_relay::admin::{Decree, NodeState, Order, Status};
+use hawser_relay::admin::{Decree, NodeState, Order, Phase, Status};
 use hawser_relay::federation::{Federation, Member, load_authority};
 use jiff::civil::Date;
 use jiff::tz::Offset;
@@ -133,7 +133,10 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
     // The hold ends last, so that no revoked device enrols again if the command is interrupted.
     if args.cancel_invitations {
         let accounts = Accounts::new(console)?;
-        accounts.cancel_all()?;
+        // Those that a restore is still to bring are void by the decree.
+        if accounts.phase()? == Phase::Open {
+            accounts.cancel_all()?;
+        }
         return end_hold(&accounts.console, true);
     }
     if args.keep_invitations { end_hold(&console, false) } else { Ok(()) }

@@ -30,6 +30,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(clocks(view));
     warnings.extend(super::time::warning(view));
     warnings.extend(super::resume::warning(view));
+    warnings.extend(view.phase.advice().filter(|_| view.takes_devices()).map(|it| it + "."));
     warnings.extend(time_ahead(survey));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));

@@ -11,7 +11,7 @@ use crate::earlier::link;
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, said, text};
 
-fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
+pub(crate) fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
     let nodes = 0..fleet.federation.nodes.len();
     for node in nodes.clone() {
         fleet.end(node, "KILL");
@@ -23,7 +23,7 @@ fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
     nodes.for_each(|node| fleet.await_ready(node));
 }
 
-fn lose_and_restore(fleet: &mut Fleet, file: &str) {
+pub(crate) fn lose_and_restore(fleet: &mut Fleet, file: &str) {
     lose_everything(fleet, &["may-found", "await-restore"]);
     fleet.admin(&["restore", file]);
 }
@@ -121,7 +121,7 @@ fn a_bad_file_or_a_cluster_that_is_not_empty_is_refused_and_a_repeat_revives_not
     fleet.admin_refuses(&["restore", "altered"], "has been altered");
     fleet.admin_refuses(&["restore", "federation.toml"], "was not made by");
     Fleet::init(1, "").admin_refuses(&["restore", path.to_str().unwrap()], "another federation's");
-    assert_eq!(fleet.admin(&["people"]), "");
+    assert_eq!(fleet.status(0)["phase"], "awaiting_restore");
 
     fleet.admin(&["restore", "people"]);
     ana.ok(&["status"]);

@@ -108,6 +108,36 @@ fn it_starts_again_with_its_messages_and_invites_only_somebody_who_has_not_enrol
     assert!(read.contains("Berth 4") && read.contains("Berth 5"), "{read}");
 }
 
+/// Bug XO4.
+#[test]
+fn it_invites_nobody_while_a_restore_is_awaited() {
+    let hawser = Installation::new(7650);
+    let started = hawser.start();
+    hawser.ok(&["enrol", text(&started.1["code"])]);
+    hawser.ok(&["admin", "backup", "people", "--federation", "quay"]);
+    drop(started);
+    let data = hawser.path("quay/nodes/relay/data");
+    fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+    ["may-found", "await-restore"].iter().for_each(|it| fs::write(data.join(it), "").unwrap());
+
+    let mut command = hawser.command(&["start", "quay", "--json"]);
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut started = Started(child, Value::Null);
+    let mut told = BufReader::new(started.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let mut greeting = BufReader::new(started.0.stdout.take().unwrap()).lines();
+    // It has decided what to do once it has said either.
+    let (sender, said) = std::sync::mpsc::channel();
+    let also = sender.clone();
+    std::thread::spawn(move || told.try_for_each(|it| sender.send(it)));
+    std::thread::spawn(move || also.send(greeting.next().unwrap().unwrap()));
+    let first = said.recv().unwrap();
+    assert!(first.contains("waiting for a restore"), "{first}");
+    hawser.ok(&["admin", "restore", "people", "--federation", "quay"]);
+    let greeting = said.iter().find_map(|it| serde_json::from_str::<Value>(&it).ok()).unwrap();
+    assert_eq!(greeting["code"], Value::Null);
+    hawser.ok(&["status"]);
+}
+
 /// Bug CS1.
 #[test]
 fn after_a_night_or_a_month_it_dates_messages_truly_and_links_devices() {

@@ -18,7 +18,7 @@ use hawser_protocol::wire::{Amendment, ClerkRevocation, Grant, Retention};
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{
     AccountQuery, AccountReport, BackupCursor, Decree, DepartureReport, DeviceReport, FailedTurns,
-    GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice, Rollback,
+    GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice, Phase, Rollback,
     TreeReport,
 };
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,18 @@ pub enum Order {
         /// The authority's.
         signature: Base64,
     },
+}
+
+impl Order {
+    /// Whether it reads or changes the directory, and so is refused until the cluster is [open](Phase).
+    /// A decree is not, as a cold start may need one, and a restore only adds to them.
+    pub(crate) fn needs_directory(&self) -> bool {
+        use Order::{Accounts, Amend, Backup, Register, Retain, RevokeClerk};
+        matches!(
+            self,
+            Accounts(_) | Amend(_) | Backup(..) | Register(_) | Retain(_) | RevokeClerk(_)
+        )
+    }
 }
 
 /// Bytes, as JSON carries many of them.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Readability, SpaceLevel};
 use hawser_protocol::wire::Retention;
-use hawser_sequencer::{HaltCounts, Rollback};
+use hawser_sequencer::{HaltCounts, Phase, Rollback};
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{Member, Uid};
@@ -112,6 +112,12 @@ pub struct Status {
     /// Whether a cold start waits only for `hawser admin resume`, as that list may be old.
     #[serde(default)]
     pub list_expired: bool,
+    /// Whether the cluster awaits a restore, or is in the middle of one. Believe it only if `serving`.
+    #[serde(default)]
+    pub phase: Phase,
+    /// Whether it has all of a backup.
+    #[serde(default)]
+    pub restored: bool,
     /// Whether invitations from before the last cold start wait for that command.
     #[serde(default)]
     pub invitations_held: bool,

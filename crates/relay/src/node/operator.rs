@@ -6,7 +6,7 @@ use hawser_protocol::wire::{BackupPage, ClerkRevocation, Request, RestoreStep};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use hawser_sequencer::{
     AccountQuery, AccountReport, BackupCursor, Decree, Decrees, GroupReport, HaltCause, HaltCounts,
-    HaltReport, Rollback,
+    HaltReport, Phase, Rollback,
 };
 
 use super::Node;
@@ -109,9 +109,19 @@ impl Node {
         is_applied
     }
 
-    /// Has the node enrol nobody for as long as the directory is empty.
+    /// Keeps the cluster from opening for as long as its directory is empty.
     pub fn await_restore(&mut self) {
         self.sequencer.await_restore();
+    }
+
+    /// The cluster's phase, by what this node has applied.
+    pub fn phase(&self) -> Phase {
+        self.sequencer.phase()
+    }
+
+    /// Whether the cluster has all of a backup.
+    pub fn is_restored(&self) -> bool {
+        self.sequencer.is_restored()
     }
 
     /// Describes accounts.

@@ -12,15 +12,18 @@ use hawser_protocol::{AccountId, Denial, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
-use super::list_gate::forgotten;
 use super::lookups::list_from;
+use crate::decree::Decrees;
 use crate::entry::Action;
 use crate::layout::ShardId;
 use crate::origin::Now;
+use crate::phase::Phase;
 use crate::state::Group;
 
 /// A page ends with the item that takes it past this size. It becomes one entry of a log.
 const PAGE_BYTES: usize = 256 << 10;
+/// The most by which a restore moves a log's time on. More needs right clocks, as it cannot be undone.
+const TIME_STEP_MS: u64 = 10 * 60 * 1000;
 
 /// Where a shard's next page begins.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -46,15 +49,21 @@ impl Sequencer {
     ) -> Result<(BackupPage, Option<BackupCursor>), Denial> {
         use BackupCursor::{Accounts, FrozenGroups, Groups, Start};
         self.check_shard(shard.into())?;
-        self.check_not_restoring()?;
+        self.phase().check_open()?;
         let (state, mut page) = (self.state.shard(shard), BackupPage::default());
         page.shard = shard.into();
         let next = match from {
             Start => {
-                let decrees = self.state.decrees(shard);
+                // A restore logs a new count of the nodes, which takes the place of all earlier ones.
+                let Decrees {
+                    revoked_edges,
+                    operator_generation,
+                    invitations_voided_ms: _,
+                    node_counts: _,
+                } = self.state.decrees(shard);
                 page.revoked_clerks = state.revoked_clerks.keys().cloned().collect();
-                page.revoked_edges = decrees.revoked_edges.iter().cloned().collect();
-                page.operator_generation = decrees.operator_generation;
+                page.revoked_edges = revoked_edges.iter().cloned().collect();
+                page.operator_generation = *operator_generation;
                 page.invitations_voided_ms = self.voided_ms(shard);
                 page.retention = Some(self.retention().clone()).filter(|it| it.serial > 0);
                 Some(Groups(GroupId::default()))
@@ -120,36 +129,42 @@ impl Sequencer {
         let shard = self.check_shard(step.shard)?;
         self.leadership(shard)?;
         let is_needed = self.state.needs_step(shard, step)?;
+        let not_before_ms =
+            if self.state.restoration(shard).has_begun() { 0 } else { step.not_before_ms };
+        self.check_may_begin(shard, not_before_ms)?;
         if is_needed && may_log {
+            let leadership = self.leadership(shard)?;
+            leadership.time_ms = leadership.time_ms.max(not_before_ms);
             self.propose(shard, Action::Restore(encoded.clone()));
         }
         Ok(!is_needed)
     }
 
-    /// Has the node enrol nobody for as long as the directory is empty.
+    /// Keeps the cluster from opening for as long as its directory is empty.
     pub fn await_restore(&mut self) {
-        self.awaits_restore = true;
+        self.state.await_restore();
     }
 
-    pub(super) fn check_not_restoring(&self) -> Result<(), Denial> {
-        match self.state.is_restoring() {
-            true => Err(Reason::Unavailable.because("a backup is being restored")),
-            false => Ok(()),
-        }
+    /// The cluster's phase, by what this node has applied.
+    pub fn phase(&self) -> Phase {
+        self.state.phase()
     }
 
-    /// Keeps an empty directory empty for a restore, if one is awaited. It would take a revoked device
-    /// for a new one. A device that `has_outlived` its invitation is never told that it has expired,
-    /// since it would give up what it has queued.
-    pub(super) fn check_may_enrol(&self, has_outlived: bool) -> Result<(), Denial> {
-        let is_empty =
-            self.state.directories().all(|it| it.is_empty()) && !self.state.is_restored();
-        if is_empty && self.awaits_restore {
-            Err(Reason::Unavailable.because("the relays are waiting for a restore"))
-        } else if is_empty && has_outlived {
-            Err(forgotten())
-        } else {
-            Ok(())
+    /// Whether every shard has finished a restore.
+    pub fn is_restored(&self) -> bool {
+        self.state.is_restored()
+    }
+
+    /// What is dated before a restore is taken to come from the lost cluster. So a restore begins only
+    /// at a time that is later than all of that, and a log that is a little behind is moved on.
+    fn check_may_begin(&self, shard: ShardId, not_before_ms: u64) -> Result<(), Denial> {
+        match not_before_ms.saturating_sub(self.log_time_ms(shard)) {
+            ..=TIME_STEP_MS => Ok(()),
+            behind_ms => Err(Reason::Invalid.because(format!(
+                "the relays' time is {} minutes behind the backup's, or this machine's. Put right \
+                 the clocks that are wrong, and see `hawser admin status`",
+                behind_ms / 60_000
+            ))),
         }
     }
 

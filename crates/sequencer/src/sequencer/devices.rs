@@ -38,7 +38,7 @@ impl Sequencer {
     /// The answer to a Hello from a device that has proved that it holds its certificate's key.
     /// `None` if this node does not know the device: send the Hello to its shard's leader.
     pub fn greet(&self, now: Now, id: DeviceId, hello: &Hello) -> Option<Result<Ready, Denial>> {
-        if let Err(denial) = self.check_not_restoring() {
+        if let Err(denial) = self.phase().check_open() {
             return Some(Err(denial));
         }
         self.state.device(id)?;
@@ -83,7 +83,11 @@ impl Sequencer {
                 let Hello { certificate, link, list_length, recovery, .. } = hello;
                 let grant = Certificate::parse(certificate.clone())?.grant;
                 let enrol_by_ms = link.as_ref().map_or(grant.enrol_by_ms, |it| it.enrol_by_ms);
-                self.check_may_enrol(list_length > 0 && enrol_by_ms < self.now.wall_ms)?;
+                // The relays may have lost it. If it were told that it has expired, it would give up its queue.
+                let has_outlived = list_length > 0 && enrol_by_ms < self.now.wall_ms;
+                if has_outlived && self.state.is_directory_empty() && !self.is_restored() {
+                    return Err(forgotten());
+                }
                 // A device that has had its list was enrolled once, and offers no second recovery.
                 let refusal = || match list_length {
                     0 => Reason::UnsupportedVersion
@@ -232,7 +236,8 @@ impl Sequencer {
     }
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
-        self.check_not_restoring()?;
+        // A restore may have begun while the signatures were checked.
+        self.phase().check_open()?;
         let layout = self.state.layout;
         let (shard, action) = match request.clone() {
             DeviceRequest::List(request) => {

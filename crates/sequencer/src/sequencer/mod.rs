@@ -119,7 +119,6 @@ pub struct Sequencer {
     clock_lag_ms: u64,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
-    awaits_restore: bool,
     /// For a shard of which this node is the first leader.
     spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
@@ -155,7 +154,6 @@ impl Sequencer {
             clocks_disagree_since: None,
             clock_lag_ms: 0,
             short_of_room: false,
-            awaits_restore: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
@@ -273,6 +271,7 @@ impl Sequencer {
     }
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
+        self.phase().check_open()?;
         if let Route::Leader(shard) = self.state.layout.route(&request, origin.device) {
             self.leadership(shard)?;
         }
@@ -323,8 +322,7 @@ impl Sequencer {
     /// Applies a shard's next committed entry.
     pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
         self.now = now;
-        let applied =
-            self.state.machine(shard).apply(format::decode_versioned(entry)?, &mut self.out);
+        let applied = self.state.apply(shard, format::decode_versioned(entry)?, &mut self.out);
         let time_ms = self.state.shard(shard).time_ms;
         let refusal = match &applied {
             Ok(Applied::Listed(Err(denial))) => Some(denial.clone()),

@@ -56,7 +56,6 @@ impl Sequencer {
         if is_large || known.going.len() > NAMED {
             return Err(Reason::TooLarge.because("no group has so many members").into());
         }
-        self.check_not_restoring()?;
         if !self.state.is_restored() {
             let why = "a group can be restarted only after `hawser admin restore`; make a new one";
             return Err(Reason::Invalid.because(why).into());
@@ -195,7 +194,7 @@ impl Sequencer {
             return awaiting(Awaiting { handles, devices: awaited });
         }
         // A node that has yet to apply another shard's restore would take its devices for lost.
-        self.check_not_restoring()?;
+        self.phase().check_open()?;
         let (replaces, shard) =
             (group.successor.map(|it| it.1), self.state.layout.group_shard(known.group));
         let group = known.group;

@@ -27,6 +27,7 @@ mod v14;
 mod v16;
 mod v9;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -59,9 +60,12 @@ use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
 use crate::decree::Decrees;
+use crate::entry::LogEntry;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
+use crate::output::Output;
 use crate::paged_map::PagedMap;
+use crate::phase::Phase;
 
 /// One shard's state at one entry. It is quick to take and to install. Encode, decode and drop it
 /// on another thread, as those take time in proportion to its size.
@@ -168,12 +172,30 @@ pub(crate) struct StateMachine {
 pub(crate) struct State {
     pub(crate) layout: Layout,
     machines: Vec<StateMachine>,
+    /// Whether the operator has told this node so. It counts only while the directory is empty.
+    awaits_restore: bool,
+    /// It follows from the rest, and is kept because every request needs it.
+    phase: Phase,
 }
 
 impl State {
     pub(crate) fn new(layout: Layout) -> Self {
         let machines = (0..layout.shards()).map(|id| StateMachine { id, ..<_>::default() });
-        Self { layout, machines: machines.collect() }
+        Self { layout, machines: machines.collect(), awaits_restore: false, phase: Phase::Open }
+    }
+
+    /// Applies a shard's next entry.
+    pub(crate) fn apply(
+        &mut self,
+        shard: ShardId,
+        entry: (u8, LogEntry),
+        out: &mut VecDeque<Output>,
+    ) -> Result<Applied, Denial> {
+        let applied = self.machine(shard).apply(entry, out);
+        if self.phase != Phase::Open || matches!(applied, Ok(Applied::Restored)) {
+            self.update_phase();
+        }
+        applied
     }
 
     pub(crate) fn machine(&mut self, shard: ShardId) -> &mut StateMachine {
@@ -330,6 +352,8 @@ impl State {
     pub(crate) fn replace(&mut self, id: ShardId, snapshot: Snapshot) -> StateMachine {
         let Snapshot { shard, push, blocks, decrees, restoration, .. } = snapshot;
         let machine = StateMachine { id, shard, push, blocks, decrees, restoration };
-        std::mem::replace(self.machine(id), machine)
+        let old = std::mem::replace(self.machine(id), machine);
+        self.update_phase();
+        old
     }
 }

@@ -14,6 +14,7 @@ use super::{State, StateMachine};
 use crate::format::V15;
 use crate::layout::ShardId;
 use crate::paged_map::PagedMap;
+use crate::phase::Phase;
 
 /// Entries of format 15 share this much room among all of a shard's groups that the backup lacks.
 const UNSAVED_ITEMS: usize = 4 << 20;
@@ -40,6 +41,10 @@ pub(crate) struct Restoration {
 }
 
 impl Restoration {
+    pub(crate) fn has_begun(&self) -> bool {
+        self.backup.is_some()
+    }
+
     /// Whether an entry of format 15 can keep the first report of a group that the backup lacks.
     pub(crate) fn has_common_room(&self) -> bool {
         self.unsaved_items < UNSAVED_ITEMS
@@ -201,8 +206,28 @@ impl State {
         self.machines.iter().all(|it| it.restoration.is_finished)
     }
 
-    /// Whether the directory has only a part of one, and so may lack a revocation or a block.
-    pub(crate) fn is_restoring(&self) -> bool {
-        self.machines.iter().any(|it| it.restoration.backup.is_some()) && !self.is_restored()
+    pub(crate) fn is_directory_empty(&self) -> bool {
+        self.directories().all(|it| it.is_empty())
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub(crate) fn await_restore(&mut self) {
+        self.awaits_restore = true;
+        self.update_phase();
+    }
+
+    pub(super) fn update_phase(&mut self) {
+        self.phase = if self.is_restored() {
+            Phase::Open
+        } else if self.machines.iter().any(|it| it.restoration.has_begun()) {
+            Phase::Restoring
+        } else if self.awaits_restore && self.is_directory_empty() {
+            Phase::AwaitingRestore
+        } else {
+            Phase::Open
+        };
     }
 }

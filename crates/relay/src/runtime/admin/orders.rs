@@ -22,10 +22,15 @@ pub(super) fn obey(
     report: impl FnOnce() -> Option<Report>,
     shared: &Shared,
 ) -> Option<Response> {
-    let order = match serde_json::from_slice(body) {
+    let order: Order = match serde_json::from_slice(body) {
         Ok(order) => order,
         Err(error) => return Some(Response::text(400, format!("unknown order: {error}"))),
     };
+    if order.needs_directory()
+        && let Some(advice) = shared.visit(|node| node.phase().advice())?
+    {
+        return Some(Response::text(409, advice));
+    }
     let submit = |event, request: Request| match config.federation.trust().verify_event(&event) {
         Ok(()) => Some(Response::json(&shared.visit(|node| node.submit_for_operator(request))?)),
         Err(error) => Some(Response::text(409, error)),

@@ -11,7 +11,7 @@ use hawser_protocol::wire::Retention;
 use rustls::pki_types::UnixTime;
 
 use crate::admin::{
-    ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status, is_indispensable,
+    ArchiveStatus, HaltCounts, NodeStatus, Phase, Rollback, ShardStatus, Status, is_indispensable,
 };
 use crate::config::Config;
 use crate::federation::{Member, short_edge_name};
@@ -72,6 +72,8 @@ struct Inside {
     unheard_holders: Vec<Vec<u32>>,
     lacking_needs: Vec<Option<Vec<u16>>>,
     is_restoring: bool,
+    phase: Phase,
+    is_restored: bool,
     inventory: Inventory,
     exposed_bytes: u64,
     own_disk: Option<DiskSpace>,
@@ -189,6 +191,8 @@ impl Report {
             list_term_ms: inside.list_term_ms(config),
             list_expired: inside.cluster.cold_start == Some(ColdStart::Expired)
                 && (inside.list_term_ms(config).is_none() || inside.knows_when_it_ran()),
+            phase: inside.phase,
+            restored: inside.is_restored,
             invitations_held: inside.cluster.has_hold,
             restart_nonce: inside.cluster.restart_nonce,
             completion_delay_s: inside.cluster.completion_delay.as_secs(),
@@ -244,6 +248,8 @@ impl Inside {
             unheard_holders,
             lacking_needs,
             is_restoring: node.is_restoring(),
+            phase: node.phase(),
+            is_restored: node.is_restored(),
             inventory: archive.inventory(),
             exposed_bytes: archive.exposed_bytes(),
             own_disk: node.disk_space(node.cluster().id()),
