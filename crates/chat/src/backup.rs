@@ -12,7 +12,7 @@ use hawser_protocol::{AccountId, GroupId};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use crate::earlier::{Imported, Parcel, Store, is_open};
+use crate::earlier::{Imported, Parcel, Store};
 use crate::siblings::Siblings;
 use crate::timeline::Position;
 
@@ -79,7 +79,7 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// For the groups that go on. Stretching the passphrase takes a moment, and 64 MiB.
+    /// For every conversation that the device shows. Stretching the passphrase takes a moment, and 64 MiB.
     pub fn new(device: &Device, passphrase: &str, salt: Salt) -> Result<Self, BackupError> {
         device.check_valid()?;
         if passphrase.chars().count() < PASSPHRASE_CHARS {
@@ -101,7 +101,7 @@ impl Backup {
     ) -> Result<bool, S::Error> {
         let Some(&(id, before)) = self.groups.front() else { return Ok(true) };
         let mut next = 0;
-        if let Some(group) = device.group(id).filter(|it| is_open(device, *it)) {
+        if let Some(group) = device.group(id) {
             let mut parcel;
             (parcel, next) = Parcel::gather(store, group, before, |_| true)?;
             if before == Position::MAX {

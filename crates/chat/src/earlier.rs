@@ -77,7 +77,7 @@ pub trait Store {
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Self::Error>;
 }
 
-/// Whether a group is the user's and goes on. No other's history is given or taken.
+/// Whether a group is the user's and goes on. No other's history is sent to a sibling, or taken.
 pub(crate) fn is_open(device: &Device, group: GroupView) -> bool {
     group.status() != Status::Removed
         && group.request().is_none()

@@ -68,8 +68,8 @@ export function Backups({ me }: { me: Overview }) {
         <Job title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
           <p>
             Keep the file somewhere other than this phone. Nobody can open it without the
-            passphrase, so write that down. It leaves out disappearing messages, photos and files
-            themselves, and groups that you have left.
+            passphrase, so write that down. It leaves out disappearing messages, and photos and
+            files themselves.
           </p>
           <Passphrase name="passphrase" label="Passphrase, of 12 characters or more" isNew />
           <Passphrase name="again" label="The same again" isNew />

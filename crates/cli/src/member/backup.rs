@@ -17,8 +17,8 @@ use crate::exit::usage;
 
 /// Save your messages in a file under a passphrase, in case this device is lost
 ///
-/// It holds no group's keys, no disappearing messages and no copies of files, and nothing of requests or
-/// of groups that you have left. HAWSER_BACKUP_PASSPHRASE saves being asked for the passphrase.
+/// It holds no group's keys, no disappearing messages and no copies of files. HAWSER_BACKUP_PASSPHRASE
+/// saves being asked for the passphrase.
 #[derive(clap::Args)]
 pub(crate) struct Backup {
     /// A file that does not exist yet

@@ -107,10 +107,37 @@ fn what_has_ended_or_been_declined_or_erased_does_not_come_back() {
     let new = apps.link(0, false);
     apps.run(10_000);
     apps.apps[new].siblings.handle_cleared(group);
-    assert_eq!(apps.restore(new, &file).unwrap(), Imported { added: 0, left_out: 2 });
+    assert_eq!(apps.restore(new, &file).unwrap(), Imported { added: 0, left_out: 3 });
     apps.run(10_000);
     assert_eq!(Vec::from_iter(apps.device(new).groups().map(|it| it.id())), [group]);
     assert!(["spam", "private", "erased"].iter().all(|it| !apps.apps[new].holds(it)));
+}
+
+#[test]
+fn a_backup_holds_requests_and_the_conversations_that_have_ended() {
+    let mut world = World::new(1);
+    world.config.unaccepted = Some(Quota::default());
+    let group = world.form_group(2, Policy::default());
+    let stranger = world.enrol("stranger");
+    world.settle();
+    let now_ms = world.now_ms;
+    let request =
+        world.phones[stranger].device.create_group("news", Policy::default(), now_ms).unwrap();
+    world.grant(stranger, request, Intent::AddPeople(vec!["p1".into()]));
+    let peer = Person { account: account("p1"), person: "p1".into() };
+    let direct = world.phones[0].device.open_direct(peer, None, world.now_ms).unwrap();
+    world.settle();
+    let mut apps = Apps::new(world);
+    apps.say(stranger, request, Payload::text("notice"));
+    apps.say(0, direct, Payload::text("private"));
+    apps.say(0, group, Payload::text("Berth 4"));
+    apps.world.grant(0, direct, Intent::Leave);
+    apps.world.grant(0, group, Intent::RemovePeople(vec!["p1".into()]));
+    apps.run(5000);
+    let device = &apps.world.phones[1].device;
+    let mut backup = Backup::new(device, PASSPHRASE, [0; 32]).unwrap();
+    while !apps.apps[1].with(|siblings, store| backup.advance(device, siblings, store)) {}
+    assert_eq!(backup.finish().unwrap().1, 3);
 }
 
 #[test]
