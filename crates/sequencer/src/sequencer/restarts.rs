@@ -20,8 +20,8 @@ use crate::state::frozen::{self, FACTS, FrozenGroup, NAMED};
 
 /// How many of the devices that a restart waits for are named to its asker, and prompted.
 const SHOWN: usize = 16;
-/// The items that one person's reports may add to frozen groups, for good. It is about 50 MiB, or a
-/// hundred groups of 8,000 that the backup lacks and that nobody else reports first.
+/// The items that one person's reports may add to frozen groups, for good. It is about 50 MiB, or at
+/// least a hundred groups of 8,000 that the backup lacks and that nobody else reports first.
 const PERSON_ITEMS: u64 = 3 << 20;
 
 /// Why a request has no answer.
