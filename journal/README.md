@@ -1209,3 +1209,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [What was left undone, and the leads that were not followed](runs/what-was-left-undone.md)
 - [Trying to break earlier history](runs/trying-to-break-earlier-history.md)
 - [Trying to break backups](runs/trying-to-break-backups.md)
+- [YD1: An invitation was still held just after the operator had ended the hold](bugs/yd1-a-hold-outlasted-the-operators-word.md)

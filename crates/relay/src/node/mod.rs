@@ -548,7 +548,6 @@ impl Node {
             if matches!(state.role, Role::Resuming) && applied && self.may_lead() {
                 self.lead(shard);
             }
-            self.note_cold_start(shard);
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));

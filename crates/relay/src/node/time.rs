@@ -14,6 +14,8 @@ impl Node {
         self.cluster.handle_time(now, self.clock.awake());
         self.now.instant = now.instant;
         self.review_time();
+        // The operator may be told that a hold has ended as soon as the cluster has said so.
+        (0..self.settings.layout.shards()).for_each(|shard| self.note_cold_start(shard));
         self.batch_timer.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
