@@ -71,6 +71,9 @@ pub enum ActionError {
     /// Some of those to be removed or promoted are not in the group.
     #[error(transparent)]
     NotMembers(#[from] NotMembers),
+    /// The device does not know these people, and has yet to read whether they have been added.
+    #[error("this device has yet to catch up, so it cannot tell whether the group has {}", .0.join(", "))]
+    UnknownYet(Vec<String>),
     /// This person was to be demoted.
     #[error("nothing was done: {0} is not an admin")]
     NotAnAdmin(String),
@@ -161,7 +164,23 @@ fn check_change(intent: &Intent, device: &Device, group: GroupView) -> Result<()
         }
         _ => Vec::new(),
     };
-    if absent.is_empty() { Ok(()) } else { Err(NotMembers(absent).into()) }
+    check_absent(group, absent, group.is_caught_up())
+}
+
+/// Fails if there are any [`non_members`]. Only the relay's whole answer makes one a stranger, unless
+/// the device `has_read_all` of the log.
+pub fn check_absent(
+    group: GroupView,
+    absent: Vec<String>,
+    has_read_all: bool,
+) -> Result<(), ActionError> {
+    let (strangers, unknown): (Vec<_>, Vec<_>) =
+        absent.into_iter().partition(|it| has_read_all || group.has_found(it) == Some(false));
+    match (strangers.is_empty(), unknown.is_empty()) {
+        (true, true) => Ok(()),
+        (true, false) => Err(ActionError::UnknownYet(unknown)),
+        (false, _) => Err(NotMembers(strangers).into()),
+    }
 }
 
 fn check_demotions(edit: &PolicyEdit, admins: &[String]) -> Result<(), ActionError> {

@@ -40,13 +40,16 @@ impl Trust {
         require(self.is_sound(&certificate, None)).map(|()| certificate)
     }
 
+    /// Checks a grant's form and signatures.
+    pub fn verify_grant(&self, grant: &Grant) -> Result<(), BadCredential> {
+        grant.check_form()?;
+        require(self.has_signed(grant, None))
+    }
+
     /// Checks every signature in an event of a device list.
     pub fn verify_event(&self, event: &Event) -> Result<(), BadCredential> {
         match event {
-            Event::Invited(grant) => {
-                grant.check_form()?;
-                require(self.has_signed(grant, None))
-            }
+            Event::Invited(grant) => self.verify_grant(grant),
             Event::Enrolled(Enrolment { certificate, link }) => {
                 let certificate = self.verify(certificate.clone())?;
                 require(link.as_ref().is_none_or(|link| {

@@ -1,20 +1,22 @@
 //! Adding, removing, leaving, rotating and renaming.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_client::action::{GroupAction, names_user, non_members};
+use hawser_client::action::{ActionError, GroupAction, check_absent, names_user, non_members};
 use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Operation;
-use hawser_client::{CommandError, Device, GroupView, Intent, NotMembers, Status};
+use hawser_client::{CommandError, Device, GroupView, Intent, Status};
 use hawser_protocol::{GroupId, handle};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::groups::as_added;
 use super::naming::Which;
-use super::session::{POLL, Session};
+use super::session::{POLL, SHORT_TIMEOUT, Session};
 use super::text::{count, line, names};
-use crate::exit::usage;
+use crate::exit::{Stop, is_queued, usage};
 
 /// A backlog that is read in this time is waited for, so that a removal is reported with its epoch.
 const SHORT_BACKLOG: Duration = Duration::from_millis(1500);
@@ -39,7 +41,50 @@ pub(super) async fn remove(which: Which, people: Vec<String>, session: &Session)
     let group = which.find_seat_to_remove(session).await?;
     let people = respell(group, people, session).await?;
     check_others(&people, session).await?;
-    check_members(group, &not_being_added(group, &people, session).await?, session).await?;
+    let (members, unknown) = sort_out(group, people, session).await?;
+    let rest = async {
+        check_members(group, &unknown, session).await?;
+        remove_members(group, unknown.clone(), session).await
+    };
+    if members.is_empty() {
+        return rest.await;
+    }
+    match remove_members(group, members, session).await {
+        removed if unknown.is_empty() => removed,
+        Ok(()) => rest.await.map_err(|error| match is_queued(&error) {
+            true => error,
+            false => error.context(format!("for {}", names(&unknown))).context(Stop::Partial),
+        }),
+        Err(error) if is_queued(&error) => {
+            let why = ActionError::UnknownYet(unknown.clone());
+            Err(Stop::Behind(format!("{why}. Only the others' removal is queued")).into())
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Divides people into the members, and those of whom the relay has said nothing in time, who must
+/// not hold up the others. It fails if any is known to be a stranger.
+async fn sort_out(
+    group: GroupId,
+    people: Vec<String>,
+    session: &Session,
+) -> Result<(Vec<String>, Vec<String>)> {
+    let checked = not_being_added(group, &people, session).await?;
+    if strangers(group, &checked, session).await?.len() == people.len() {
+        return Ok((Vec::new(), people));
+    }
+    match timeout(SHORT_TIMEOUT, check_members(group, &checked, session)).await {
+        Ok(Err(error)) if !matches!(error.downcast_ref(), Some(Stop::Behind(_))) => Err(error),
+        Ok(Ok(())) => Ok((people, Vec::new())),
+        _ => {
+            let unknown = BTreeSet::from_iter(strangers(group, &checked, session).await?);
+            Ok(people.into_iter().partition(|it| !unknown.contains(it)))
+        }
+    }
+}
+
+async fn remove_members(group: GroupId, people: Vec<String>, session: &Session) -> Result<()> {
     let unsent = session.view(group, |it| it.unsent().count()).await?;
     if unsent > 0 {
         let unsent = count(unsent, "queued message");
@@ -160,7 +205,8 @@ pub(super) async fn check_members(
     people: &[String],
     session: &Session,
 ) -> Result<()> {
-    let (client, mut unknown) = (&session.client, strangers(group, people, session).await?);
+    let (client, unknown) = (&session.client, strangers(group, people, session).await?);
+    let mut has_read_all = false;
     if !unknown.is_empty() {
         client.look_for_members(group, unknown.clone()).await?;
         let answered = async {
@@ -168,24 +214,24 @@ pub(super) async fn check_members(
                 let people = unknown.clone();
                 let all = move |it: GroupView| people.iter().all(|one| it.has_found(one).is_some());
                 if session.view(group, all).await? {
-                    return Ok(());
+                    return Ok(false);
                 }
                 tokio::time::sleep(POLL).await;
             }
         };
-        tokio::select! {
+        has_read_all = tokio::select! {
             answered = answered => answered,
-            caught_up = session.freshen() => caught_up,
+            caught_up = session.try_catch_up(CatchUp::Group(group)) => caught_up,
         }?;
-        unknown = strangers(group, &unknown, session).await?;
     }
     if session.view(group, |it| it.member_count()).await? == 0 {
-        Err(Error::Command(CommandError::NotAMember).into())
-    } else if unknown.is_empty() {
-        Ok(())
-    } else {
-        Err(usage(NotMembers(unknown).to_string()))
+        return Err(Error::Command(CommandError::NotAMember).into());
     }
+    let check = move |it: GroupView| check_absent(it, non_members(it, &unknown), has_read_all);
+    session.view(group, check).await?.map_err(|error| match error {
+        ActionError::UnknownYet(_) => Stop::Behind(error.to_string()).into(),
+        _ => usage(error.to_string()),
+    })
 }
 
 /// Those of these people whom neither the device's roster nor the relay has shown to be members.

@@ -219,3 +219,20 @@ fn a_queued_leave_that_is_moot_refuses_no_command() {
         ben.ok(command);
     }
 }
+
+/// Bug XK4.
+#[test]
+fn a_name_that_the_relays_cannot_vouch_for_is_no_stranger_and_holds_up_nobody() {
+    let (mut fleet, [ana, _, cho]) = scene();
+    fleet.end(0, "TERM");
+    ana.fails(
+        &["remove", "quay", "dee", "--timeout=1s"],
+        5,
+        "cannot tell whether the group has dee",
+    );
+    ana.fails(&["remove", "quay", "dee", "cho", "--timeout=1s"], 5, "others' removal is queued");
+    fleet.launch(0);
+    ana.ok(&["status"]);
+    cho.sees("quay", "status", "removed");
+    ana.fails(&["remove", "quay", "dee", "ben"], 2, "has no");
+}

@@ -9,6 +9,7 @@ mod ordering;
 mod partial;
 mod reseats;
 mod revocations;
+mod vacancies;
 mod verdicts;
 
 use hawser_device::{

@@ -163,7 +163,8 @@ impl Sequencer {
         removals: Vec<Removal>,
     ) -> Result<(), Denial> {
         let seat = self.scheduler(group)?.tip.seat(origin.device);
-        if let Some(list) = list_seats(&self.state, group, origin.device, query) {
+        if let Some(mut list) = list_seats(&self.state, group, origin.device, query) {
+            list.vacancies.retain(|_| self.versions.in_force >= hawser_protocol::V7);
             self.notify(origin, list);
         }
         seat?;

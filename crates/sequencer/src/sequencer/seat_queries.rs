@@ -1,13 +1,13 @@
-//! Telling a member that is behind which seats its removals have yet to end.
+//! Telling a member that is behind which seats and places its removals have yet to end.
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::wire::{HeldSeat, SeatList, SeatQuery, Warrants};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::wire::{HeldSeat, Message, SeatList, SeatQuery, VacantPlace, Warrants};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use crate::state::State;
 
-/// The most certificates in one answer. The asker gets the rest once those members are going.
+/// The most certificates and grants in one answer. The asker gets the rest once those members are going.
 const CERTIFICATES: usize = 1024;
 
 /// The answer by what is committed, in O(n). `None` if the asker has had no seat.
@@ -26,22 +26,19 @@ pub(super) fn list_seats(
     };
     (list.epoch, list.next, list.asker_record) =
         (group.epoch(), group.next_record, Some(own.record));
-    let is_wanted =
-        |it: &DeviceId| partitions.contains(&it.partition()) && !group.is_departing(*it);
+    // The owner of a device that has only been revoked keeps her place, unless a Removal names both.
+    let Warrants { removals, revocations } = &group.departure.warrants;
+    let is_asked = |partition: u16| partitions.contains(&partition);
+    let revoked = revocations.iter().filter(|it| it.closed_account().is_none()).map(|it| it.device);
+    let mut revoked = BTreeSet::from_iter(revoked.filter(|it| is_asked(it.partition())));
+    if !revoked.is_empty() {
+        removals.iter().flat_map(|it| group.targets(it)).for_each(|it| _ = revoked.remove(&it));
+    }
+    let is_wanted = |it: &DeviceId| {
+        is_asked(it.partition()) && (!group.is_departing(*it) || revoked.contains(it))
+    };
     let mut devices = Vec::from_iter(group.members().filter(is_wanted));
     devices.sort_unstable();
-    // The owner of a device that has only been revoked is about to have a vacant place.
-    let Warrants { removals, revocations } = &group.departure.warrants;
-    let mut ended = BTreeSet::from_iter(
-        revocations.iter().filter(|it| it.closed_account().is_none()).map(|it| it.device),
-    );
-    ended.retain(|device| partitions.contains(&device.partition()));
-    let named = removals.iter().filter(|_| !ended.is_empty()).flat_map(|it| group.targets(it));
-    list.has_vacancy = !ended.is_subset(&named.collect())
-        || group
-            .places
-            .vacancies()
-            .any(|it| partitions.contains(&it.partition()) && !group.is_striking(it));
     let mut room = CERTIFICATES;
     for device in devices {
         let seat = group.find_seat(device)?;
@@ -51,5 +48,15 @@ pub(super) fn list_seats(
         let certificate = certificate.unwrap_or_default();
         list.seats.push(HeldSeat { device, record: seat.record, certificate });
     }
+    let is_wanted = |it: &AccountId| is_asked(it.partition()) && !group.is_striking(*it);
+    for account in group.places.vacancies().filter(is_wanted) {
+        let since = group.places.get(account)?.since;
+        let is_new = since > query.epoch && room > 0;
+        room -= usize::from(is_new);
+        let grant = is_new.then(|| state.directory(account).first_grant(account)).flatten();
+        let grant = grant.map(|it| it.encode_to_vec().into()).unwrap_or_default();
+        list.vacancies.push(VacantPlace { account, since, grant });
+    }
+    list.has_vacancy = !list.vacancies.is_empty();
     Some(list)
 }

@@ -11,7 +11,7 @@ use hawser_protocol::text::name_keys;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, DeviceList, Enrolment, LastResort, ListEntry, Message, Reason, Revocation,
+    Certificate, DeviceList, Enrolment, Grant, LastResort, ListEntry, Message, Reason, Revocation,
     SavedAccount,
 };
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
@@ -166,9 +166,14 @@ impl Directory {
 
     /// The handle of an account, without replaying its list.
     pub(crate) fn handle(&self, id: AccountId) -> Option<String> {
+        self.first_grant(id).map(|grant| grant.handle)
+    }
+
+    /// The grant that opened an account.
+    pub(crate) fn first_grant(&self, id: AccountId) -> Option<Grant> {
         match ListEntry::decode(self.entries(id).first()?.clone()).ok()?.event? {
-            Event::Invited(grant) => Some(grant.handle),
-            Event::Enrolled(it) => Some(Certificate::decode(it.certificate).ok()?.grant.handle),
+            Event::Invited(grant) => Some(grant),
+            Event::Enrolled(it) => Some(Certificate::decode(it.certificate).ok()?.grant),
             Event::Amended(_) | Event::Expired(_) => None,
         }
     }

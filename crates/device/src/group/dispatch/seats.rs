@@ -68,7 +68,7 @@ impl Group {
             if head.has_seats_due && self.consent.request().is_none() {
                 self.seating.begin();
             }
-            self.intents.note_head(head.next, cx);
+            self.intents.note_head(head, cx);
         }
     }
 

@@ -8,7 +8,7 @@ use super::{add, ask_live, come_back, is_done, is_in, remove, scene};
 use crate::world::{Health, World};
 
 /// Phone 1 misses a backlog that takes it over ten seconds to read, and then whatever `ending` does.
-fn behind(in_commits: bool, ending: fn(&mut World, GroupId)) -> (World, GroupId) {
+pub(super) fn behind(in_commits: bool, ending: fn(&mut World, GroupId)) -> (World, GroupId) {
     let (mut world, group) = scene();
     world.enrol_sibling(3);
     world.go_offline(1);

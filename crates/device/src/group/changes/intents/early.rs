@@ -2,17 +2,19 @@
 //!
 //! A Removal may be signed in any epoch of its targets' seats, so the members that the device knows
 //! are named at once. A SeatQuery goes with it. The answer names the targets that joined within the
-//! backlog, each with a certificate, and a second Removal is signed for those. Both are repeated
-//! until an answer lists no target. The intent itself still ends only by the log.
+//! backlog, each with a certificate or, if she has no device, a grant. A second Removal is signed for
+//! those. Both are repeated until an answer lists no target. The intent itself still ends only by the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::limits::ASK_REMOVALS;
-use hawser_protocol::wire::{Ask, HeldSeat, Reason, Removal, SeatList, SeatQuery};
+use hawser_protocol::wire::{
+    Ask, Grant, HeldSeat, Message, Reason, Removal, SeatList, SeatQuery, VacantPlace,
+};
 use hawser_protocol::{DeviceId, handle};
 
 use super::{IntentKind, Intents, Pending};
-use crate::base::event::{MessageId, Peer};
+use crate::base::event::{MessageId, Peer, Person};
 use crate::base::handle_set::HandleSet;
 use crate::base::intent::{IntentId, Outcome};
 use crate::context::Scope;
@@ -34,6 +36,9 @@ pub(in crate::group) struct SeatQueries {
     last_id: u64,
     /// How far the log reaches, by the last Head and the seats that have been listed since.
     pub(in crate::group) known_end: u64,
+    /// For some epochs, the earliest record by which the relay has shown each to have begun. That
+    /// dates a vacant place, of which it knows only the epoch.
+    begun_by: BTreeMap<u64, u64>,
     repeats: u32,
     repeat_ms: Option<u64>,
     /// The latest answer, if it has yet to be acted on.
@@ -46,7 +51,7 @@ pub(in crate::group) struct SeatQueries {
 #[derive(Debug)]
 struct Answer {
     epoch: u64,
-    /// Each member, with the record since which both it and this device have had their seats.
+    /// Each member or absentee, with a record since which both it and this device have been there.
     seats: Vec<(Peer, u64)>,
 }
 
@@ -100,6 +105,21 @@ impl SeatQueries {
         if has_progressed {
             self.rewind();
         }
+    }
+
+    /// The relay says that the log was in this epoch before record `next`.
+    pub(super) fn note_epoch(&mut self, epoch: u64, next: u64) {
+        /// Forgetting an epoch only dates its places later.
+        const KEPT: usize = 64;
+        if self.begun_by.len() >= KEPT {
+            self.begun_by.pop_first();
+        }
+        self.begun_by.entry(epoch).or_insert(next.saturating_sub(1));
+    }
+
+    /// A record that is no earlier than the one which began a place.
+    fn date(&self, place: &VacantPlace) -> Option<u64> {
+        self.begun_by.range(place.since..).next().map(|(_, record)| *record)
     }
 
     fn unanswered(&self) -> impl Iterator<Item = &String> {
@@ -234,7 +254,9 @@ impl Intents {
     /// Moves live intents past the seats that an answer lists. The answer to a repeated query may
     /// list a seat that was given after the intent's own Removal, so it moves none that has one.
     pub(in crate::group) fn note_listed_seats(&mut self, list: &SeatList, cx: &mut Scope) {
-        let records = list.seats.iter().map(|it| it.record).chain(list.asker_record);
+        self.queries.note_epoch(list.epoch, list.next);
+        let places = list.vacancies.iter().filter_map(|it| self.queries.date(it));
+        let records = list.seats.iter().map(|it| it.record).chain(places).chain(list.asker_record);
         let end = records.max().map_or(0, |newest| newest.saturating_add(1));
         self.queries.known_end = self.queries.known_end.max(end);
         for intent in &mut self.pending {
@@ -261,9 +283,22 @@ impl Intents {
             let peer = roster.peer(seat.device).or_else(certified)?;
             (peer.device == seat.device).then_some((peer, seat.record.max(list.asker_record?)))
         };
-        let seats = Vec::from_iter(list.seats.iter().filter_map(identify));
-        // A leader that has been deposed may not know of a seat. Only the log says whose a vacancy is.
-        let is_whole = seats.len() == list.seats.len() && list.next >= cursor && !list.has_vacancy;
+        let identify_absent = |place: &VacantPlace| {
+            let granted = || {
+                let grant = Grant::decode(place.grant.clone()).ok()?;
+                cx.device.trust.verify_grant(&grant).ok()?;
+                Some(Person { account: grant.account, person: grant.handle })
+            };
+            let person = roster.roll().place(place.account).map(Person::from).or_else(granted)?;
+            let record = if place.since > roster.epoch() { self.queries.date(place)? } else { 0 };
+            (person.account == place.account)
+                .then_some((Peer::absent(person), record.max(list.asker_record?)))
+        };
+        let absent = list.vacancies.iter().filter_map(identify_absent);
+        let seats = Vec::from_iter(list.seats.iter().filter_map(identify).chain(absent));
+        // A leader that has been deposed may not know of a seat, and one of version 6 lists no place.
+        let listed = list.seats.len() + list.vacancies.len().max(list.has_vacancy.into());
+        let is_whole = seats.len() == listed && list.next >= cursor;
         let is_member = list.asker_record.is_some();
         let seated = HandleSet::from_iter(seats.iter().map(|(peer, _)| peer.person.clone()));
         self.queries.note_people(list.id, &seated, is_whole && is_member);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::wire::Reason;
+use hawser_protocol::wire::{Head, Reason};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::{IntentKind, Intents, Pending, overtaken};
@@ -273,8 +273,9 @@ impl Intents {
     }
 
     /// The relay says how far the log reaches. That may include what an intent has been sent for.
-    pub(in crate::group) fn note_head(&mut self, next: u64, cx: &mut Scope) {
+    pub(in crate::group) fn note_head(&mut self, &Head { next, epoch, .. }: &Head, cx: &mut Scope) {
         self.queries.known_end = next;
+        epoch.into_iter().for_each(|epoch| self.queries.note_epoch(epoch, next));
         for intent in self.pending.iter_mut().filter(|it| !it.may_be_sent) {
             if intent.asked.is_live(cx.device) {
                 intent.asked.advance(next, cx.device);
