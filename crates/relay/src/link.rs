@@ -18,6 +18,9 @@ use crate::balance::{EdgeReport, Roster};
 /// The most that a [`Page`] holds, unless its only record is larger.
 pub const PAGE_BYTES: usize = 128 << 10;
 
+/// A group, and the number of a record in it.
+pub(crate) type Place = (GroupId, u64);
+
 /// What devices are told by a relay with a stuck thread. As they leave it may recover, and keep the rest.
 pub(crate) const STUCK: Stalled = Stalled { dial_every_ms: 2000 };
 /// The briskest pace at which devices look elsewhere.
@@ -76,7 +79,7 @@ pub enum Command {
     },
     /// Asks for the Seats that a device's cursors do not cover.
     Offers(Caller, Offers),
-    /// Asks for a [`Page`].
+    /// Asks for a [`Page`]. A repeat of a read that is still under way can only hasten it.
     Read {
         /// The gateway to answer.
         gateway: u8,
@@ -90,6 +93,26 @@ pub enum Command {
         ahead_bytes: usize,
         /// Whether a user is waiting for the group, so that it goes ahead of other backlogs.
         is_open: bool,
+    },
+    /// Asks for a [`Page`] only if it is in the node's memory. It is answered at once.
+    Peek {
+        /// The gateway to answer.
+        gateway: u8,
+        /// The group whose history is wanted.
+        group: GroupId,
+        /// The first record wanted, which has been published.
+        from: u64,
+        /// About how much to read, up to [`PAGE_BYTES`].
+        bytes: usize,
+    },
+    /// Takes back a [`Command::Read`], whose answer may be on its way all the same.
+    Withdraw {
+        /// The gateway that asked.
+        gateway: u8,
+        /// The group that it asked about.
+        group: GroupId,
+        /// The record that it asked for.
+        from: u64,
     },
     /// The answer to an [`Update::PresenceQuery`].
     Present {
@@ -120,7 +143,7 @@ pub enum Update {
     Notify(Caller, Box<Notice>),
     /// An answer to [`Command::Locate`].
     Position(SessionId, Position),
-    /// The answer to this gateway's [`Command::Read`].
+    /// The answer to this gateway's [`Command::Read`] or [`Command::Peek`].
     Page(u8, Page),
     /// Asks for a random few of a group's members that could take a turn now.
     PresenceQuery {
@@ -288,6 +311,8 @@ pub enum Content {
     Expired(u64),
     /// Too few nodes answered. Ask again later.
     Unavailable,
+    /// A [peek](Command::Peek) has found nothing.
+    NotInMemory,
 }
 
 /// Whether a cursor lies in or beyond the seat that this record gave. A seat's records begin after

@@ -452,7 +452,7 @@ fn read_back(world: &mut World, server: usize, group: GroupId) -> Verdict {
                 world.coverage.add("run: records found expired at the end", first - from);
                 from = first;
             }
-            Content::Unavailable => {}
+            Content::Unavailable | Content::NotInMemory => {}
         }
     }
     Ok(())

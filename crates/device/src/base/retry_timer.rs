@@ -1,6 +1,6 @@
 //! When to repeat a request that has had no effect.
 
-use hawser_protocol::wire::{Reason, Refusal};
+use hawser_protocol::wire::{Reason, Refusal, Subject};
 
 use crate::base::rng::DeviceRng;
 
@@ -18,6 +18,8 @@ const BRISK_TRIES: u8 = 32;
 const PERSISTENT_TRIES: u8 = 64;
 /// Disks may stay full for hours, so the wait that the relay asks for doubles this many times.
 const FULL_DOUBLINGS: u8 = 4;
+/// A relay has no room for a ranged read while a crowd's are under way, and cannot say for how long.
+const READ_DOUBLINGS: u8 = 5;
 
 /// No limit on a rate asks for so long a wait, but a daily quota does.
 const LONG_WAIT_MS: u64 = 30_000;
@@ -91,7 +93,11 @@ impl RetryTimer {
     pub(crate) fn refused(&mut self, refusal: &Refusal, rng: &mut DeviceRng, now_ms: u64) {
         let Some(due_ms) = self.due_ms.filter(|_| !self.is_barred()) else { return };
         let full = refusal.reason() == Reason::Full;
-        let doublings = if full { self.tries.min(FULL_DOUBLINGS) } else { 0 };
+        let doublings = self.tries.min(match refusal.subject() {
+            _ if full => FULL_DOUBLINGS,
+            Subject::ReadRange => READ_DOUBLINGS,
+            _ => 0,
+        });
         let asked_ms = u64::from(refusal.retry_after_ms) << doublings;
         let (cause, due_ms) = if asked_ms > 0 {
             (Cause::Overload, now_ms + asked_ms + rng.below(asked_ms / 2))
@@ -146,5 +152,25 @@ impl RetryTimer {
     /// There is no more to wait for.
     pub(crate) fn reset(&mut self) {
         *self = Self::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug XP1.
+    #[test]
+    fn a_ranged_read_that_keeps_being_refused_backs_off() {
+        let (subject, reason) = (Subject::ReadRange.into(), Reason::Overloaded.into());
+        let refusal = Refusal { subject, reason, retry_after_ms: 250, ..Refusal::default() };
+        let (mut timer, mut rng, mut now_ms) = (RetryTimer::default(), DeviceRng::new([0; 32]), 0);
+        for _ in 0..10 {
+            timer.arm(&mut rng, now_ms);
+            timer.refused(&refusal, &mut rng, now_ms);
+            now_ms = timer.deadline().unwrap();
+            assert!(timer.expire(now_ms));
+        }
+        assert!((45_000..75_000).contains(&now_ms), "{now_ms} ms");
     }
 }

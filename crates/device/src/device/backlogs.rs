@@ -7,7 +7,7 @@
 //!
 //! The relays keep commits for years, so none of that is worth a user's wait. While an *open* group has
 //! a backlog, commits are fetched only for a lookahead, and the relay is told to serve that group first.
-//! A group is open if the user is looking at it, or has queued something in it.
+//! A group is open if the user is looking at it, or has queued something in it, however little it lacks.
 
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::OPEN_GROUPS;
@@ -84,17 +84,29 @@ impl Device {
                 Backlog::Plain
             }
         });
-        // It stays listed for the reply, whose answer would wait behind a window of other backlogs.
-        let open = self.work.open().filter(|id| {
-            group(id).is_some_and(|it| {
-                it.is_far_behind() || (self.window.has_listed(*id) && it.is_user_waiting())
-            })
-        });
-        let open = Vec::from_iter(open.take(OPEN_GROUPS));
+        let open = self.open_groups();
         let bytes = self.window.take_credit(self.cx.config.credit_bytes, backlog);
         if let Some(credit) = self.window.announce(bytes, open, self.push.is_asleep()) {
             self.cx.output.request(credit.into());
         }
+    }
+
+    /// The open groups to list: the one in view, and then those that lack least. Each stays listed for
+    /// the reply, whose answer would wait behind other backlogs. Beside a long backlog, so would that of
+    /// a group which lacks nothing, as a record that finds no credit is served as history.
+    fn open_groups(&self) -> Vec<GroupId> {
+        let waiting = self.work.open().filter_map(|id| Some((id, self.groups.get(&id)?)));
+        let mut waiting = Vec::from_iter(waiting.filter(|(_, it)| it.is_user_waiting()));
+        let mut unsettled = self.work.unsettled().iter().filter_map(|id| self.groups.get(id));
+        let has_rival = !waiting.is_empty() && unsettled.any(|it| it.is_far_behind());
+        let is_queued = |id: &GroupId| self.work.operations().contains(id);
+        waiting.retain(|(id, it)| {
+            it.lacks() > 0 || self.window.has_listed(*id) || (has_rival && is_queued(id))
+        });
+        waiting.sort_by_key(|(id, it)| (Some(*id) != self.work.opened(), it.lacks()));
+        let mut open = Vec::from_iter(waiting.into_iter().take(OPEN_GROUPS).map(|(id, _)| id));
+        open.sort_unstable();
+        open
     }
 
     pub(super) fn advance_backlogs(&mut self) {

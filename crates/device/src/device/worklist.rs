@@ -66,6 +66,10 @@ impl Worklist {
         self.opened = id;
     }
 
+    pub(super) fn opened(&self) -> Option<GroupId> {
+        self.opened
+    }
+
     /// Those, and before them the one that the user is looking at.
     pub(super) fn open(&self) -> impl Iterator<Item = GroupId> {
         let busy = self.operations.iter().copied().filter(|id| Some(*id) != self.opened);

@@ -127,7 +127,14 @@ impl Feeder {
 
     /// The next thing to send to the node, with a charge to keep until the node has taken it.
     pub fn poll_command(&mut self) -> Option<(Command, Option<Charge>)> {
-        self.commands.queue.pop_front()
+        // The node takes all edges for one gateway, so a read is withdrawn only if none wants it.
+        let is_shared = |command: &Command| match *command {
+            Command::Withdraw { group, from, .. } => {
+                self.edges.values().any(|it| it.reads.is_asked((group, from)))
+            }
+            _ => false,
+        };
+        std::iter::from_fn(|| self.commands.queue.pop_front()).find(|(it, _)| !is_shared(it))
     }
 
     /// The next frame for an edge.
@@ -165,7 +172,7 @@ impl Feeder {
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.commands.quota.forget_idle();
-            self.review(|edge, _| edge.tick(now));
+            self.review(|edge, commands| edge.tick(now, commands));
         }
     }
 

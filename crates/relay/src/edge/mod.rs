@@ -9,6 +9,7 @@
 
 mod feeder;
 mod grants;
+mod reads;
 mod served;
 mod steering;
 mod stream;

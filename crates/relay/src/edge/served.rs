@@ -3,7 +3,7 @@
 //! Nothing that an edge sends is trusted, and all of it is bounded. A request that is unsound ends only
 //! its own session, as a device must not be able to have its edge cut off.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,12 +19,11 @@ use hawser_sequencer::MessageRun;
 
 use super::GATEWAY;
 use super::grants::{Grant, Grants, Serial};
-use super::stream::{Fault, Inbound, Lane, Outbound};
+use super::reads::Reads;
+use super::stream::{FRAME_BYTES, Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, Up, put_messages};
 use crate::gateway::next_request;
-use crate::link::{
-    Caller, Command, Content, PAGE_BYTES, Page, Position, Publication, Seating, SessionId, Update,
-};
+use crate::link::{Caller, Command, Position, Publication, Seating, SessionId, Update};
 use crate::overload::{Overload, Refusals, is_removal};
 use crate::queue_quota::{Charge, Payer, Pool, QueueQuota, footprint};
 
@@ -34,14 +33,11 @@ const COMMANDED_BYTES: usize = 32 << 20;
 const INPUT_BYTES: usize = 64 << 20;
 /// So is one with more than this unsent in the live lane.
 const LIVE_BYTES: usize = 64 << 20;
-/// With this much unsent in another lane, what would be added is dropped. It is asked for again.
+/// With this much unsent among its answers, what would be added is dropped. It is asked for again.
 const BULK_BYTES: usize = 128 << 20;
-/// The most reads that an edge may have under way, and how long each is remembered.
-const READS: (usize, Duration) = (4096, Duration::from_secs(8));
 /// The most Hellos of an edge's that are passed on between two ticks. An invented one costs a leader a
 /// signature check, and belongs to no person who could be charged for it.
 const HELLOS: u32 = 5000;
-const AHEAD_BYTES: usize = 2 << 20;
 /// An item of messages ends at this size, so that the edge can deliver some before it has all.
 const RUN_BYTES: usize = 32 << 10;
 /// An edge's reports cost the node nothing more often than this.
@@ -72,15 +68,6 @@ pub(super) struct Commands {
     pub(super) is_congested: bool,
 }
 
-/// A read of history that is under way.
-#[derive(Debug)]
-struct Read {
-    began: Instant,
-    /// Those of the edge that want it.
-    gateways: Vec<u8>,
-    lane: Lane,
-}
-
 #[derive(Debug)]
 pub(super) struct Served {
     id: EdgeId,
@@ -91,7 +78,7 @@ pub(super) struct Served {
     outbound: [Outbound; 3],
     /// Whether a frame of pages, and not of answers, is next.
     is_pages_turn: bool,
-    reads: BTreeMap<(GroupId, u64), Read>,
+    pub(super) reads: Reads,
     /// The weight of its commands that wait for the node.
     commanded: Arc<AtomicUsize>,
     /// Whether its input waits for those.
@@ -113,7 +100,7 @@ impl Served {
             inbound: Inbound::default(),
             outbound: [Lane::Live, Lane::Answers, Lane::Pages].map(Outbound::new),
             is_pages_turn: false,
-            reads: BTreeMap::new(),
+            reads: Reads::default(),
             commanded: Arc::default(),
             is_paused: false,
             is_over: false,
@@ -125,7 +112,8 @@ impl Served {
 
     pub(super) fn figures(&self) -> Figures {
         let (sessions, groups) = self.grants.counts();
-        Figures { sessions, groups, unsent_bytes: self.outbound.iter().map(Outbound::bytes).sum() }
+        let encoded_bytes: usize = self.outbound.iter().map(Outbound::bytes).sum();
+        Figures { sessions, groups, unsent_bytes: encoded_bytes + self.reads.ready_bytes() }
     }
 
     pub(super) fn set_standing(&mut self, standing: Standing) {
@@ -152,6 +140,7 @@ impl Served {
     pub(super) fn end(&mut self, commands: &mut Commands) {
         self.grants.close_all();
         self.report_sleeps(commands);
+        commands.queue.extend(self.reads.sweep(true).into_iter().map(|it| (it, None)));
     }
 
     pub(super) fn send(&mut self, item: &Down) {
@@ -159,6 +148,11 @@ impl Served {
     }
 
     pub(super) fn poll_frame(&mut self) -> Option<Bytes> {
+        while self.outbound[Lane::Pages as usize].bytes() < FRAME_BYTES
+            && let Some(copies) = self.reads.poll_page()
+        {
+            copies.into_iter().for_each(|page| self.send_in(Lane::Pages, &Down::Update(page)));
+        }
         let [live, answers, pages] = &mut self.outbound;
         live.poll_frame().or_else(|| {
             self.is_pages_turn ^= true;
@@ -175,9 +169,9 @@ impl Served {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Instant) -> Result<(), Fault> {
+    pub(super) fn tick(&mut self, now: Instant, commands: &mut Commands) -> Result<(), Fault> {
         self.hellos = 0;
-        self.reads.retain(|_, read| now < read.began + READS.1);
+        commands.queue.extend(self.reads.sweep(false).into_iter().map(|it| (it, None)));
         if now < self.heard + SILENCE { Ok(()) } else { Err(Fault::Silent) }
     }
 
@@ -232,7 +226,10 @@ impl Served {
             Update::Publish(publication) => return self.publish(publication),
             Update::Notify(caller, notice) => return self.notify(*caller, notice),
             Update::Position(session, position) => return self.locate(session.serial(), position),
-            Update::Page(_, page) => return self.supply(page),
+            Update::Page(_, page) => {
+                self.reads.supply(page);
+                return self.send_refusals();
+            }
             Update::Roster(_) => true,
             // A gateway remembers these two for the members that come next.
             Update::SeatsDue(..) | Update::PresenceQuery { is_repeat: true, .. } => true,
@@ -354,28 +351,15 @@ impl Served {
         }
     }
 
-    fn read(&mut self, now: Instant, read: Command, commands: &mut Commands) {
-        let Command::Read { gateway, group, from, bytes, ahead_bytes, is_open } = read else {
-            return;
-        };
-        let lane = if is_open { Lane::Answers } else { Lane::Pages };
-        let owed = self.outbound[lane as usize].weight();
-        let has_room = self.reads.len() < READS.0 && owed < BULK_BYTES;
-        if !has_room || self.grants.of_group(group) != Some(Grant::Records) {
-            let page = Page { group, from, content: Content::Unavailable };
-            return self.send(&Down::Update(Update::Page(gateway, page)));
-        }
-        let first = Read { began: now, gateways: Vec::new(), lane };
-        let Read { gateways, lane: shared, .. } = self.reads.entry((group, from)).or_insert(first);
-        *shared = if is_open { lane } else { *shared };
-        if gateways.is_empty() {
-            let (bytes, ahead_bytes) = (bytes.clamp(1, PAGE_BYTES), ahead_bytes.min(AHEAD_BYTES));
-            let read = Command::Read { gateway: GATEWAY, group, from, bytes, ahead_bytes, is_open };
-            commands.queue.push_back((read, None));
-        }
-        if !gateways.contains(&gateway) {
-            gateways.push(gateway);
-        }
+    fn read(&mut self, now: Instant, command: Command, commands: &mut Commands) {
+        let is_granted = |group| self.grants.of_group(group) == Some(Grant::Records);
+        let passed_on = self.reads.handle_command(now, command, is_granted);
+        commands.queue.extend(passed_on.map(|it| (it, None)));
+        self.send_refusals();
+    }
+
+    fn send_refusals(&mut self) {
+        self.reads.take_refusals().into_iter().for_each(|it| self.send(&Down::Update(it)));
     }
 
     fn command(&self, payer: Payer, bytes: usize, command: Command, commands: &mut Commands) {
@@ -466,15 +450,6 @@ impl Served {
         let Some(id) = self.grants.session(serial).map(|it| it.caller.session) else { return };
         self.send(&Down::Update(Update::Position(id, *position)));
         self.grants.grant(serial, position).into_iter().for_each(|excess| self.dismiss(excess));
-    }
-
-    fn supply(&mut self, page: &Page) {
-        let Some(Read { gateways, lane, .. }) = self.reads.remove(&(page.group, page.from)) else {
-            return;
-        };
-        for gateway in gateways {
-            self.send_in(lane, &Down::Update(Update::Page(gateway, page.clone())));
-        }
     }
 
     fn send_in(&mut self, lane: Lane, item: &Down) {

@@ -48,9 +48,9 @@ pub enum Fault {
 pub(super) enum Lane {
     /// All whose order matters. It goes first.
     Live,
-    /// Trees, ranges, slices of files and open groups' backlogs, each of which somebody waits for.
+    /// Trees, ranges and slices of files, each of which somebody waits for.
     Answers,
-    /// Other backlogs, which take turns with those.
+    /// Backlogs, which take turns with those.
     Pages,
 }
 

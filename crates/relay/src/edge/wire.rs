@@ -28,7 +28,7 @@ pub(super) enum Up {
     Request(Caller, Bytes),
     /// The same, of an Offers whose cursors are to be located.
     Locate(Caller, Bytes),
-    /// A Read, a Present or a Closed.
+    /// A Read, a Peek, a Withdraw, a Present or a Closed.
     Command(Command),
     Report(EdgeReport),
     /// Asks for a [`Down::Pong`] with this number.
@@ -60,6 +60,8 @@ mod kind {
     pub(super) const PRESENT: u8 = 4;
     pub(super) const CLOSED: u8 = 5;
     pub(super) const PING: u8 = 6;
+    pub(super) const PEEK: u8 = 7;
+    pub(super) const WITHDRAW: u8 = 8;
     pub(super) const REPORT: u8 = 16;
 
     pub(super) const STANDING: u8 = 32;
@@ -108,6 +110,15 @@ pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
             out.put_u32(ahead_bytes as u32);
             out.put_u8(is_open.into());
         }
+        Command::Peek { gateway, group, from, bytes } => {
+            out.put_slice(&[kind::PEEK, gateway]);
+            put_place(group, from, out);
+            out.put_u32(bytes as u32);
+        }
+        Command::Withdraw { gateway, group, from } => {
+            out.put_slice(&[kind::WITHDRAW, gateway]);
+            put_place(group, from, out);
+        }
         Command::Present { asker, group, callers } => {
             out.put_u8(kind::PRESENT);
             out.put_u32(asker);
@@ -139,6 +150,17 @@ impl Up {
                 bytes: it.u32()? as usize,
                 ahead_bytes: it.u32()? as usize,
                 is_open: it.u8()? != 0,
+            }),
+            kind::PEEK => Self::Command(Command::Peek {
+                gateway: it.u8()?,
+                group: it.group()?,
+                from: it.u64()?,
+                bytes: it.u32()? as usize,
+            }),
+            kind::WITHDRAW => Self::Command(Command::Withdraw {
+                gateway: it.u8()?,
+                group: it.group()?,
+                from: it.u64()?,
             }),
             kind::PRESENT if it.0.len() <= (1 + PRESENT) * size_of::<Caller>() => {
                 let (asker, group) = (it.u32()?, it.group()?);
@@ -275,6 +297,7 @@ fn put_update(update: &Update, out: &mut Vec<u8>) {
                     out.put_u64(*first_kept);
                 }
                 Content::Unavailable => out.put_u8(2),
+                Content::NotInMemory => out.put_u8(3),
             }
         }
         Update::PresenceQuery { asker, group, count, is_repeat } => {
@@ -487,6 +510,7 @@ impl Reader {
         let content = match self.u8()? {
             0 => Content::Records(self.all(Self::bytes)?),
             1 => Content::Expired(self.u64()?),
+            3 => Content::NotInMemory,
             _ => Content::Unavailable,
         };
         Ok(Page { group, from, content })

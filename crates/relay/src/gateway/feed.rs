@@ -14,11 +14,12 @@ use hawser_protocol::wire::{Follow, Gap, Head, Reason, Subject};
 use hawser_protocol::{About, GroupId};
 
 use super::followed::FollowedGroups;
-use super::pages::{Demand, Pages, Place};
+use super::pages::Pages;
+use super::reads::{Demand, Reads};
 use super::searches::Searches;
-use super::session::{Progress, SHORT_READS, Session, Subscription};
+use super::session::{Progress, SHORT_READS, Session, Subscription, find};
 use super::stats::Stats;
-use crate::link::{Access, PAGE_BYTES, Position, Publication};
+use crate::link::{Access, PAGE_BYTES, Place, Position, Publication};
 
 /// A backlog of up to this many records is short. That is about one write of history.
 const SHORT_RECORDS: u64 = 192;
@@ -58,6 +59,7 @@ pub(super) struct Feed {
     /// The keys of `channels`.
     pub(super) followed: FollowedGroups,
     pub(super) pages: Pages,
+    pub(super) reads: Reads,
     pub(super) searches: Searches,
     /// The searches that are for a member to seat somebody.
     pub(super) seats_due: Searches,
@@ -88,6 +90,7 @@ impl Feed {
             channels: HashMap::default(),
             followed: FollowedGroups::new(),
             pages: Pages::new(cache_bytes),
+            reads: Reads::default(),
         }
     }
 
@@ -132,7 +135,7 @@ impl Feed {
             Progress::Reading => {
                 session.reading -= 1;
                 session.awaits_page = false;
-                self.pages.forget((group, subscription.next), session.id);
+                self.reads.forget((group, subscription.next), session.id);
             }
         }
         let followers = &mut self.channels.get_mut(&group).expect("it is followed").followers;
@@ -235,7 +238,31 @@ impl Feed {
         }
         let hint = session.find(group).expect("it has just been located") as u32;
         channel.followers.push(Follower { slot: session.id.slot() as u32, hint });
+        session.opened.note(group, missed);
         self.measure_backlog(session);
+    }
+
+    /// Takes a Credit's list of [open groups](super::opened), whose reads may have begun already.
+    pub(super) fn open(&mut self, session: &mut Session, groups: &[GroupId]) {
+        let Session { opened, subscriptions, .. } = session;
+        let located = |group| {
+            let subscription = &subscriptions[find(subscriptions, group).ok()?];
+            (subscription.progress != Progress::Locating).then_some(subscription)
+        };
+        opened.set(groups, |group| located(group).map(|it| self.lacks(it)));
+        for read in
+            opened.groups().filter_map(located).filter(|it| it.progress == Progress::Reading)
+        {
+            self.reads.hasten((read.group, read.next));
+        }
+    }
+
+    /// How many records a subscription that has been located has yet to be sent.
+    fn lacks(&self, subscription: &Subscription) -> u64 {
+        self.channels[&subscription.group]
+            .head
+            .min(subscription.end)
+            .saturating_sub(subscription.next)
     }
 
     /// Moves a group's head past a record, and returns the followers to [`offer`] it to.
@@ -261,14 +288,13 @@ impl Feed {
         while let Some(group) = session.next_behind() {
             let turn = session.behind.iter().position(|it| *it == group);
             session.behind.remove(turn.expect("all that are behind are listed"));
-            let is_open = session.opened.note_turn(group);
             let subscription = session.subscription(group).expect("only what is followed lags");
             let place = (group, subscription.next);
             if self.pages.get(place).is_empty() {
                 subscription.progress = Progress::Reading;
                 let has_lost_page = std::mem::take(&mut subscription.is_mid_page);
-                let records =
-                    self.channels[&group].head.min(subscription.end).saturating_sub(place.1);
+                let records = self.lacks(subscription);
+                let is_open = session.opened.note_read(group);
                 session.reading += 1;
                 session.awaits_page = self.is_crowded;
                 session.short_reads =
@@ -279,7 +305,7 @@ impl Feed {
                     0 => Demand { records, credit_bytes, is_open },
                     _ => Demand { is_open, ..Demand::LEAST },
                 };
-                self.pages.want(place, session.id, demand);
+                self.reads.want(place, session.id, demand);
             } else {
                 let head = self.channels[&group].head;
                 let fits = queue(session, place, self.pages.get(place), head, stats);
@@ -310,12 +336,15 @@ impl Feed {
     }
 
     pub(super) fn handle_timeout(&mut self, now: Instant) {
-        self.pages.handle_timeout(now);
+        self.reads.handle_timeout(now);
+        self.pages.evict(now);
     }
 
     /// Decides what comes next for a subscription that has just taken some history.
     fn settle(&mut self, session: &mut Session, group: GroupId, fits: bool) {
-        let subscription = session.subscription(group).expect("it has just been served");
+        let index = session.find(group).expect("it has just been served");
+        let subscription = &mut session.subscriptions[index];
+        session.opened.note(group, self.lacks(subscription));
         if matches!(subscription.progress, Progress::Chunking | Progress::AwaitingSlot) {
             return;
         }
@@ -343,8 +372,7 @@ impl Feed {
         let mut missed = 0;
         session.lacks_little = session.behind.iter().all(|group| {
             let index = session.find(*group).expect("only what is followed lags");
-            let Subscription { next, end, .. } = session.subscriptions[index];
-            missed += self.channels[group].head.min(end).saturating_sub(next).max(1);
+            missed += self.lacks(&session.subscriptions[index]).max(1);
             missed <= SHORT_RECORDS
         });
     }

@@ -39,13 +39,13 @@ const OTHERS_TURN: u8 = 8;
 /// Lets one queue go first. Any device can claim a place there, so the others keep one turn in
 /// [`OTHERS_TURN`].
 #[derive(Debug, Default)]
-pub(super) struct Precedence {
+pub(crate) struct Precedence {
     turns: u8,
 }
 
 impl Precedence {
     /// Whether the next turn goes to that queue, given that somebody is waiting in it.
-    pub(super) fn take_turn(&mut self, are_others_waiting: bool) -> bool {
+    pub(crate) fn take_turn(&mut self, are_others_waiting: bool) -> bool {
         self.turns = (self.turns + 1) % OTHERS_TURN;
         self.turns > 0 || !are_others_waiting
     }

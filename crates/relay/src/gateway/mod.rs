@@ -13,6 +13,7 @@ mod opened;
 mod outbox;
 mod pages;
 mod pins;
+mod reads;
 mod referrer;
 mod requests;
 mod restart;
@@ -46,6 +47,7 @@ pub(crate) use self::frame::next_request;
 use self::gathering::Gatherings;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
+pub(crate) use self::lanes::Precedence;
 pub use self::limits::Limits;
 use self::limits::RequestLimiter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
@@ -306,12 +308,10 @@ impl Gateway {
     /// The same, with a charge if a device asked for it. Keep that until the node has taken it.
     pub fn poll_charged(&mut self, now: Now) -> Option<(Command, Option<Charge>)> {
         self.commands.pop_front().or_else(|| {
-            let ((group, from), demand) = self.feed.pages.poll_read(now.instant)?;
-            self.stats.reads += 1;
-            let (gateway, bytes, ahead_bytes) =
-                (self.settings.index, demand.most_bytes(), demand.ahead_bytes());
-            let is_open = demand.is_open;
-            Some((Command::Read { gateway, group, from, bytes, ahead_bytes, is_open }, None))
+            let has_peeks = !self.is_on_edge || self.versions.in_force >= hawser_protocol::V7;
+            let command = self.feed.reads.poll(now.instant, self.settings.index, has_peeks)?;
+            self.stats.reads += u64::from(matches!(command, Command::Read { .. }));
+            Some((command, None))
         })
     }
 
@@ -458,7 +458,7 @@ impl Gateway {
                 }
                 session.usage.sweep(now.instant);
                 session.awaits_page = false;
-                session.opened.sweep(session.next_open().is_some());
+                session.sweep_opened();
                 session.schedule(&mut self.lanes);
                 session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
                 self.consider_referring(now, id);

@@ -1,58 +1,110 @@
 //! The groups whose backlogs a device's user is waiting for.
 //!
 //! They have all of their session's credit for history, and [precedence](super::lanes::Precedence)
-//! over other sessions' backlogs. Only the order of service changes: each is read through its cursor
-//! like any other.
+//! over other sessions' backlogs. Among them, the one that lacks least goes first. Only the order of
+//! service changes: each is read through its cursor like any other.
 //!
-//! The device's other backlogs wait until it lists none. Otherwise they would spend the credit while
-//! an open group's page was read, and fill the link just ahead of the answer to the user's reply.
+//! While a group that was listed with a backlog stays listed, it *holds* the unlisted ones, and any
+//! open one that lacks far more. Otherwise those would spend the credit while its page was read, and
+//! fill the link just ahead of the answer to the user's reply.
 
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::OPEN_GROUPS;
 
-/// The others wait for no more sweeps than this, as a read or a reply may never end.
+/// A group holds others for no more sweeps than this, as a read or a reply may never end.
 const PATIENT_SWEEPS: u8 = 3;
+/// An open group is held by another if it lacks twice as many records as that did, and so many more.
+const SLACK_RECORDS: u64 = 32;
 
-#[derive(Debug, Default)]
-pub(super) struct Opened {
-    groups: Vec<GroupId>,
-    /// The sweeps since one was listed or had a turn, in which none could have had one.
+#[derive(Debug)]
+struct Open {
+    group: GroupId,
+    /// The records that it lacks, and the most that it has lacked since it was listed.
+    lacks: u64,
+    lacked: u64,
+    /// Whether it has been at the head since then. If it falls behind again, it holds others only while its
+    /// page is read, or a device that is always writing would never get its backlogs.
+    has_caught_up: bool,
+    /// Whether it has asked for a page since the last sweep, and is waiting for that.
+    is_reading: bool,
+    /// The sweeps since it was listed or had a turn, in which it could have had none.
     sweeps: u8,
 }
 
+impl Open {
+    fn is_holding(&self) -> bool {
+        self.sweeps < PATIENT_SWEEPS || self.is_reading
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Opened(Vec<Open>);
+
 impl Opened {
-    /// Takes a Credit's list. Those that were in the last keep their order.
-    pub(super) fn set(&mut self, groups: &[GroupId]) {
+    /// Takes a Credit's list. `lacks` gives the records that a group lacks, if it has been located.
+    pub(super) fn set(&mut self, groups: &[GroupId], lacks: impl Fn(GroupId) -> Option<u64>) {
         let groups = &groups[..groups.len().min(OPEN_GROUPS)];
-        self.groups.retain(|it| groups.contains(it));
-        for group in groups {
-            if !self.groups.contains(group) {
-                self.groups.push(*group);
-                self.sweeps = 0;
+        self.0.retain(|it| groups.contains(&it.group));
+        for &group in groups {
+            if !self.contains(group) {
+                let (has_caught_up, lacks) = (lacks(group) == Some(0), lacks(group).unwrap_or(0));
+                let sweeps = if has_caught_up { PATIENT_SWEEPS } else { 0 };
+                self.0.push(Open {
+                    group,
+                    lacks,
+                    lacked: lacks,
+                    has_caught_up,
+                    is_reading: false,
+                    sweeps,
+                });
             }
         }
     }
 
-    /// Whether the session has precedence, and its other backlogs wait.
-    pub(super) fn is_awaited(&self) -> bool {
-        !self.groups.is_empty() && self.sweeps < PATIENT_SWEEPS
+    fn contains(&self, group: GroupId) -> bool {
+        self.groups().any(|it| it == group)
     }
 
-    /// In the order of their turns.
     pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.groups.iter().copied()
+        self.0.iter().map(|it| it.group)
     }
 
-    /// A group is having a turn at history. Returns whether it is open.
-    pub(super) fn note_turn(&mut self, group: GroupId) -> bool {
-        let Some(place) = self.groups.iter().position(|it| *it == group) else { return false };
-        self.groups[place..].rotate_left(1);
-        self.sweeps = 0;
-        true
+    /// Whether the session's unlisted backlogs wait.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.0.iter().any(Open::is_holding)
     }
 
-    /// Call this about once a second.
-    pub(super) fn sweep(&mut self, is_any_behind: bool) {
-        self.sweeps += u8::from(self.is_awaited() && !is_any_behind);
+    /// The one whose turn it is, of those that want history.
+    pub(super) fn next(&self, is_behind: impl Fn(GroupId) -> bool) -> Option<GroupId> {
+        let is_held = |open: &Open| {
+            self.0.iter().any(|it| it.is_holding() && open.lacks > 2 * it.lacked + SLACK_RECORDS)
+        };
+        let ready = self.0.iter().filter(|it| is_behind(it.group) && !is_held(it));
+        ready.min_by_key(|it| it.lacks).map(|it| it.group)
+    }
+
+    /// A group is asking for a page. Returns whether it is open.
+    pub(super) fn note_read(&mut self, group: GroupId) -> bool {
+        self.0.iter_mut().find(|it| it.group == group).map(|it| it.is_reading = true).is_some()
+    }
+
+    /// A group has been located, or has had a turn at history, and lacks so many records.
+    pub(super) fn note(&mut self, group: GroupId, lacks: u64) {
+        let Some(open) = self.0.iter_mut().find(|it| it.group == group) else { return };
+        if !open.has_caught_up {
+            open.sweeps = 0;
+        }
+        (open.lacks, open.lacked) = (lacks, open.lacked.max(lacks));
+        open.has_caught_up |= lacks == 0;
+        open.is_reading = false;
+    }
+
+    /// Call this about once a second, with the groups that want history.
+    pub(super) fn sweep(&mut self, is_behind: impl Fn(GroupId) -> bool) {
+        for open in &mut self.0 {
+            let is_idle = open.has_caught_up || !is_behind(open.group);
+            open.sweeps = PATIENT_SWEEPS.min(open.sweeps + u8::from(is_idle));
+            open.is_reading = false;
+        }
     }
 }

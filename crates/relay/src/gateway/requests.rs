@@ -104,7 +104,7 @@ impl Gateway {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 match kind {
                     Kind::Credit(credit) => {
-                        session.opened.set(&credit.open);
+                        self.feed.open(session, &credit.open);
                         session.set_unwatched(credit.is_unwatched);
                         session.grant(credit.bytes);
                     }

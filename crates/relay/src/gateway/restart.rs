@@ -40,8 +40,8 @@ impl Gateway {
             self.greet(id);
         }
         // The reads under way will not be answered, and the new relay's log may not be the last one's.
-        let Feed { pages, .. } = Feed::new(self.settings.limits.page_cache_mib << 20);
-        self.feed.pages = pages;
+        let Feed { pages, reads, .. } = Feed::new(self.settings.limits.page_cache_mib << 20);
+        (self.feed.pages, self.feed.reads) = (pages, reads);
     }
 
     /// Ends a session that the edge's relay has given up.

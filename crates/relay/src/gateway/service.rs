@@ -142,7 +142,7 @@ impl Gateway {
     /// Refers some of the sessions whose history this node cannot read. It answers their pings, so
     /// their devices would wait for as long as they stayed connected.
     pub(super) fn refer_stranded(&mut self, now: Now) {
-        let stranded = self.feed.pages.stranded(now.instant).filter_map(|id| {
+        let stranded = self.feed.reads.stranded(now.instant).filter_map(|id| {
             Some((id, self.referrer.rescue(now.instant, &mut self.sessions.get(id)?.candidate)?))
         });
         for (id, referral) in Vec::from_iter(stranded.take(RESCUES_A_TICK)) {

@@ -254,7 +254,7 @@ impl Session {
 
     /// Where the group's subscription is, or would go.
     pub(super) fn find(&self, group: GroupId) -> Result<usize, usize> {
-        self.subscriptions.binary_search_by_key(&group, |subscription| subscription.group)
+        find(&self.subscriptions, group)
     }
 
     pub(super) fn subscription(&mut self, group: GroupId) -> Option<&mut Subscription> {
@@ -296,9 +296,12 @@ impl Session {
     }
 
     /// The next open group that wants history.
-    pub(super) fn next_open(&self) -> Option<GroupId> {
-        let is_behind = |at: usize| self.subscriptions[at].progress == Progress::Behind;
-        self.opened.groups().find(|group| self.find(*group).is_ok_and(is_behind))
+    fn next_open(&self) -> Option<GroupId> {
+        self.opened.next(|group| is_behind(&self.subscriptions, group))
+    }
+
+    pub(super) fn sweep_opened(&mut self) {
+        self.opened.sweep(|group| is_behind(&self.subscriptions, group));
     }
 
     pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
@@ -469,7 +472,8 @@ impl Session {
 
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
-        let backlog = match (self.lacks_little, self.opened.is_awaited()) {
+        let is_awaited = self.opened.is_awaited() || self.next_open().is_some();
+        let backlog = match (self.lacks_little, is_awaited) {
             (true, _) => Backlog::Short,
             (_, true) => Backlog::Awaited,
             _ => Backlog::Long,
@@ -478,6 +482,15 @@ impl Session {
             lanes.push(lane, backlog, self.id.slot());
         }
     }
+}
+
+/// Where a group is among a session's subscriptions, or would go.
+pub(super) fn find(subscriptions: &[Subscription], group: GroupId) -> Result<usize, usize> {
+    subscriptions.binary_search_by_key(&group, |subscription| subscription.group)
+}
+
+fn is_behind(subscriptions: &[Subscription], group: GroupId) -> bool {
+    find(subscriptions, group).is_ok_and(|at| subscriptions[at].progress == Progress::Behind)
 }
 
 /// The open sessions, by slot.

@@ -244,6 +244,9 @@ impl Gateway {
             (Some(Kind::Found(found)), _) if backed_up => {
                 About { number: found.id, ..About::subject(Subject::Lookup) }
             }
+            (Some(Kind::Frozen(frozen)), _) if backed_up => {
+                About { subject: Subject::LastKnown, group: frozen.group, number: 0 }
+            }
             (Some(Kind::Slice(slice)), _) if backed_up => About {
                 subject: Subject::Fetch,
                 group: slice.group,
@@ -322,11 +325,12 @@ impl Gateway {
             Content::Records(records) => from + records.len() as u64,
             Content::Expired(first_kept) => *first_kept,
             Content::Unavailable => from,
+            Content::NotInMemory => return self.feed.reads.miss((group, from)),
         };
         if end <= from {
-            return self.feed.pages.fail(now.instant, (group, from));
+            return self.feed.reads.fail(now.instant, (group, from));
         }
-        for (number, id) in self.feed.pages.finish((group, from), end) {
+        for (number, id) in self.feed.reads.finish((group, from), end) {
             let session = self.sessions.get(id).expect("a session stops waiting as it closes");
             if let Content::Records(records) = &content {
                 let rest = &records[(number - from) as usize..];

@@ -286,6 +286,8 @@ impl Node {
                 let hint = hawser_archive::ReadHint { ahead_bytes, is_urgent: is_open };
                 self.read_page(gateway, group, from, bytes, hint);
             }
+            Command::Peek { gateway, group, from, bytes } => self.peek(gateway, group, from, bytes),
+            Command::Withdraw { .. } => {}
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }

@@ -102,6 +102,14 @@ impl Node {
         self.reads.order(prepared, hint, Asker::Gateway { gateway, group, from });
     }
 
+    pub(super) fn peek(&mut self, gateway: u8, group: GroupId, from: u64, bytes: usize) {
+        let shard = ShardId(self.settings.layout.group_shard(group));
+        let stream = archived(Stream::Records(group));
+        let page = self.archive.prepare_read(shard, stream, from..=u64::MAX, bytes).take_unsealed();
+        let content = page.map_or(link::Content::NotInMemory, |page| content(from, page));
+        self.updates.push_back(Update::Page(gateway, link::Page { group, from, content }));
+    }
+
     /// Devices read commits and their newest messages this way, so it goes ahead of backlogs.
     pub(super) fn read_range(&mut self, origin: Origin, request: ReadRange) {
         let about = Request::from(request).about();

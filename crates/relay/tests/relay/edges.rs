@@ -305,6 +305,68 @@ fn an_open_groups_page_passes_a_crowds_backlogs() {
     assert!(matches!(pair.exchange().iter().position(is_open), Some(0..=1)));
 }
 
+/// An edge with a session that may read [`GROUP`].
+fn reading() -> Pair {
+    let mut pair = Pair::new();
+    let ana = pair.greet("ana", 1);
+    pair.locate(ana, 1, Access::Open);
+    pair
+}
+
+fn withdraw(gateway: u8) -> Command {
+    Command::Withdraw { gateway, group: GROUP, from: 1 }
+}
+
+impl Pair {
+    /// Returns what the node is given when the feeder next checks its time limits.
+    fn tick(&mut self) -> Vec<Command> {
+        self.now += Duration::from_millis(500);
+        self.feeder.handle_timeout(self.now);
+        from_fn(|| self.feeder.poll_command()).map(|(command, _)| command).collect()
+    }
+}
+
+/// Bug XP1.
+#[test]
+fn a_page_that_is_late_or_waits_for_a_slow_link_is_sent_once() {
+    let (mut pair, records) = (reading(), || Content::Records(vec!["one".into()]));
+    assert_eq!(pair.command(read(0)), [read(GATEWAY)]);
+    (0..20).for_each(|_| drop(pair.tick()));
+    pair.feeder.handle_update(pair.now, &page(GATEWAY, records()));
+    assert_eq!((pair.command(read(0)), pair.exchange()), (vec![], vec![page(0, records())]));
+}
+
+#[test]
+fn a_read_is_withdrawn_once_no_gateway_of_any_edge_wants_it() {
+    let mut pair = reading();
+    [read(0), read(1), withdraw(0)].into_iter().for_each(|it| drop(pair.command(it)));
+    assert_eq!(pair.tick(), []);
+
+    let (first, mut uplink) = (pair.edge, Pair::new().uplink);
+    std::mem::swap(&mut pair.uplink, &mut uplink);
+    pair.edge = pair.feeder.open(pair.now, "other.edge.invalid");
+    pair.exchange();
+    let bo = pair.greet("bo", 1);
+    pair.locate(bo, 1, Access::Open);
+    pair.command(read(0));
+    pair.feeder.close(first);
+    assert_eq!(pair.tick(), []);
+    pair.command(withdraw(0));
+    assert_eq!(pair.tick(), [withdraw(GATEWAY)]);
+}
+
+/// Bug XP4.
+#[test]
+fn a_peek_crosses_to_the_relay_and_its_miss_ends_no_other_read() {
+    let peek = |gateway| Command::Peek { gateway, group: GROUP, from: 1, bytes: 1000 };
+    let (mut pair, records) = (reading(), || Content::Records(vec!["one".into()]));
+    assert_eq!([pair.command(read(0)), pair.command(peek(1))], [[read(GATEWAY)], [peek(GATEWAY)]]);
+    assert_eq!(pair.update(page(GATEWAY, Content::NotInMemory)), [page(1, Content::NotInMemory)]);
+    assert_eq!(pair.update(page(GATEWAY, records())), [page(0, records())]);
+    assert_eq!(pair.command(peek(1)), [peek(GATEWAY)]);
+    assert_eq!(pair.update(page(GATEWAY, records())), [page(1, records())]);
+}
+
 #[test]
 fn an_edge_sits_out_a_pause_of_its_relays_or_its_own_and_leaves_a_silent_relay() {
     let mut pair = Pair::new();

@@ -10,6 +10,7 @@ mod files;
 mod gathering;
 mod hoards;
 mod opened;
+mod reads;
 mod referrals;
 mod rejoining;
 mod rig;

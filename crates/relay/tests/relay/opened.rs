@@ -86,3 +86,36 @@ fn an_open_group_that_cannot_be_read_holds_up_the_others_only_for_a_moment() {
     rig.settle();
     assert_eq!(records(&mut rig, sessions[0]).len() as u64, 7 * RECORDS);
 }
+
+/// Bug XL6. The device gives credit for one record at a time, as on a slow link.
+#[test]
+fn an_open_group_that_lacks_little_waits_for_no_longer_one_and_nor_does_its_reply() {
+    let (mut rig, sessions) = returning(1);
+    let (id, hall, crew) = (sessions[0], group(2), group(5));
+    rig.send(id, Follow { group: crew, next: RECORDS - 100, ..Follow::default() });
+    let step = |rig: &mut Rig, open: &[GroupId]| {
+        rig.send(id, Credit { bytes: 540, ..credit(open) });
+        rig.settle();
+        Vec::from_iter(records(rig, id).into_iter().map(|(group, _)| group))
+    };
+    let first = Vec::from_iter((0..150).flat_map(|_| step(&mut rig, &[hall, crew])));
+    assert_eq!(first, [crew; 100]);
+    assert!(step(&mut rig, &[hall]).contains(&hall));
+}
+
+#[test]
+fn a_device_that_is_always_writing_gets_its_live_records_first_and_its_backlogs_too() {
+    let (mut rig, sessions) = returning(1);
+    let (id, busy) = (sessions[0], group(5));
+    rig.send(id, Follow { group: busy, next: RECORDS, ..Follow::default() });
+    rig.settle();
+    rig.send(id, Credit { bytes: 0, ..credit(&[busy]) });
+    for number in RECORDS..RECORDS + 20 {
+        rig.publish(busy, 500, &[], &[]);
+        rig.settle();
+        rig.send(id, Credit { bytes: 5000, ..credit(&[busy]) });
+        rig.settle();
+        let got = records(&mut rig, id);
+        assert!(got[0] == (busy, number) && got.len() > 1, "{got:?}");
+    }
+}

@@ -29,6 +29,8 @@ pub(crate) struct Log {
     /// For each device, the record that gave it its seat and the one that ended it.
     pub(crate) seats: BTreeMap<DeviceId, (u64, Option<u64>)>,
     pub(crate) first_kept: u64,
+    /// Whether a peek finds its records.
+    pub(crate) is_in_memory: bool,
 }
 
 #[derive(Default)]
@@ -195,6 +197,14 @@ impl Rig {
                 Command::Read { group, from, bytes, .. } => {
                     self.reads.push((group, from));
                     self.read_bytes.insert((group, from), bytes);
+                }
+                Command::Peek { group, from, .. } => {
+                    let miss = Update::Page(0, Page { group, from, content: Content::NotInMemory });
+                    let is_found = self.logs[&group].is_in_memory;
+                    self.updates.push_back(if is_found { self.page((group, from)) } else { miss });
+                }
+                Command::Withdraw { group, from, .. } => {
+                    self.reads.retain(|it| *it != (group, from))
                 }
                 Command::Offers(..) => {}
                 other => self.passed_on.push(other),

@@ -84,6 +84,11 @@ impl Group {
         self.feed.is_far_behind()
     }
 
+    /// How many records it is known to lack.
+    pub(crate) fn lacks(&self) -> u64 {
+        self.feed.known_end() - self.feed.cursor()
+    }
+
     /// Whether it has more to read, or a message or a removal that the relay has yet to confirm.
     pub(crate) fn is_user_waiting(&self) -> bool {
         self.may_have_backlog() || self.outbox.first().is_some() || self.has_unconfirmed_removal()

@@ -73,6 +73,29 @@ fn a_waiting_removal_opens_its_group() {
     assert_eq!(named(&world), [churning]);
 }
 
+/// Bugs XP4 and XL6.
+#[test]
+fn a_waiting_message_opens_its_group_however_little_that_lacks() {
+    for missed in [0, 1] {
+        let (mut world, hall) = scene();
+        let crew =
+            world.phones[0].device.create_group("crew", Policy::open(), world.now_ms).unwrap();
+        world.grant(0, crew, add("p1"));
+        world.send(1, crew, "hello");
+        world.settle();
+        world.go_offline(1);
+        (0..200).for_each(|_| _ = world.send(0, hall, &"x".repeat(900)));
+        (0..missed).for_each(|_| _ = world.send(0, crew, "missed"));
+        world.settle();
+        world.transfer_ms = |it| if let Some(notice::Kind::Record(_)) = it.kind { 100 } else { 0 };
+        world.send(1, crew, "back");
+        world.requests.clear();
+        world.go_online(1);
+        world.settle();
+        assert_eq!(named(&world), [crew], "{missed} missed");
+    }
+}
+
 #[test]
 fn the_relay_is_not_told_of_an_open_group_that_has_no_backlog() {
     let (mut world, group) = scene();
