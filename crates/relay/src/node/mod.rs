@@ -286,6 +286,8 @@ impl Node {
                 let hint = hawser_archive::ReadHint { ahead_bytes, is_urgent: is_open };
                 self.read_page(gateway, group, from, bytes, hint);
             }
+            Command::Peek { gateway, group, from, bytes } => self.peek(gateway, group, from, bytes),
+            Command::Withdraw { .. } => {}
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
@@ -548,7 +550,6 @@ impl Node {
             if matches!(state.role, Role::Resuming) && applied && self.may_lead() {
                 self.lead(shard);
             }
-            self.note_cold_start(shard);
             self.hasten_snapshot(shard);
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
