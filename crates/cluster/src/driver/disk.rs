@@ -98,11 +98,10 @@ pub(super) fn recover(
     match attempt() {
         Err(error @ DiskError::Damaged(_)) => {
             tracing::error!(%error, moved_to = %damaged.display(), "rejoining with an empty log");
-            let holds_sound_logs = !diverged_places(dir).is_empty();
-            let place = if holds_sound_logs { damaged.join("log") } else { damaged.clone() };
-            if place.exists() {
-                fs::remove_dir_all(&place).map_err(failed)?;
-            }
+            // An earlier one is never replaced, as it may have all that this node had ever confirmed.
+            let later = (2..).map(|number| damaged.join(format!("log-{number}")));
+            let mut places = [damaged.clone(), damaged.join("log")].into_iter().chain(later);
+            let place = places.find(|it| !it.exists()).expect("the numbers do not run out");
             fs::rename(&log, place).map_err(failed)?;
             attempt()
         }

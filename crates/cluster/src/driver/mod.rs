@@ -14,6 +14,7 @@ mod identity;
 mod mark;
 mod network;
 mod parallel;
+mod recovery_guard;
 mod restart_marker;
 mod snapshots;
 mod space;

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Permission, WriteExt};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+use super::recovery_guard::{GuardedFile, GuardedReader, RecoveryGuard};
 
-type Handle = <DefaultFileSystem as FileSystem>::Handle;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[cfg(test)]
 thread_local! {
@@ -42,9 +42,14 @@ struct Flags {
     retries: AtomicBool,
     found_full: AtomicBool,
     given_up: AtomicBool,
+    guard: Arc<RecoveryGuard>,
 }
 
 impl RetryingFiles {
+    pub(super) fn guard(&self) -> &Arc<RecoveryGuard> {
+        &self.0.guard
+    }
+
     /// Writes wait only while the node runs, so that starting and stopping cannot hang.
     pub(super) fn set_retrying(&self, retrying: bool) {
         self.0.given_up.fetch_and(!retrying, Relaxed);
@@ -80,16 +85,18 @@ impl RetryingFiles {
 }
 
 impl FileSystem for RetryingFiles {
-    type Handle = Handle;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Handle = GuardedFile;
+    type Reader = GuardedReader;
     type Writer = RetryingWriter;
 
-    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
-        self.retry(|| DefaultFileSystem.create(&path))
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<GuardedFile> {
+        let handle = self.retry(|| DefaultFileSystem.create(&path))?;
+        Ok(GuardedFile::new(handle, path.as_ref(), self.guard().clone()))
     }
 
-    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
-        DefaultFileSystem.open(path, permission)
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<GuardedFile> {
+        let handle = DefaultFileSystem.open(&path, permission)?;
+        Ok(GuardedFile::new(handle, path.as_ref(), self.guard().clone()))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -100,12 +107,13 @@ impl FileSystem for RetryingFiles {
         self.retry(|| DefaultFileSystem.rename(&from, &to))
     }
 
-    fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle)
+    fn new_reader(&self, file: Arc<GuardedFile>) -> io::Result<GuardedReader> {
+        file.reader()
     }
 
-    fn new_writer(&self, handle: Arc<Handle>) -> io::Result<RetryingWriter> {
-        Ok(RetryingWriter { file: DefaultFileSystem.new_writer(handle)?, files: self.clone() })
+    fn new_writer(&self, file: Arc<GuardedFile>) -> io::Result<RetryingWriter> {
+        let file = DefaultFileSystem.new_writer(file.handle.clone())?;
+        Ok(RetryingWriter { file, files: self.clone() })
     }
 }
 

@@ -158,6 +158,24 @@ fn a_log_with_a_rotten_entry_record_or_snapshot_is_set_aside() {
     }
 }
 
+/// Bug YA1.
+#[test]
+fn a_damaged_log_does_not_replace_one_that_was_set_aside_before() {
+    let mut rack = Rack::serving(3);
+    let places = ["damaged", "damaged/log", "damaged/log-2"];
+    for place in places {
+        rack.write(place);
+        rack.write("and more");
+        rack.settle();
+        rack.stop(0);
+        fs::write(rack.dir(0).join("log/identity"), place).unwrap();
+        rack.start(0);
+        rack.settle();
+    }
+    let kept = places.map(|it| fs::read_to_string(rack.dir(0).join(it).join("identity")).unwrap());
+    assert_eq!(kept, places);
+}
+
 /// Bug SC7.
 #[test]
 fn damage_to_a_log_does_not_delete_a_history_that_was_set_aside() {
