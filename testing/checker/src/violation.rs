@@ -108,6 +108,15 @@ impl Violations {
         }
     }
 
+    /// Takes what the same checks found in a longer record, where that is more.
+    pub(crate) fn update(&mut self, later: Self) {
+        for (promise, examples) in later.examples.into_iter().enumerate() {
+            if later.counts[promise] > self.counts[promise] {
+                (self.counts[promise], self.examples[promise]) = (later.counts[promise], examples);
+            }
+        }
+    }
+
     /// The examples, each promise's followed by a count of the rest.
     pub(crate) fn list(&self) -> Vec<Violation> {
         let of = |(promise, _): (Promise, &str)| {

@@ -167,8 +167,13 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
     };
     scope.setting.catch_up.owed(device, owed_since, t);
     if message.steady && plan.steady(device, scope.id, at) && scope.has_good_link(message.sender) {
-        let unread = message.first_seen.max(message.due)..t;
-        let offline = message.offline + offline::of_device(plan, device, unread);
+        // A part sees a message late if its own recipients are all away. Only the sender would know better.
+        let saw_it_logged = scope.setting.whole
+            || matches!(message.outcome, Outcome::Acked(acked) if plan.online(message.sender, at, acked));
+        let unread =
+            if saw_it_logged { message.first_seen.max(message.due) } else { message.due }..t;
+        let offline = message.offline
+            + offline::of_recipient(plan, [message.sender, device], message.heard, unread);
         if !offline.is_zero() {
             scope.findings.measures.offline_in_delivery.record(offline.into());
         }

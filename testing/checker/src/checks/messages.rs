@@ -31,6 +31,8 @@ pub(super) struct Message {
     pub(super) due: Time,
     /// For how much of that wait its sender was offline, before any relay had it.
     pub(super) offline: Duration,
+    /// When that part of the wait ended.
+    pub(super) heard: Time,
     pub(super) outcome: Outcome,
     /// Its epoch, if anyone saw it in the log.
     pub(super) epoch: Option<u64>,
@@ -76,12 +78,9 @@ impl Messages {
             message.due = unseated.due(message.sender, message.stamp.at);
             messages.index.insert((message.sender, message.stamp.n), index);
             let (seat, unseen) = (Seat::of(seats, message.sender), message.due..message.first_seen);
-            message.offline = offline::before_heard(
-                scope.plan,
-                message.sender,
-                seat.map_or(&[], |it| it.events),
-                unseen,
-            );
+            let (plan, events) = (scope.plan, seat.map_or(&[][..], |it| it.events));
+            message.heard = offline::heard_from(plan, message.sender, events, unseen);
+            message.offline = offline::of_device(plan, message.sender, message.due..message.heard);
             if let (Some(pressed), Some(seat)) = (message.pressed, seat) {
                 message.ended_well(scope, seat, pressed);
                 message.is_not_stale(scope, chain, pressed);
@@ -112,6 +111,7 @@ impl Messages {
             pressed: None,
             due: stamp.at,
             offline: Duration::ZERO,
+            heard: stamp.at,
             outcome: Outcome::Unknown,
             epoch: None,
             first_seen: Time::NEVER,

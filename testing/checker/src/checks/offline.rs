@@ -35,7 +35,28 @@ pub(super) fn before_heard(
     of_device(plan, device, span.start..heard_from(plan, device, events, span))
 }
 
-fn heard_from(plan: &Plan, device: DeviceId, events: &[Seen], span: Range<Time>) -> Time {
+/// How much of `span` a recipient was offline for, besides what is left out for its sender until `heard`.
+pub(super) fn of_recipient(
+    plan: &Plan,
+    [sender, recipient]: [DeviceId; 2],
+    heard: Time,
+    span: Range<Time>,
+) -> Duration {
+    if span.end == Time::NEVER {
+        return Duration::ZERO;
+    }
+    let heard = heard.max(span.start).min(span.end);
+    let periods = online(plan, sender, span.start..heard).chain(std::iter::once(heard..span.end));
+    periods.map(|period| of_device(plan, recipient, period)).sum()
+}
+
+/// When a relay had what [`before_heard`] is asked about.
+pub(super) fn heard_from(
+    plan: &Plan,
+    device: DeviceId,
+    events: &[Seen],
+    span: Range<Time>,
+) -> Time {
     if span.end == Time::NEVER || plan.online(device, span.start, span.end) {
         return span.start;
     }

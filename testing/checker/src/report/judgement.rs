@@ -14,6 +14,7 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
     let mut violations = findings.violations.clone();
     let mut owed = findings.measures.counts.owed;
     let is_behind = observations.unsettled_devices > 0;
+    let mut books = Violations::default();
     if parts.len() < run.parts as usize {
         owed += findings.pairs.audit(parts, &mut violations);
     } else if is_behind {
@@ -21,32 +22,29 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
         owed += findings.balance.owed();
         findings.fingerprints.audit(&mut violations);
     } else {
-        owed += findings.balance.audit(&mut violations);
+        owed += findings.balance.audit(&mut books);
     }
-    match owed_after_overtime(summary) {
-        // All that the books lacked at the limit has turned up, so none of it was a fork.
-        Some((later, 0)) if later.is_empty() && !violations.is_empty() => {
-            let what = format_args!(
-                "devices were behind at the limit, and had caught up {:.0?} later, with nothing \
-                 lost or forked",
-                overtime.lasted
-            );
-            violations = findings.violations.clone();
-            violations.flag(Promise::Partitions, what);
-        }
-        Some((later, _)) if is_behind => {
-            violations.merge(overtime.violations.clone());
-            if !later.is_empty() {
-                violations.flag(Promise::Partitions, "the books did not balance after overtime");
-            }
-        }
-        Some((later, _)) => violations.merge(later),
-        None => {}
+    let was_unsettled = owed > 0 || !findings.balance.is_settled();
+    let mut is_whole_later = false;
+    if let Some((later_books, later_owed)) = owed_after_overtime(summary) {
+        violations.update(overtime.violations.clone());
+        is_whole_later = later_books.is_empty() && later_owed == 0;
+        // Whatever the books lacked at the limit and have since been given was no loss or fork.
+        books = later_books;
     }
-    if is_behind && (owed > 0 || !findings.balance.is_settled()) {
+    violations.merge(books);
+    if was_unsettled && is_whole_later {
+        let lasted = overtime.lasted;
+        let what = format_args!(
+            "devices were behind at the limit, and the books balanced {lasted:.0?} later, with \
+             nothing missing or forked"
+        );
+        violations.flag(Promise::Partitions, what);
+    } else if was_unsettled && is_behind {
         let devices = observations.unsettled_devices;
         let what = format_args!(
-            "{devices} devices were still behind, which may hide a loss; a longer drain would tell"
+            "{devices} devices were still behind, which may hide a loss or pass for one; a longer \
+             drain would tell"
         );
         violations.flag(Promise::Partitions, what);
     }
@@ -104,11 +102,11 @@ pub(super) fn ending(violations: &Violations, owed: u64) -> Option<&'static str>
     }
 }
 
-/// What is wrong, and how much is owed, counting all that came after the limit.
+/// What is wrong with the books, and how much is owed, counting all that came after the limit.
 pub(super) fn owed_after_overtime(summary: &Summary) -> Option<(Violations, u64)> {
     let Summary { run, parts, overtime, .. } = summary;
     (run.parts > 1 && parts.len() == run.parts as usize && !overtime.lasted.is_zero()).then(|| {
-        let mut violations = overtime.violations.clone();
+        let mut violations = Violations::default();
         let owed = overtime.owed + overtime.balance.audit(&mut violations);
         (violations, owed)
     })

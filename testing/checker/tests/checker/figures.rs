@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_checker::{Event, Struck, history};
+use hawser_checker::{Event, Report, Struck, Summary, history};
 use hawser_workload::{Arrival, Change, DeviceId, FaultKind, Part, Time};
 use serde_json::Value;
 
@@ -211,6 +211,16 @@ fn a_planned_absence_is_no_wait_for_what_no_relay_had_before_it() {
     // Nor can a recipient read before it is back.
     let report = after_an_outage(11.0, 100).whole().json();
     assert!((9000.0..11_000.0).contains(&report["wait_ms"]["hall"]["max"].as_f64().unwrap()));
+}
+
+/// Bug XP6. With a part for each device, nobody else in a recipient's part has seen its message.
+#[test]
+fn a_part_does_not_count_its_only_recipients_absence_as_a_wait() {
+    let run = after_an_outage(11.0, 100);
+    let parts = run.summaries(run.plan.devices().len() as u32);
+    let report = Report::new(&Summary::merge(parts).unwrap()).json();
+    let longest = &report["wait_ms"]["hall"]["max"];
+    assert!((9000.0..11_000.0).contains(&longest.as_f64().unwrap()), "{longest}");
 }
 
 /// Everybody reads something at this time in an outage, and is away from 9 s to 39 s.

@@ -527,6 +527,50 @@ fn overtime_tells_a_device_that_was_behind_from_a_loss() {
     assert_eq!(report.json()["overtime"]["owed"], 1);
 }
 
+/// A sound run with overtime, at whose very end a device has no relay.
+fn with_a_device_unsettled_after_overtime() -> Run {
+    let mut run = Run::sound(&[]);
+    run.ended = run.plan.limit() + Duration::from_secs(5);
+    run.observations.unsettled_devices = 1;
+    run
+}
+
+/// Bug XP5.
+#[test]
+fn books_that_cancel_after_overtime_are_not_blamed_for_another_violation() {
+    let mut run = with_a_device_unsettled_after_overtime();
+    assert_eq!(broken(&run.in_parts()), []);
+    let Line { t, device, .. } = run.lines[run.find(|it| matches!(it.event, Event::Acked { .. }))];
+    run.add(t + Duration::from_micros(1), device, Event::Failed { reason: "planted".into() });
+    let report = run.in_parts().json();
+    let violations = report["violations"].as_array().unwrap();
+    assert!(
+        matches!(&violations[..], [only] if only.to_string().contains("planted")),
+        "{violations:?}"
+    );
+}
+
+/// Bug XP5.
+#[test]
+fn a_loss_or_a_fork_between_parts_is_named_though_a_device_is_unsettled() {
+    // With a part for each device, only the books can see either.
+    let report = |run: &Run| {
+        let parts = run.summaries(run.plan.devices().len() as u32);
+        Report::new(&Summary::merge(parts).unwrap()).json()
+    };
+    let mut run = with_a_device_unsettled_after_overtime();
+    run.lines.remove(
+        run.lines.iter().rposition(|it| matches!(it.event, Event::Decrypted { .. })).unwrap(),
+    );
+    let lost = report(&run);
+    assert_eq!(lost["ending"], "lost");
+    assert!(lost["violations"].to_string().contains("1 deliveries are missing"), "{lost}");
+
+    let mut run = with_a_device_unsettled_after_overtime();
+    run.split(|entry| entry.secret = digest("another"));
+    assert!(report(&run)["violations"].to_string().contains("mod 128, members differ on a secret"));
+}
+
 #[test]
 fn with_a_part_lost_the_others_still_check_each_others_messages() {
     let mut run = Run::sound(&["churn.join=9000", "churn.remove=4000"]);
