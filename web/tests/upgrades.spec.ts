@@ -7,7 +7,7 @@ test("a profile that release 0.1.0 wrote opens whole, and goes on talking", asyn
   await openWhole(fixture, "0.1.0");
 });
 
-for (const release of ["414cbc76", "f1688e7b"]) {
+for (const release of ["414cbc76", "f1688e7b", "598afa08"]) {
   test(`so does one that ${release} wrote, with its block and its limit`, async ({ fixture }) => {
     const ada = await openWhole(fixture, release);
     await ada.visit("You and your devices");
