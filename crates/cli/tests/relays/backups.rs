@@ -251,7 +251,9 @@ fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
     ben.ok(&["remove", &ben.id("Dock"), "eve"]);
     lose_and_restore(&mut fleet, "people");
     fleet.admin(&["revoke", text(&device["device"])]);
-    ana.ok(&["restart", "Dock"]);
+    // Ben cannot be added. By open bug XO5, a race decides whether the exit code says so.
+    let restarted = ana.command(&["restart", "Dock"]).output().unwrap();
+    assert!(matches!(restarted.status.code(), Some(0 | 10)), "{restarted:?}");
     assert!(!people(&ana, "Dock").contains("eve"), "eve is back");
 }
 
