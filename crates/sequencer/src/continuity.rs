@@ -1,47 +1,22 @@
 //! Detecting that a shard's log has lost entries, as when every node is restored from a backup.
 //!
-//! The nodes cannot see that for themselves, but devices remember the time of the last record that
-//! they read. Every leader begins with an entry of its own, so the log knows each *interval* between
-//! one leader's last entry and the next leader's first. No entry of this log is dated inside one. A
-//! record that is must come from a continuation of the log that has since been lost.
+//! The nodes cannot see that for themselves, but each device keeps the [`Stamp`] of the last record that
+//! it read. A restore always ends in a cold start, so each of those begins a *branch* of the log, and a
+//! record's [tag](crate::stamp_key) names its branch. A record is lost if the log has never had that
+//! branch, or left it before the record's time. No clock need be right for that.
 //!
-//! A device could invent such a time, so each record also carries a MAC of it, under a key that only
-//! relays have. A node that lags knows of fewer intervals, and so can only fail to notice.
-
-use std::fmt;
+//! Some stamps name no branch, as earlier releases made them. For those the log also keeps each
+//! *interval* in which it has no entry: between two leaders, or across a long step of its time.
 
 use hawser_protocol::wire::Stamp;
-use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
+
+use crate::stamp_key::{BranchId, StampKey};
 
 /// The most intervals that are kept. The shortest go first, as a restore leaves a long one.
 const INTERVALS_MAX: usize = 1024;
-
-/// The key under which a shard authenticates its records' times. It protects no group's content.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct StampKey(pub [u8; 32]);
-
-impl StampKey {
-    /// A key for one shard, so that its records' tags prove nothing of another that this node began.
-    pub(crate) fn of(&self, shard: u16) -> Self {
-        let mac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC takes a key of any length");
-        Self(mac.chain_update(shard.to_be_bytes()).finalize().into_bytes().into())
-    }
-
-    /// HMAC-SHA-256 of the time, truncated to 64 bits, since a forger can only guess online.
-    pub(crate) fn tag(&self, time_ms: u64) -> u64 {
-        let mac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC takes a key of any length");
-        let digest = mac.chain_update(time_ms.to_be_bytes()).finalize().into_bytes();
-        u64::from_be_bytes(*digest.first_chunk().expect("a digest is 32 bytes"))
-    }
-}
-
-impl fmt::Debug for StampKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("StampKey(..)")
-    }
-}
+/// The most branches that are kept. A stamp from before the oldest of them is believed.
+const BRANCHES_MAX: usize = 4096;
 
 /// A period of which a shard has provably lost acknowledged entries. Times are the log's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,12 +30,14 @@ pub struct Rollback {
 /// What the record that a device last read says of a shard's log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StampVerdict {
-    /// The record may be in the log, or may yet reach this node.
+    /// The record is in the log, or may yet reach this node on the branch that it is on.
     Consistent,
     /// It is not in the log. Either the loss is known, or the device may be lying.
     Lost,
     /// It is not in the log, this shard did issue it, and no such loss has been logged yet.
     ProvesRollback,
+    /// Its branch is either lost or has yet to reach this node. Only a later entry can say which.
+    Undecided,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,12 +47,68 @@ enum Loss {
     Acknowledged,
 }
 
-/// The open interval between two leaders' entries.
+/// An open interval between two entries, and whether others are known to have been lost there.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Interval {
     from_ms: u64,
     until_ms: u64,
     loss: Loss,
+}
+
+impl Interval {
+    /// The verdict on an authentic stamp that was lost here.
+    fn verdict(&self) -> StampVerdict {
+        if self.loss == Loss::NotProven { StampVerdict::ProvesRollback } else { StampVerdict::Lost }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Branch {
+    id: BranchId,
+    /// What the cluster drew for the cold start that began it.
+    mark: u64,
+    began_ms: u64,
+    /// From the last entry of the branch before. The restored log's time may have lagged, so a proof
+    /// can put its end later than `began_ms`.
+    fork: Interval,
+}
+
+/// The part of a [`Continuity`] that is new in format 16.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Branches {
+    /// The oldest first.
+    taken: Vec<Branch>,
+    /// Those that devices have proved, and that this log has never had.
+    lost: Vec<BranchId>,
+}
+
+impl Branches {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.taken.is_empty()
+    }
+
+    /// Where a record of this branch and time is.
+    fn place(&self, id: BranchId, time_ms: u64) -> Place {
+        if self.taken.len() == BRANCHES_MAX && time_ms <= self.taken[0].fork.from_ms {
+            return Place::InLog;
+        }
+        let next = match self.taken.iter().rposition(|it| it.id == id) {
+            None if id == BranchId::TRUNK => 0,
+            Some(index) if time_ms >= self.taken[index].began_ms => index + 1,
+            _ => return Place::OtherBranch,
+        };
+        match self.taken.get(next) {
+            Some(branch) if time_ms > branch.fork.from_ms => Place::PastFork(next),
+            _ => Place::InLog,
+        }
+    }
+}
+
+enum Place {
+    InLog,
+    /// The log left its branch before its time, for the one with this index.
+    PastFork(usize),
+    OtherBranch,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -84,6 +117,8 @@ pub(crate) struct Continuity {
     key: Option<StampKey>,
     /// In order of time.
     intervals: Vec<Interval>,
+    #[serde(skip)]
+    pub(crate) branches: Branches,
 }
 
 impl Continuity {
@@ -91,7 +126,22 @@ impl Continuity {
         self.key
     }
 
-    /// A leader's first entry, dated `until_ms`, follows one dated `from_ms`.
+    /// The branch that the log is on, and the mark of the cold start that began it.
+    pub(crate) fn branch(&self) -> Option<(BranchId, u64)> {
+        self.branches.taken.last().map(|it| (it.id, it.mark))
+    }
+
+    pub(crate) fn has_used(&self, id: BranchId) -> bool {
+        self.branches.lost.contains(&id) || self.branches.taken.iter().any(|it| it.id == id)
+    }
+
+    /// The tag of this log's records of that time.
+    pub(crate) fn tag_at(&self, time_ms: u64) -> u64 {
+        let branch = self.branches.taken.iter().rfind(|it| it.fork.from_ms < time_ms);
+        self.key.map_or(0, |key| key.tag(branch.map_or(BranchId::TRUNK, |it| it.id), time_ms))
+    }
+
+    /// A leader's entry, dated `until_ms`, follows one dated `from_ms`.
     pub(crate) fn note_leader(&mut self, key: StampKey, from_ms: u64, until_ms: u64) {
         self.key.get_or_insert(key);
         self.intervals.push(Interval { from_ms, until_ms, loss: Loss::NotProven });
@@ -102,13 +152,40 @@ impl Continuity {
         }
     }
 
-    pub(crate) fn judge(&self, stamp: Stamp) -> StampVerdict {
-        let is_authentic = || self.key.is_some_and(|key| key.tag(stamp.time_ms) == stamp.tag);
-        match self.find(stamp.time_ms).map(|index| self.intervals[index].loss) {
-            None => StampVerdict::Consistent,
-            Some(Loss::NotProven) if is_authentic() => StampVerdict::ProvesRollback,
-            Some(_) => StampVerdict::Lost,
+    /// That entry also begins a branch.
+    pub(crate) fn note_branch(&mut self, id: BranchId, mark: u64, from_ms: u64, until_ms: u64) {
+        let taken = &mut self.branches.taken;
+        if taken.len() == BRANCHES_MAX {
+            taken.remove(0);
         }
+        let fork = Interval { from_ms, until_ms, loss: Loss::NotProven };
+        taken.push(Branch { id, mark, began_ms: until_ms, fork });
+    }
+
+    pub(crate) fn judge(&self, stamp: Stamp) -> StampVerdict {
+        let Stamp { time_ms, tag } = stamp;
+        let interval = self.find(time_ms).map(|index| &self.intervals[index]);
+        // Most stamps are these, and whoever forges one harms only herself, so they are spared the MAC.
+        let is_current = |it: &Branch| it.id == BranchId::in_tag(tag) && time_ms >= it.began_ms;
+        if interval.is_none() && (tag == 0 || self.branches.taken.last().is_some_and(is_current)) {
+            return StampVerdict::Consistent;
+        }
+        let Some(key) = self.key else { return StampVerdict::Undecided };
+        let Some(id) = key.branch_of(stamp) else { return StampVerdict::Lost };
+        if let Some(interval) = interval {
+            return interval.verdict();
+        }
+        match self.branches.place(id, time_ms) {
+            Place::InLog => StampVerdict::Consistent,
+            Place::PastFork(index) => self.branches.taken[index].fork.verdict(),
+            Place::OtherBranch if self.branches.lost.contains(&id) => StampVerdict::Lost,
+            Place::OtherBranch => StampVerdict::Undecided,
+        }
+    }
+
+    /// Whether the log is known to have no entry of this time.
+    pub(crate) fn skips(&self, time_ms: u64) -> bool {
+        self.find(time_ms).is_some()
     }
 
     /// An authentic record with this time has been shown to a leader.
@@ -120,23 +197,53 @@ impl Continuity {
         }
     }
 
+    /// A leader was shown this stamp before it made an entry dated `now_ms`. If its record is in the log,
+    /// its branch therefore began before that entry.
+    pub(crate) fn note_shown(&mut self, stamp: Stamp, now_ms: u64) {
+        let Some(id) = self.key.and_then(|key| key.branch_of(stamp)) else { return };
+        let place = self.branches.place(id, stamp.time_ms);
+        let Branches { taken, lost } = &mut self.branches;
+        let index = match place {
+            Place::PastFork(index) => index,
+            // Nothing says where that branch began, so the last fork before the record stands for it.
+            Place::OtherBranch if !lost.contains(&id) => {
+                lost.push(id);
+                let before = taken.iter().rposition(|it| it.fork.from_ms < stamp.time_ms);
+                before.unwrap_or(taken.len().saturating_sub(1))
+            }
+            Place::InLog | Place::OtherBranch => return,
+        };
+        if let Some(Branch { fork, .. }) = taken.get_mut(index)
+            && fork.loss == Loss::NotProven
+        {
+            fork.loss = Loss::Proven;
+            fork.until_ms = fork.until_ms.max(stamp.time_ms.min(now_ms));
+        }
+    }
+
     /// The operator knows of the losses that had ended by this time.
     pub(crate) fn acknowledge(&mut self, until_ms: u64) {
+        let forks = self.branches.taken.iter_mut().map(|it| &mut it.fork);
         let known = |it: &&mut Interval| it.loss == Loss::Proven && it.until_ms <= until_ms;
-        self.intervals.iter_mut().filter(known).for_each(|it| it.loss = Loss::Acknowledged);
+        let losses = self.intervals.iter_mut().chain(forks).filter(known);
+        losses.for_each(|it| it.loss = Loss::Acknowledged);
     }
 
     /// The period that spans all the losses that the operator has not acknowledged.
     pub(crate) fn rollback(&self) -> Option<Rollback> {
-        let mut proven = self.intervals.iter().filter(|it| it.loss == Loss::Proven);
-        let first = proven.next()?;
-        let last = proven.next_back().unwrap_or(first);
-        Some(Rollback { from_ms: first.from_ms, until_ms: last.until_ms })
+        let proven = || self.losses().filter(|it| it.loss == Loss::Proven);
+        let from_ms = proven().map(|it| it.from_ms).min()?;
+        Some(Rollback { from_ms, until_ms: proven().map(|it| it.until_ms).max()? })
     }
 
     /// When the shard resumed after the latest loss that has been proved, acknowledged or not.
     pub(crate) fn restored_ms(&self) -> Option<u64> {
-        self.intervals.iter().rfind(|it| it.loss != Loss::NotProven).map(|it| it.until_ms)
+        self.losses().map(|it| it.until_ms).max()
+    }
+
+    fn losses(&self) -> impl Iterator<Item = &Interval> {
+        let forks = self.branches.taken.iter().map(|it| &it.fork);
+        self.intervals.iter().chain(forks).filter(|it| it.loss != Loss::NotProven)
     }
 
     fn find(&self, time_ms: u64) -> Option<usize> {
@@ -153,7 +260,7 @@ mod tests {
     const KEY: StampKey = StampKey([7; 32]);
 
     fn stamp(time_ms: u64) -> Stamp {
-        Stamp { time_ms, tag: KEY.tag(time_ms) }
+        Stamp { time_ms, tag: KEY.tag(BranchId::TRUNK, time_ms) }
     }
 
     /// A log with entries from 100 to 200, and from 900 on.

@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{
-    BlockList, NodeCount, Policy, PushCursor, PushSubscription, Retention,
+    BlockList, NodeCount, Policy, PushCursor, PushSubscription, Retention, Stamp,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::continuity::StampKey;
 use crate::decree::Decree;
 use crate::ending_mark::EndingMark;
 use crate::layout::ShardId;
 use crate::origin::Origin;
 use crate::places::PlaceUpdates;
 use crate::reseats::Reseats;
+use crate::stamp_key::{BranchId, StampKey};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LogEntry {
@@ -73,7 +73,7 @@ pub(crate) enum Action {
     Sweep,
     /// Once this is committed, its leader knows that it has missed nothing earlier.
     Barrier,
-    /// A leader's first entry. The shard keeps the key if it has none yet.
+    /// A leader's first entry, or its first after a long step of the time. The shard keeps the key if it has none yet.
     Lead(StampKey),
     /// A device has shown an authentic record with this time, which the log does not have.
     Rollback {
@@ -142,6 +142,14 @@ pub(crate) enum Action {
         replaces: Option<GroupId>,
         successor: GroupId,
     },
+    /// As [`Self::Lead`], and begins a branch for the cold start that drew this mark.
+    Branch {
+        key: StampKey,
+        id: BranchId,
+        mark: u64,
+    },
+    /// A device has shown this authentic stamp, whose record the leader did not find on its branches.
+    StampShown(Stamp),
 }
 
 /// What is logged with such a message, but not sent to members.

@@ -40,6 +40,7 @@ mod scheduler;
 mod sequencer;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod stamp_key;
 mod state;
 mod steps;
 mod table;
@@ -47,7 +48,7 @@ mod trees;
 mod turn_terms;
 mod undone;
 
-pub use continuity::{Rollback, StampKey, StampVerdict};
+pub use continuity::{Rollback, StampVerdict};
 pub use decree::{Decree, Decrees};
 pub use format::{
     LAST_WITHOUT_HOLDS as LAST_FORMAT_WITHOUT_HOLDS, Unreadable, VERSION as FORMAT_VERSION,
@@ -69,5 +70,6 @@ pub use sequencer::{
     DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,
     NamedDevice, OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
 };
+pub use stamp_key::StampKey;
 pub use state::{Snapshot, Span};
 pub use undone::Undone;

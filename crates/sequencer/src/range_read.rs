@@ -40,10 +40,10 @@ impl RangeRead {
             last: stamp,
             ..Follow::default()
         });
-        if verdict != StampVerdict::Consistent {
+        if matches!(verdict, StampVerdict::Lost | StampVerdict::ProvesRollback) {
             return Err(Reason::RolledBack.because("the log has lost records that were read"));
         }
-        if sequencer.is_behind(device, group, cursor) {
+        if verdict == StampVerdict::Undecided || sequencer.is_behind(device, group, cursor) {
             return Err(Reason::Unavailable.because("this node has not come so far in that group"));
         }
         let membership = sequencer.seat_as_of(device, group, cursor.saturating_sub(1));

@@ -43,6 +43,8 @@ pub struct Host {
     pub seats_due: BTreeSet<GroupId>,
     /// The Lookups that Claims have made, by id.
     pub claims_lookups: BTreeMap<u64, Lookup>,
+    /// What the last cold start drew. The next leader takes a change as another.
+    pub mark: u64,
     page_items: usize,
     keys: DirectoryKeys,
 }
@@ -78,6 +80,7 @@ impl Host {
             marks_deferrals: false,
             seats_due: BTreeSet::new(),
             claims_lookups: BTreeMap::new(),
+            mark: 0,
             page_items,
             keys,
         }
@@ -85,10 +88,27 @@ impl Host {
 
     /// Another node takes over, with only a snapshot and the history. What was uncommitted is lost.
     pub fn fail_over(&mut self) {
-        let snapshot = self.sequencer.snapshot(0).encode();
-        self.sequencer = upgraded(self.now, &self.keys);
-        let snapshot = Snapshot::decode(&snapshot).expect("it was just encoded");
-        self.sequencer.restore(self.now, 0, snapshot);
+        self.take_over(&self.sequencer.snapshot(0).encode());
+    }
+
+    /// Begins again with an empty log, as a cluster that has yet to finish its upgrade to this release.
+    pub fn begin_before_upgrade(&mut self) {
+        self.sequencer = Sequencer::new(self.now, LAYOUT, self.keys.clone());
+        self.sequencer.lead(self.now, 0);
+        self.uncommitted.clear();
+    }
+
+    /// A node that has applied the log only as far as this snapshot.
+    pub fn follower(&self, snapshot: &[u8]) -> Sequencer {
+        let mut sequencer = upgraded(self.now, &self.keys);
+        sequencer.restore(self.now, 0, Snapshot::decode(snapshot).expect("it is a snapshot"));
+        sequencer
+    }
+
+    /// Such a node takes over.
+    pub fn take_over(&mut self, snapshot: &[u8]) {
+        self.sequencer = self.follower(snapshot);
+        self.sequencer.set_mark(0, self.mark);
         self.sequencer.lead(self.now, 0);
         self.uncommitted.clear();
         self.stalled = false;

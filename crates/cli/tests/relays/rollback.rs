@@ -92,6 +92,32 @@ fn restoring_every_relay_alarms_the_devices_that_are_ahead_and_the_operator() {
     assert_operator_is_not_told(&fleet);
 }
 
+/// Bug XC1. The restored relays go by the backup's time until they are told the true one.
+#[test]
+fn a_rollback_to_last_nights_backup_is_noticed_with_default_settings() {
+    for lost_after_s in [0.0, 1800.0] {
+        let mut fleet = Fleet::init(3, "").with_wrong_clock().launched();
+        let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+        ada.ok(&["create", "Quay", "bram"]);
+        ada.ok(&["send", "Quay", "kept"]);
+        bram.expect("Quay", &["ada: kept"]);
+        copy_folders(&mut fleet, &NODES, "data", "backup");
+        fleet.skip_to(lost_after_s / 86_400.0);
+        ada.ok(&["send", "Quay", "lost"]);
+        NODES.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
+        fleet.skip_to(0.25);
+        for node in NODES {
+            copy(&fleet, node, "backup", "data");
+            fleet.launch(node);
+        }
+        NODES.iter().for_each(|node| fleet.await_resumed(*node));
+
+        (0..3).for_each(|_| drop(bram.ok(&["send", &bram.id("Quay"), "on another branch"])));
+        assert_alarmed_once(&ada, "Quay");
+        assert_operator_is_told(&fleet);
+    }
+}
+
 #[test]
 fn a_rolled_back_group_resumes_when_the_newer_disks_are_put_back() {
     let mut fleet = Fleet::start(3, ATTENDED);
@@ -161,7 +187,7 @@ fn members_that_lie_about_their_cursors_page_nobody() {
             })
         };
         assert_eq!(answer(real), Some(Ok(())));
-        assert_eq!(answer(Stamp { time_ms: u64::MAX, ..real }), Some(Ok(())));
+        assert_eq!(answer(Stamp { time_ms: u64::MAX, ..real }), Some(Err(Reason::RolledBack)));
         for tag in [0, real.tag] {
             assert_eq!(answer(Stamp { time_ms: stopped_ms, tag }), Some(Err(Reason::RolledBack)));
         }
@@ -169,7 +195,7 @@ fn members_that_lie_about_their_cursors_page_nobody() {
     crew.iter_mut().zip(NODES).for_each(|(phone, node)| phone.reconnect(&fleet, node));
     crew[1].say(&["as before"]);
     assert_eq!(crew[2].hear(2), ["real", "as before"]);
-    assert_eq!(NODES.map(|node| fleet.metric(node, "lost_cursors_total")), [2; 3]);
+    assert_eq!(NODES.map(|node| fleet.metric(node, "lost_cursors_total")), [3; 3]);
     assert_operator_is_not_told(&fleet);
 }
 

@@ -43,6 +43,11 @@ impl Cluster {
         self.shards[usize::from(shard.0)].hold()
     }
 
+    /// What a shard's last cold start drew at random, or zero if it has had none since its founding.
+    pub fn cold_start_mark(&self, shard: ShardId) -> u64 {
+        self.shards[usize::from(shard.0)].cold_start_nonce()
+    }
+
     /// A number that changes at random with each cold start of any shard, so whatever bears it was made
     /// since. No date can show that, as clocks may go back with disks. It is zero just if no shard has a hold.
     pub fn restart_nonce(&self) -> u64 {

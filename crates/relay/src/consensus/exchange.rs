@@ -128,9 +128,10 @@ pub(super) struct LinkView {
 /// What changes only with an event or a heartbeat, and is dear to copy.
 pub(super) struct Peers {
     pub(super) members: BTreeMap<NodeId, Member>,
-    /// By shard, as is the next.
+    /// By shard, as are the next two.
     pub(super) leaders: Vec<Option<NodeId>>,
     pub(super) cold_starts: Vec<(Duration, Duration)>,
+    pub(super) marks: Vec<u64>,
     pub(super) restart_nonce: u64,
     pub(super) list_term: Option<std::ops::Range<Duration>>,
     pub(super) round_trip: Duration,
@@ -164,6 +165,7 @@ impl Peers {
                 .shards()
                 .map(|it| (cluster.last_cold_start(it), cluster.cold_start_hold(it)))
                 .collect(),
+            marks: cluster.shards().map(|shard| cluster.cold_start_mark(shard)).collect(),
             restart_nonce: cluster.restart_nonce(),
             list_term: cluster.list_term(),
             round_trip: cluster.round_trip(),

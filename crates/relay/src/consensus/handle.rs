@@ -345,6 +345,11 @@ impl Handle {
         self.view.peers.leaders[usize::from(shard.0)]
     }
 
+    /// See [`Cluster::cold_start_mark`](hawser_cluster::Cluster::cold_start_mark).
+    pub fn cold_start_mark(&self, shard: ShardId) -> u64 {
+        self.view.peers.marks[usize::from(shard.0)]
+    }
+
     /// Its time, and its [hold](hawser_cluster::Cluster::cold_start_hold).
     pub fn last_cold_start(&self, shard: ShardId) -> (Duration, Duration) {
         self.view.peers.cold_starts[usize::from(shard.0)]

@@ -242,6 +242,7 @@ impl Node {
     pub(super) fn append(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
         let Some((batch, fence, at)) = state.role.close_batch(self.now.instant) else { return };
+        self.sequencer.end_batch(self.now, shard);
         self.stats.latencies.record(Stage::Batch, self.now.instant - at);
         if let Err(error) = self.cluster.propose_fenced(ShardId(shard), batch, fence) {
             tracing::info!(shard, %error, "a proposal was not taken");

@@ -5,6 +5,7 @@ mod batch_timer;
 mod cold_starts;
 mod conditions;
 mod counting;
+mod cursors;
 pub(crate) mod datagram;
 mod deferred;
 mod edges;
@@ -120,6 +121,7 @@ pub struct Node {
     files: Files,
     links: Links,
     lookups: Lookups,
+    undecided: cursors::UndecidedCursors,
     offers: OfferQueue,
     service: Service,
     /// The shards that the gateways were last told are stale.
@@ -171,6 +173,7 @@ impl Node {
             retention_serial: 0,
             announced_version: Versions::up_to(cluster.versions().newest).in_force,
             reads: Reads::default(),
+            undecided: Default::default(),
             files: Files::default(),
             links: Links::default(),
             lookups: Lookups::new(seed),
@@ -473,6 +476,7 @@ impl Node {
         let state = &mut self.shards[usize::from(shard)];
         state.role = Role::Leading(Batches::default());
         state.traffic.window.restart();
+        self.sequencer.set_mark(shard, self.cluster.cold_start_mark(ShardId(shard)));
         self.sequencer.lead(self.now, shard);
         self.note_cold_start(shard);
         self.drain_sequencer();
@@ -555,6 +559,7 @@ impl Node {
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
         self.cluster.set_population(self.sequencer.enrolled_devices());
         self.review_traffic();
+        self.review_undecided_cursors();
         self.forget_idle_transfers();
         self.reads.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster, self.now.instant);

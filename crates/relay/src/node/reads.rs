@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use hawser_archive::{Page, PreparedRead, Read, ReadHint, Reader, ShardId, Ticket, Unavailable};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Follow, ReadRange, Request};
-use hawser_sequencer::{Origin, RangeRead, Span, StampVerdict, Stream};
+use hawser_protocol::wire::{ReadRange, Request};
+use hawser_sequencer::{Origin, RangeRead, Stream};
 
 use super::range_limit::RangeLimit;
 use super::{Node, archive_id};
 use crate::history::{Asker, Finding, History, Order, Task, content};
-use crate::link::{self, Access, Caller, PAGE_BYTES, Position, SessionId, Update, has_entered};
+use crate::link::{self, Caller, PAGE_BYTES, SessionId, Update};
 use crate::overload::Overload;
 
 /// The size of a page for the sequencer when it replays commits.
@@ -58,28 +58,6 @@ impl Node {
             Finding::Archive(done) => self.archive.handle_done(*done),
             Finding::RangeRead(permit, bytes) => {
                 self.reads.range_limit.finish(permit, bytes, self.now.instant);
-            }
-        }
-    }
-
-    pub(super) fn locate(&mut self, caller: Caller, cursors: &[Follow]) {
-        for cursor in cursors {
-            let read = cursor.next.saturating_sub(1);
-            let seat = self.sequencer.seat_as_of(caller.device, cursor.group, read);
-            let head = self.sequencer.head(cursor.group).unwrap_or(0);
-            let verdict = self.sequencer.judge_cursor(cursor);
-            let access = match verdict {
-                StampVerdict::Consistent => access(seat.as_slice(), *cursor),
-                StampVerdict::Lost | StampVerdict::ProvesRollback => Access::RolledBack,
-            };
-            let epoch = self.sequencer.epoch(cursor.group).unwrap_or(0);
-            let sequence = self.sequencer.next_sequence(caller.device, cursor.group);
-            let position = Position { cursor: *cursor, head, epoch, sequence, access };
-            self.updates.push_back(Update::Position(caller.session, position));
-            self.stats.lost_cursors += u64::from(access == Access::RolledBack);
-            if verdict == StampVerdict::ProvesRollback {
-                tracing::error!(group = %cursor.group, "a device has read a record that the log has lost");
-                self.submit(caller, (*cursor).into());
             }
         }
     }
@@ -177,40 +155,4 @@ impl Node {
 pub(super) fn archived(stream: Stream) -> hawser_archive::Stream {
     let [kind, id @ ..] = stream.key();
     hawser_archive::Stream { kind, id }
-}
-
-/// What a device with these seats, in order, may read from a cursor on.
-fn access(seats: &[Span], cursor: Follow) -> Access {
-    let entered = |seat: &Span| (seat.group, !has_entered(cursor.next, seat.record));
-    let latest =
-        seats[..seats.partition_point(|seat| entered(seat) <= (cursor.group, false))].last();
-    match latest.filter(|seat| seat.group == cursor.group).map(|seat| seat.last_record) {
-        Some(None) => Access::Open,
-        Some(Some(last)) => Access::Until(last + 1),
-        None => Access::None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cursor_reads_only_within_the_seat_that_holds_it() {
-        let group = GroupId::from_bytes([1; 16]);
-        let seat = |record, last_record| Span { group, record, epoch: 0, last_record };
-        let seats = [seat(3, Some(6)), seat(10, None)];
-        let at = |next| access(&seats, Follow { group, next, ..Follow::default() });
-        assert_eq!([at(0), at(3)], [Access::None; 2]);
-        assert_eq!([at(4), at(6), at(7), at(9), at(10)], [Access::Until(7); 5]);
-        assert_eq!(at(11), Access::Open);
-        assert_eq!(
-            access(&[seat(0, None)], Follow { group, next: 0, ..Follow::default() }),
-            Access::Open
-        );
-        assert_eq!(
-            access(&seats, Follow { group: GroupId::default(), next: 11, ..Follow::default() }),
-            Access::None
-        );
-    }
 }

@@ -81,6 +81,7 @@ pub(super) fn entry(
     about: About,
     device: DeviceId,
     tree: &Tree,
+    time_tag: u64,
     welcomes: Option<Bytes>,
 ) -> Result<Entry, Denial> {
     let (mut own, mut adder) = (Vec::new(), DeviceId::default());
@@ -100,6 +101,7 @@ pub(super) fn entry(
         epoch,
         record,
         time_ms,
+        time_tag,
         tree,
         welcome,
         group_info,

@@ -38,7 +38,7 @@ impl Sequencer {
 
     pub(super) fn admit(&mut self, to: Origin, about: About, welcomed: bool, tree: Arc<Tree>) {
         if !welcomed {
-            return self.start(Work::Entry { to, about, tree, welcomes: None });
+            return self.start_entry(to, about, tree, None);
         }
         let debt = self.lend(to.device, 0);
         self.out.push_back(Output::Read {
@@ -49,6 +49,12 @@ impl Sequencer {
         });
     }
 
+    fn start_entry(&mut self, to: Origin, about: About, tree: Arc<Tree>, welcomes: Option<Bytes>) {
+        let shard = self.state.shard(self.state.layout.group_shard(about.group));
+        let time_tag = shard.continuity.tag_at(tree.start.time_ms);
+        self.start(Work::Entry { to, about, tree, time_tag, welcomes });
+    }
+
     pub(super) fn welcome_read(
         &mut self,
         to: Origin,
@@ -57,7 +63,7 @@ impl Sequencer {
         welcomes: Option<Bytes>,
     ) {
         match welcomes {
-            Some(_) => self.start(Work::Entry { to, about, tree, welcomes }),
+            Some(_) => self.start_entry(to, about, tree, welcomes),
             None if tree.start.time_ms < self.retention().horizon_ms(self.now.wall_ms) => {
                 self.refuse(to, about, Reason::Expired.because("the Welcome has expired; rejoin"));
             }

@@ -1,7 +1,7 @@
 //! One unbroken spell as a shard's leader.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::{About, DeviceId, GroupId};
@@ -17,14 +17,19 @@ use crate::job::DeviceRequest;
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::scheduler::{Buckets, CommitScheduler};
+use crate::stamp_key::BranchId;
 use crate::state::STOP_MS;
 
 #[derive(Default)]
 pub(super) struct LeaderState {
     /// Tells it from this node's other leaderships, whose jobs may still come back.
     pub(super) number: u64,
-    /// The time of the latest entry, proposed or applied.
+    /// The least time that its next entry may have.
     pub(super) time_ms: u64,
+    /// When the steps that [end batches](Sequencer::end_batch) will have been made up for by real time.
+    pub(super) stepped_until: Option<Instant>,
+    /// The branch of its records, and the mark that began it.
+    pub(super) branch: Option<(BranchId, u64)>,
     /// The time of the latest record, and its MAC, which the others of that millisecond share.
     pub(super) time_tag: Option<(u64, u64)>,
     pub(super) schedulers: HashMap<GroupId, Box<CommitScheduler>>,
@@ -95,7 +100,9 @@ impl Sequencer {
         let state = self.state.shard(shard);
         let leadership = self.leaderships[usize::from(shard)].insert(LeaderState {
             number: self.terms_begun,
-            time_ms: state.time_ms,
+            // The last leader's last batch has ended.
+            time_ms: state.time_ms + 1,
+            branch: state.continuity.branch(),
             // A sweep that the last leader left unfinished is due at once.
             swept_ms: state.sweep.finished_as_of_ms(),
             ..LeaderState::default()
@@ -103,7 +110,9 @@ impl Sequencer {
         leadership.note_applied(state.time_ms, now, self.time_in_doubt);
         leadership.restart_review();
         self.push.lead(shard, &self.state, now);
-        self.propose(shard, Action::Lead(self.stamp_key(shard)));
+        if !self.begin_branch(shard) {
+            self.propose(shard, Action::Lead(self.stamp_key(shard)));
+        }
         self.log_voiding(shard);
         self.acknowledge_endings(shard);
         self.review_slice(shard);

@@ -68,7 +68,6 @@ use self::loading::Load;
 pub use self::offers::OfferScan;
 pub use self::quota::DAILY_BYTES;
 use self::quota::Quota;
-use crate::continuity::StampKey;
 use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
@@ -77,6 +76,7 @@ use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
+use crate::stamp_key::StampKey;
 use crate::state::{Applied, State, stranger};
 use crate::trees::Trees;
 
@@ -121,6 +121,8 @@ pub struct Sequencer {
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
     spare_stamp_key: StampKey,
+    /// For each shard, what the cluster drew for its last cold start.
+    marks: Vec<u64>,
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
     job_quota: JobQuota,
@@ -155,6 +157,7 @@ impl Sequencer {
             clock_lag_ms: 0,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
+            marks: vec![0; layout.shards().into()],
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
             job_quota: JobQuota::default(),
@@ -175,6 +178,7 @@ impl Sequencer {
     /// Says which version is in force. Until then, entries are written for the oldest that is supported.
     pub fn set_versions(&mut self, versions: Versions) {
         self.versions = versions;
+        (0..self.state.layout.shards()).for_each(|shard| _ = self.begin_branch(shard));
     }
 
     /// Sets what one person may add to history in a day. It must not be zero.

@@ -1,5 +1,6 @@
-//! Logging the proof that a shard has lost entries, and the operator's acknowledgement of it.
+//! Logging a shard's branches, the proof that it has lost entries, and the operator's acknowledgement of that.
 
+use hawser_protocol::V7;
 use hawser_protocol::wire::Follow;
 
 use super::Sequencer;
@@ -24,11 +25,40 @@ impl Sequencer {
         }
     }
 
+    /// Says what the cluster drew for a shard's last cold start. Call it before [`lead`](Self::lead).
+    pub fn set_mark(&mut self, shard: ShardId, mark: u64) {
+        self.marks[usize::from(shard)] = mark;
+    }
+
+    /// Has a leader begin a branch, unless the log has one for the last cold start. Says whether it did.
+    pub(super) fn begin_branch(&mut self, shard: ShardId) -> bool {
+        let (mark, key) = (self.marks[usize::from(shard)], self.stamp_key(shard));
+        let continuity = &self.state.shard(shard).continuity;
+        let Some(leadership) = &mut self.leaderships[usize::from(shard)] else { return false };
+        // A branch in the log shows that the version is in force, though this node may have yet to hear so.
+        let is_due = leadership.branch.map_or(self.versions.in_force >= V7, |(_, it)| it != mark);
+        if is_due {
+            let id = key.branch_ids(mark).find(|it| !continuity.has_used(*it));
+            let id = id.expect("a log keeps only a few of all ids");
+            (leadership.branch, leadership.time_tag) = (Some((id, mark)), None);
+            // No two branches share a time.
+            leadership.time_ms += 1;
+            self.propose(shard, Action::Branch { key, id, mark });
+        }
+        is_due
+    }
+
     /// Whether the record before a cursor can be in its group's log. If the verdict is
-    /// [`StampVerdict::ProvesRollback`], the node should bring the Follow to the shard's leader.
+    /// [`StampVerdict::ProvesRollback`] or [`StampVerdict::Undecided`], the node should bring the Follow
+    /// to the shard's leader.
     pub fn judge_cursor(&self, cursor: &Follow) -> StampVerdict {
-        let shard = self.state.layout.group_shard(cursor.group);
-        self.state.shard(shard).continuity.judge(cursor.last)
+        let Follow { group, last, .. } = *cursor;
+        let is_frozen = || self.state.frozen_group(group).is_some() && self.head(group).is_none();
+        match self.state.shard(self.state.layout.group_shard(group)).continuity.judge(last) {
+            // It may have no tag, by which to see that it is another cluster's.
+            StampVerdict::Consistent if last.time_ms != 0 && is_frozen() => StampVerdict::Lost,
+            verdict => verdict,
+        }
     }
 
     /// The latest loss of a shard's entries that the operator has not acknowledged.
@@ -47,9 +77,17 @@ impl Sequencer {
     }
 
     pub(super) fn report_rollback(&mut self, cursor: &Follow) {
-        if self.judge_cursor(cursor) == StampVerdict::ProvesRollback {
-            let shard = self.state.layout.group_shard(cursor.group);
-            self.propose(shard, Action::Rollback { lost_ms: cursor.last.time_ms });
-        }
+        let shard = self.state.layout.group_shard(cursor.group);
+        let continuity = &self.state.shard(shard).continuity;
+        let action = match self.judge_cursor(cursor) {
+            StampVerdict::Consistent | StampVerdict::Lost => return,
+            _ if continuity.skips(cursor.last.time_ms) => {
+                Action::Rollback { lost_ms: cursor.last.time_ms }
+            }
+            // The disks are from before the upgrade was finished. The device waits until it is again.
+            _ if continuity.branches.is_empty() => return,
+            _ => Action::StampShown(cursor.last),
+        };
+        self.propose(shard, action);
     }
 }

@@ -262,6 +262,11 @@ impl StateMachine {
                 state.continuity.note_leader(key, previous_ms, time_ms);
                 state.holds.note_leader(version, previous_ms);
             }
+            Action::Branch { key, id, mark } => {
+                state.continuity.note_leader(key, previous_ms, time_ms);
+                state.continuity.note_branch(id, mark, previous_ms, time_ms);
+            }
+            Action::StampShown(stamp) => state.continuity.note_shown(stamp, time_ms),
             Action::Rollback { lost_ms } => state.continuity.note_lost(lost_ms),
             Action::AcknowledgeRollbacks { until_ms } => state.continuity.acknowledge(until_ms),
         }

@@ -6,7 +6,7 @@ use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::frozen::State;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{Frozen, LastKnown, Reason, Who, notice::Kind};
-use hawser_protocol::{DeviceId, GroupId, V7, Versions};
+use hawser_protocol::{DeviceId, GroupId};
 use hawser_sequencer::sim::steps;
 
 use crate::dock::Dock;
@@ -131,8 +131,10 @@ fn all_that_a_persons_reports_add_comes_out_of_her_own_share() {
 #[test]
 fn the_share_holds_before_the_upgrade_is_finished_and_snapshots_keep_their_format() {
     let mut dock = restored();
-    dock.node.host.sequencer.set_versions(Versions::default().following(V7 - 1));
+    let steps = dock.lose();
+    dock.node.host.begin_before_upgrade();
     dock.node.host.version = 15;
+    steps.iter().for_each(|step| assert_eq!(dock.node.restore_step(step), Ok(true)));
     assert_eq!(swell(&mut dock, 2, 0), 8);
     assert_eq!(dock.node.host.sequencer.snapshot(0).encode()[0], 15);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::{
-    Ask, CommitBody, Enter, Entry, Head, LabelTexts, LastKnown, Reason, Record, Seat,
+    Ask, CommitBody, Enter, Entry, Head, LabelTexts, LastKnown, Reason, Record, Seat, Stamp,
 };
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
@@ -183,7 +183,7 @@ impl Group {
         }
         self.restart_at(self.feed.cursor().max(entry.record.saturating_add(1)));
         self.sent_ahead.end_before(self.feed.cursor(), &mut self.outbox, cx);
-        self.feed.note_entry(entry.time_ms);
+        self.feed.note_entry(Stamp { time_ms: entry.time_ms, tag: entry.time_tag });
         self.name.learn(&LabelTexts::default(), cx.group, &roster);
         let signer = roster.signer_of(&entry.group_info);
         self.blame.note_committer(signer.as_ref().map(|signer| signer.device));

@@ -101,9 +101,9 @@ impl Feed {
             Self { cursor, read_ms: self.read_ms, current_ms: self.current_ms, ..Self::default() };
     }
 
-    /// The device has entered at a record of this time.
-    pub(in crate::group) fn note_entry(&mut self, time_ms: u64) {
-        (self.read_ms, self.last.time_ms) = (time_ms, time_ms);
+    /// The device has entered at the record with this stamp.
+    pub(in crate::group) fn note_entry(&mut self, stamp: Stamp) {
+        (self.read_ms, self.last) = (stamp.time_ms, stamp);
     }
 
     /// Nothing from before this time is left to read.
