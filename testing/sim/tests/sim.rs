@@ -46,22 +46,21 @@ fn every_promise_holds_under_every_fault() {
         "recovery: the dead are declared, to release a cold start",
         "relay: a reader falls behind",
         "run: records found expired at the end",
+        "recovery: an addition is handed to another member",
     ];
-    // The rarest path is taken in one seed of forty, so 200 seeds may not be enough to cover it.
-    let rarest = "recovery: an addition is handed to another member";
+    // Some paths are taken in one seed of forty or fewer, so 200 seeds may not be enough to cover them.
     let mut coverage = Coverage::default();
     for seeds in [0..200, 200..300, 300..400, 400..500] {
         let Totals { failures, coverage: more, .. } = run_all(seeds, Variant::default());
         assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
         coverage.merge(more);
-        for path in paths {
-            assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
-        }
-        if coverage.hits(rarest) >= 5 {
+        if paths.iter().all(|path| coverage.hits(path) >= 5) {
             break;
         }
     }
-    assert!(coverage.hits(rarest) >= 5, "too little of `{rarest}`:\n{coverage}");
+    for path in paths {
+        assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+    }
     // Users confirm whatever they are asked to, which would hide a device that always asks.
     let asked = |what| coverage.hits(&format!("recovery: a user has to confirm {what}"));
     let asked = asked("being added again") + asked("a rejoin");
