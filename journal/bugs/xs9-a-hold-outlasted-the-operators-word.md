@@ -1,8 +1,8 @@
 # An invitation was still held just after the operator had ended the hold
 
-Bug: YD1
+Bug: XS9
 
-Found by: the simulator, whose seeds 7 and 37 with `HAWSER_HARSH=behind` took another course once the version was raised.
+Found by: the simulator at `598afa08`, in one of 230 seeds with `--crowd`. Its seeds 7 and 37 with `HAWSER_HARSH=behind` showed it too once the version was raised.
 
 **How it showed.** After a cold start, every node reported that nothing was held. A phone that dialled just afterwards was refused, and told to wait for `hawser admin resume`.
 
