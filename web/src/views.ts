@@ -164,6 +164,10 @@ restart: string | null,
  */
 successor: string | null,
 /**
+ * If it has ended: the group in which its conversation goes on, unless that is only a request.
+ */
+next: string | null,
+/**
  * How many messages wait for keys that another member must give.
  */
 delayed: number, muted: boolean, unread: number, mentioned: boolean,
@@ -250,6 +254,10 @@ restart: string | null,
  * The group that continues it.
  */
 successor: string | null,
+/**
+ * If it has ended: the group in which its conversation goes on, unless that is only a request.
+ */
+next: string | null,
 /**
  * How many messages wait for keys that another member must give.
  */

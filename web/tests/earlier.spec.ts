@@ -13,7 +13,7 @@ async function downloaded(who: Phone, button: string) {
   return readFileSync(await (await download).path());
 }
 
-test("a linked phone gets the history, and shares read marks and mutes", async ({
+test("a linked phone gets the history, shares mutes, and marks no earlier message as read", async ({
   harbor,
   phone,
 }) => {
@@ -55,9 +55,12 @@ test("a linked phone gets the history, and shares read marks and mutes", async (
   await tablet.visit(GROUP);
   await expect(tablet.saved().last()).toHaveText("Later");
   await expect(tablet.saved().nth(-2)).toContainText("Berth 5");
-  await expect(ada.page.locator(".badge")).toHaveCount(0);
-  await ada.manage(GROUP);
-  await expect(ada.page.getByRole("switch", { name: /Mute/ })).toBeChecked();
+  await tablet.manage(GROUP);
+  await expect(ada.page.getByLabel("Muted")).toBeVisible();
+  await tablet.page.getByRole("switch", { name: /Mute/ }).click();
+  await expect(ada.page.getByLabel("Muted")).toHaveCount(0);
+  // No phone has shown the earlier ones, and only this one has the gate code.
+  await expect(ada.page.locator(".badge")).toHaveText("999+ unread");
 });
 
 test("a backup brings the history to a recovered phone", async ({ harbor, phone }) => {

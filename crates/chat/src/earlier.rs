@@ -15,7 +15,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Grant;
 
 use crate::conversation::Item;
-use crate::preferences::GroupPreferences;
+use crate::preferences::{GroupPreferences, Line};
 use crate::timeline::{Entry, Position};
 pub use intake::Imported;
 pub(crate) use intake::Intake;
@@ -67,13 +67,22 @@ pub trait Store {
         entries: Vec<(Position, Entry)>,
     ) -> Result<(), Self::Error>;
 
+    /// The first few of a group's lines after one position and up to another, oldest first. It gives
+    /// none only if there are none, and leaves out earlier history.
+    fn lines(
+        &mut self,
+        group: GroupId,
+        after: Position,
+        end: Position,
+    ) -> Result<Vec<(Position, Line)>, Self::Error>;
+
     /// How the user has set a group here.
     fn preferences(&mut self, group: GroupId) -> Result<GroupPreferences, Self::Error>;
 
     /// Moves a group's read mark on. Nothing has been shown here, so this starts no lifetime.
     fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Self::Error>;
 
-    /// Mutes a group or not.
+    /// Mutes a group's conversation or not. The user's own choice goes through [`Siblings::set_muted`](crate::siblings::Siblings::set_muted).
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Self::Error>;
 }
 

@@ -1,5 +1,6 @@
 //! What people see and do in Hawser. It holds no keys of a group, and does no I/O.
 //!
+//! A driver gives each batch to the [`recorder`].
 //! What a person is shown of a device's events is in [`timeline`], and [`conversation`] applies the
 //! edits, reactions and deletions in that. [`preferences`] says what is unread, and what is worth a
 //! notification. [`history`] keeps conversations on a disk, for a driver that cannot hold them in
@@ -16,6 +17,7 @@ pub mod history;
 mod history_limit;
 pub mod people_list;
 pub mod preferences;
+pub mod recorder;
 #[cfg(any(test, feature = "samples"))]
 #[doc(hidden)]
 pub mod samples;

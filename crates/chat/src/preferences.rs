@@ -2,11 +2,23 @@
 //!
 //! Preferences are the driver's to keep. Her other devices learn of read marks and mutes, and a relay only
 //! of mutes, from a device that [subscribes to push](hawser_device::Device::set_push_muted).
+//!
+//! A read mark belongs to a group, and says nothing of what has been shown on this device. A mute and a
+//! lifetime belong to a [conversation](hawser_device::ConversationId), and hold in all its groups.
+
+mod continuation;
+mod line;
+mod table;
+
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
 use crate::conversation::{Conversation, DISAPPEARING, Words};
 use crate::timeline::Position;
+pub use continuation::Continuation;
+pub use line::Line;
+pub use table::PreferenceTable;
 
 /// One group's settings on one device.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,15 +27,39 @@ pub struct GroupPreferences {
     /// All up to here has been read.
     pub read: Position,
     /// Whether only mentions are worth an [`Alert`].
-    // This quiets a group. It is off so that a person is told of every message until they choose
-    // otherwise. Turn it on for a group that is too busy. The gain was not measured, and no journal
-    // entry covers it.
     pub muted: bool,
     /// How long the messages sent from here last, or 0 for good.
-    // This has every member erase the messages after that time. The gain was not measured. It is
-    // off because they are then gone for good. Set it where words should not be kept. See
-    // journal/decisions/conversations-are-folds.md.
     pub lifetime_s: u32,
+}
+
+/// How long a new message is to last. [`GroupPreferences::decide`] says what that comes to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lifetime {
+    /// As the user has set for the conversation.
+    AsSet,
+    /// For good, whatever is set.
+    ForGood,
+    /// So long, whatever is set.
+    Seconds(NonZeroU32),
+    /// As is set, but no longer than this. It is for a message that is sent again.
+    AtMost(NonZeroU32),
+}
+
+impl Lifetime {
+    /// That of a message for which the user may have chosen so many seconds, with 0 for good.
+    pub fn chosen(seconds: Option<u32>) -> Self {
+        seconds.map_or(Self::AsSet, |it| NonZeroU32::new(it).map_or(Self::ForGood, Self::Seconds))
+    }
+
+    /// That of a text as a program has built it. Its 0 is the default, and so is no choice.
+    pub fn in_text(lifetime_s: u32) -> Self {
+        NonZeroU32::new(lifetime_s).map_or(Self::AsSet, Self::Seconds)
+    }
+
+    /// That of a message which may have had a lifetime when it was first written.
+    pub fn again(earlier_s: Option<u32>) -> Self {
+        earlier_s.and_then(NonZeroU32::new).map_or(Self::AsSet, Self::AtMost)
+    }
 }
 
 /// What waits to be read in a group.
@@ -59,6 +95,18 @@ pub struct Alert {
 }
 
 impl GroupPreferences {
+    /// The seconds that a new message is to last, or 0 for good. Every app's messages get theirs here.
+    pub fn decide(&self, lifetime: Lifetime) -> u32 {
+        match lifetime {
+            Lifetime::AsSet => self.lifetime_s,
+            Lifetime::ForGood => 0,
+            Lifetime::Seconds(seconds) => seconds.get(),
+            Lifetime::AtMost(most) => {
+                NonZeroU32::new(self.lifetime_s).map_or(most, |it| it.min(most)).get()
+            }
+        }
+    }
+
     /// What `me` has not read.
     pub fn unread(&self, conversation: &Conversation, me: &str) -> Unread {
         let unread = || conversation.unread(self.read, me);

@@ -7,6 +7,8 @@ mod channel;
 mod inbox;
 mod marks;
 mod orders;
+mod released;
+mod spans;
 
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, LoadError, Received, Via};
@@ -21,7 +23,7 @@ use inbox::Inbox;
 use marks::Marks;
 use orders::{Orders, Scope};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
 const RETRY_MS: u64 = 60_000;
 
@@ -92,6 +94,7 @@ impl Siblings {
         match saved {
             None => Ok(Self::default()),
             Some([VERSION, rest @ ..]) => decode(rest),
+            Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
             Some([]) => Err(LoadError::Damaged),
         }
@@ -124,10 +127,28 @@ impl Siblings {
 
     /// The user has erased a group's messages here, so no earlier one is taken any more.
     pub fn handle_cleared(&mut self, group: GroupId) {
-        self.is_changed |= self.intake.close(group);
+        self.intake.close(group);
+        self.marks.handle_cleared(group);
+        self.is_changed = true;
     }
 
-    /// The user has read something, or changed a mute. With `is_leaving` it is told without delay.
+    /// The user mutes a group's conversation or not, on all her devices. It counts from now even if
+    /// nothing changes here, as a sibling may have chosen otherwise unknown to this device.
+    pub fn set_muted<S: Store>(
+        &mut self,
+        device: &mut Device,
+        store: &mut S,
+        (group, muted): (GroupId, bool),
+        now_ms: u64,
+    ) -> Result<(), S::Error> {
+        store.set_muted(group, muted)?;
+        device.set_push_muted(group, muted, now_ms);
+        self.marks.date_mute(device, group, muted, now_ms);
+        self.wake();
+        Ok(())
+    }
+
+    /// The user has read something. With `is_leaving` it is told without delay.
     pub fn handle_preference(&mut self, is_leaving: bool) {
         self.marks.hurry(is_leaving);
         self.due_ms = Some(0);
@@ -142,6 +163,9 @@ impl Siblings {
     pub fn note(&mut self, device: &Device, events: &[Event], entries: &[Entry], now_ms: u64) {
         for entry in entries {
             self.is_changed |= self.intake.note(entry, now_ms) | self.orders.note(entry);
+            if self.marks.note(entry) {
+                self.wake();
+            }
         }
         for event in events {
             let Event::Group(group, event) = event else { continue };
@@ -284,7 +308,9 @@ impl Siblings {
             Some(Note::WhatIsDeleted { to }) if to == me => {
                 self.orders.place(device, from, Scope::Deletions, now_ms);
             }
-            Some(Note::Marks(marks)) => self.marks.hear(marks),
+            Some(Note::Marks(marks)) => {
+                self.marks.hear(from, marks, channel::spans_in(&received.payload));
+            }
             _ => {}
         }
     }

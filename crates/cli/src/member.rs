@@ -18,6 +18,7 @@ mod messages;
 mod naming;
 mod offline;
 mod options;
+mod pages;
 mod policy;
 mod preferences;
 mod question;

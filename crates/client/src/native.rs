@@ -39,6 +39,7 @@ mod catch_up;
 mod clerk;
 mod client;
 mod clock;
+mod conversations;
 mod dial_failures;
 mod direct;
 mod driver;

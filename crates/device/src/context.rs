@@ -51,8 +51,7 @@ pub(crate) struct Context {
     /// When each person's token bucket for requests of missed epochs will be full again. It is one for
     /// all groups, as the answers count against one daily quota. This is not saved.
     pub(crate) rations: BTreeMap<AccountId, u64>,
-    pub(crate) directs: crate::base::direct::Directs,
-    pub(crate) predecessors: crate::base::conversation::Predecessors,
+    pub(crate) conversations: crate::base::conversation::Conversations,
     /// Set while a [`FrameQueue`](crate::FrameQueue) delivers a frame.
     pub(crate) checked: Option<Box<CheckedAhead>>,
 }

@@ -311,7 +311,9 @@ impl Client {
         Ok(call(self.0.unread(group)).await?.count as u64)
     }
 
-    /// The user has read all up to this position, which starts disappearing messages' lifetimes.
+    /// The user has been shown the message at this position, and all that were unread before it. That
+    /// starts disappearing messages' lifetimes. One that she has read on another device is no longer
+    /// unread, so give its own position once it has been shown here.
     pub async fn mark_read(&self, group: GroupId, position: u64) -> Result<()> {
         call(self.0.set_preference(group, Preference::Read(position))).await
     }

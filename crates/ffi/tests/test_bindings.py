@@ -45,7 +45,7 @@ class Bindings(unittest.TestCase):
         await bram.catch_up()
         await bram.send(group, "Gate code", lifetime_s=3600)
         await bram.send(group, "Berth 4")
-        await heard(ada, group, 2)
+        await ada.mark_read(group, (await heard(ada, group, 2))[-1].position)
         backup = await ada.back_up("tide tables for may")
         secret = Secret.KEY_FILE(relays.key_file)
         tablet = await Client.enrol(relays.home("tablet"), secret, await ada.link())
@@ -58,6 +58,11 @@ class Bindings(unittest.TestCase):
         await bram.send(group, "Later")
         (later,) = await heard(tablet, group, 1)
         self.assertEqual(later.text, "Later")
+
+        async def is_unread():
+            return await ada.unread(group) == 1
+
+        await until(is_unread)
         await tablet.mark_read(group, later.position)
         await tablet.set_muted(group, True)
 

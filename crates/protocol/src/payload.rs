@@ -90,14 +90,19 @@ impl Payload {
 }
 
 impl crate::wire::SiblingPayload {
-    /// The bytes that carry a note, which every conversation passes over.
-    pub fn wrap(note: Bytes) -> Bytes {
-        Self { version: VERSION, ignorable: true, note }.encode_to_vec().into()
+    /// One that carries a note, which every conversation passes over.
+    pub fn of(note: Bytes) -> Self {
+        Self { version: VERSION, ignorable: true, note, ..Self::default() }
     }
 
-    /// The note in such bytes.
-    pub fn note_in(bytes: &[u8]) -> Option<Bytes> {
-        Self::decode(bytes).ok().filter(|it| it.version == VERSION).map(|it| it.note)
+    /// Its bytes.
+    pub fn to_bytes(&self) -> Bytes {
+        self.encode_to_vec().into()
+    }
+
+    /// The one in such bytes.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        Self::decode(bytes).ok().filter(|it| it.version == VERSION)
     }
 }
 

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::preferences::GroupPreferences;
+use hawser_client::preferences::PreferenceTable;
 use hawser_client::timeline::{Operations, Position};
 use hawser_client::{DisplayNames, MessageId};
-use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::deleted::{AbandonedGroups, DeletedGroups};
@@ -62,7 +61,8 @@ pub(crate) struct Notes {
     pub(crate) device_names: BTreeMap<String, String>,
     #[serde(rename = "errands")]
     pub(crate) operations: Operations,
-    pub(crate) groups: BTreeMap<String, GroupPreferences>,
+    #[serde(flatten)]
+    pub(crate) preferences: PreferenceTable,
 }
 
 impl Notes {
@@ -78,14 +78,6 @@ impl Notes {
     pub(crate) fn take_links(&mut self) -> impl Iterator<Item = Vec<u8>> + use<> {
         let links = std::mem::take(&mut self.links).into_iter().rev();
         links.chain(self.linking.take()).map(|link| link.invitation)
-    }
-
-    pub(crate) fn preferences(&self, group: GroupId) -> GroupPreferences {
-        self.groups.get(&group.to_string()).copied().unwrap_or_default()
-    }
-
-    pub(crate) fn preferences_mut(&mut self, group: GroupId) -> &mut GroupPreferences {
-        self.groups.entry(group.to_string()).or_default()
     }
 }
 

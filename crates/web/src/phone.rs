@@ -11,12 +11,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use hawser_client::conversation::{Body, Clock};
+use hawser_client::earlier::Store;
 use hawser_client::history::{Changes, History, HistoryStore, Missing, Search};
+use hawser_client::preferences::Lifetime;
+use hawser_client::recorder::{Recorded, Recorder};
 use hawser_client::siblings::Siblings;
 use hawser_client::timeline::{Entry, Kind, Operation, Position, TimelineWriter};
 use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::{Payload, Text};
 use serde_json::{Value, json};
 
 use self::files::Files;
@@ -86,6 +89,7 @@ impl Phone {
         now_ms: u64,
     ) -> Self {
         notes.take_links().for_each(|key| device.share_with_invited(&key, now_ms));
+        notes.preferences.migrate(&device);
         device.handle_timeout(now_ms);
         let mut phone = Self {
             agreements: BTreeMap::new(),
@@ -124,11 +128,40 @@ impl Phone {
         Ok(id)
     }
 
-    /// The lifetime of a new message. One that is sent again lasts no longer than it was to, nor
-    /// than the user now wants.
-    pub(crate) fn lifetime_s(&self, group: GroupId, earlier_s: Option<u32>) -> u32 {
-        let lifetimes = earlier_s.into_iter().chain([self.notes.preferences(group).lifetime_s]);
-        lifetimes.filter(|it| *it != 0).min().unwrap_or(0)
+    /// A text with no words yet. If it replaces a failed one, it is given what that one answered and
+    /// how long it was to last.
+    pub(crate) fn blank_text(
+        &self,
+        group: GroupId,
+        (reply_to, lifetime_s): (Option<u64>, Option<u32>),
+        replaces: Option<Position>,
+    ) -> Result<Text, Error> {
+        // In another group's log, that record is another message.
+        let is_here =
+            replaces.map(|it| self.failed_in(group, it)).transpose()?.is_none_or(|it| it == group);
+        Ok(Text {
+            reply_to: reply_to.filter(|_| is_here).unwrap_or(0),
+            lifetime_s: self.notes.preferences.get(group).decide(Lifetime::again(lifetime_s)),
+            ..Text::default()
+        })
+    }
+
+    pub(crate) fn mark_read(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
+        let Self { history, notes, siblings, .. } = self;
+        HistoryStore { history, preferences: &mut notes.preferences }.set_read(group, position)?;
+        siblings.handle_preference(false);
+        Ok(())
+    }
+
+    pub(crate) fn set_muted(
+        &mut self,
+        group: GroupId,
+        muted: bool,
+        now_ms: u64,
+    ) -> Result<(), Missing> {
+        let Self { device, history, notes, siblings, .. } = self;
+        let store = &mut HistoryStore { history, preferences: &mut notes.preferences };
+        siblings.set_muted(device, store, (group, muted), now_ms)
     }
 
     /// Runs `send` in place of the failed message at a position, if one is given. That goes in the
@@ -140,13 +173,22 @@ impl Phone {
         send: impl FnOnce(&mut Self) -> Result<T, CommandError>,
     ) -> Result<T, Error> {
         let Some(position) = failed else { return Ok(send(self)?) };
-        let body = self.history.item(group, position)?.map(|item| &item.body);
-        if !matches!(body, Some(Body::Notice(Kind::Failed { .. } | Kind::Unknown { .. }))) {
-            return Err(Error::NotFailed);
-        }
+        let group = self.failed_in(group, position)?;
         let sent = send(self)?;
         self.history.discard(group, position).expect("its segment has just been read");
         Ok(sent)
+    }
+
+    /// The group of this one's conversation that has a failed message at a position.
+    fn failed_in(&self, group: GroupId, position: Position) -> Result<GroupId, Error> {
+        let others = self.device.groups_of(self.device.conversation(group));
+        for group in [group].into_iter().chain(others) {
+            let body = self.history.item(group, position)?.map(|item| &item.body);
+            if matches!(body, Some(Body::Notice(Kind::Failed { .. } | Kind::Unknown { .. }))) {
+                return Ok(group);
+            }
+        }
+        Err(Error::NotFailed)
     }
 
     /// The mention at a position has been on the screen. That counts if all before it have been too.
@@ -166,7 +208,7 @@ impl Phone {
     /// Whether a group has a mention that has been neither read nor seen.
     pub(crate) fn is_mentioned(&self, group: GroupId) -> Result<bool, Missing> {
         match self.notes.mentions_seen.get(&group.to_string()) {
-            Some(&seen) if seen > self.notes.preferences(group).read => {
+            Some(&seen) if seen > self.notes.preferences.get(group).read => {
                 Ok(self.history.next_mention(group, seen)?.is_some())
             }
             _ => Ok(self.history.unread(group).mentioned),
@@ -200,17 +242,18 @@ impl Phone {
                 if let Event::Named { result, .. } = event {
                     self.notes.name_refusal = result.as_ref().err().map(|it| it.detail.clone());
                 }
-                if let Event::Group(old, GroupEvent::RestartChanged(Some(new))) = event {
-                    let (old, new) =
-                        (self.notes.preferences(*old), self.notes.preferences_mut(*new));
-                    (new.muted, new.lifetime_s) = (old.muted, old.lifetime_s);
-                }
             }
-            let entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
-            self.siblings.note(&self.device, &batch.events, &entries, now_ms);
+            let Self { timeline_writer, siblings, notes, device, .. } = self;
+            let Recorded { entries, continuations } =
+                Recorder { timeline_writer, operations: &mut notes.operations, siblings }.record(
+                    device,
+                    &batch.events,
+                    now_ms,
+                    wall_ms,
+                );
+            continuations.into_iter().for_each(|it| notes.preferences.continue_in(it));
             self.changes.extend(self.siblings.take_change());
-            for mut entry in entries {
-                self.notes.operations.explain(&mut entry);
+            for entry in entries {
                 if let Kind::Failed { reason, .. }
                 | Kind::Partial { reason }
                 | Kind::Unknown { reason, .. } = &entry.kind
@@ -237,8 +280,10 @@ impl Phone {
         self.files.copies.extend(excess.into_iter().map(|position| (position, None)));
         self.history.trim(limit_bytes)?;
         // What this has the device do is in the next batch, and so is its own change.
-        let store =
-            &mut HistoryStore { history: &mut self.history, preferences: &mut self.notes.groups };
+        let store = &mut HistoryStore {
+            history: &mut self.history,
+            preferences: &mut self.notes.preferences,
+        };
         self.siblings.advance(&mut self.device, store, now_ms)
     }
 
@@ -321,7 +366,7 @@ impl Phone {
     fn alert(&mut self) {
         let (Some(after), me) = (self.told.take(), self.device.person()) else { return };
         for (id, segment) in self.history.changed() {
-            let alerts = self.notes.preferences(id).alerts(segment, after, me);
+            let alerts = self.notes.preferences.get(id).alerts(segment, after, me);
             for alert in alerts.filter(|_| self.device.group(id).is_some()) {
                 *self.alerts.entry(id).or_default() |= alert.mention;
             }

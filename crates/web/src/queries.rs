@@ -85,7 +85,7 @@ fn lasting_rejection(device: &Device) -> Option<&str> {
 }
 
 fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
-    let (me, preferences) = (phone.device.person(), phone.notes.preferences(group.id()));
+    let (me, preferences) = (phone.device.person(), phone.notes.preferences.get(group.id()));
     let unread = phone.history.unread(group.id());
     let queued = Queued::of(&phone.device, group.id());
     let id = group.id().to_string();
@@ -110,6 +110,7 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
         may_restart: group.may_restart(),
         restart: group.restart().map(|it| it.to_string()),
         successor: group.restart().and_then(|it| it.successor()).map(|it| it.to_string()),
+        next: next_group(&phone.device, group).map(|it| it.to_string()),
         muted: preferences.muted,
         unread: unread.count,
         mentioned: phone.is_mentioned(group.id())?,
@@ -120,9 +121,14 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
     })
 }
 
+fn next_group(device: &Device, group: GroupView) -> Option<GroupId> {
+    let next = device.group(group.has_ended().then(|| device.current_group(group.id()))?)?;
+    (!next.has_ended() && next.request().is_none()).then(|| next.id())
+}
+
 pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing> {
     let Some(group) = phone.device.group(id) else { return Ok(None) };
-    let (preferences, people) = (phone.notes.preferences(id), people(group));
+    let (preferences, people) = (phone.notes.preferences.get(id), people(group));
     let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
     // The chat marks its count of unread messages, which includes the mentions that have been seen.
     let mentioned = phone.history.unread(id).mentioned;

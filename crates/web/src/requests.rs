@@ -349,9 +349,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             phone.device.open_direct(peer, generation, now_ms)?.to_string().into()
         }
         Request::Send(Sending { group, text, reply_to, lifetime_s, replaces }) => {
-            let (group, reply_to) = (group.parse()?, reply_to.unwrap_or_default());
-            let lifetime_s = phone.lifetime_s(group, lifetime_s);
-            let text = Text { body: text, reply_to, lifetime_s, file: None };
+            let group = group.parse()?;
+            let text =
+                Text { body: text, ..phone.blank_text(group, (reply_to, lifetime_s), replaces)? };
             phone.replacing(group, replaces, |it| it.send(group, &text.into(), now_ms))?.into()
         }
         Request::Correct { group, id, text, done } => {
@@ -454,10 +454,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             request_change(phone, &group, Intent::EditPolicy(edit))?
         }
         Request::Read { group, position } => {
-            phone.history.mark_read(group.parse()?, position)?;
-            let read = &mut phone.notes.preferences_mut(group.parse()?).read;
-            *read = position.max(*read);
-            phone.siblings.handle_preference(false);
+            phone.mark_read(group.parse()?, position)?;
             Value::Null
         }
         Request::Shown { group, position } => {
@@ -469,9 +466,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Mute { group, muted } => {
-            phone.notes.preferences_mut(group.parse()?).muted = muted;
-            phone.device.set_push_muted(group.parse()?, muted, now_ms);
-            phone.siblings.handle_preference(true);
+            phone.set_muted(group.parse()?, muted, now_ms)?;
             Value::Null
         }
         Request::Notify { wanted } => {
@@ -480,8 +475,12 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::SubscribePush { endpoint, p256dh, auth, app_url } => {
             // Release 0.1.0 kept mutes only in the notes.
-            for (group, preferences) in &phone.notes.groups {
-                phone.device.set_push_muted(group.parse()?, preferences.muted, now_ms);
+            for group in Vec::from_iter(phone.device.groups().map(|it| it.id())) {
+                phone.device.set_push_muted(
+                    group,
+                    phone.notes.preferences.get(group).muted,
+                    now_ms,
+                );
             }
             let (p256dh, auth) = (p256dh.into(), auth.into());
             phone
@@ -503,7 +502,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Lifetime { group, seconds } => {
-            phone.notes.preferences_mut(group.parse()?).lifetime_s = seconds;
+            phone.notes.preferences.set_lifetime_s(group.parse()?, seconds);
             Value::Null
         }
         Request::Erase {} => {

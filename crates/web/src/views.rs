@@ -164,6 +164,8 @@ pub(crate) struct Summary {
     pub(crate) restart: Option<String>,
     /// The group that continues it.
     pub(crate) successor: Option<String>,
+    /// If it has ended: the group in which its conversation goes on, unless that is only a request.
+    pub(crate) next: Option<String>,
     /// How many messages wait for keys that another member must give.
     pub(crate) delayed: usize,
     pub(crate) muted: bool,

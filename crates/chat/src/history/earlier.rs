@@ -8,15 +8,15 @@ use super::{History, Missing, Summary};
 use crate::conversation::{Body, Conversation, Item, amended_record};
 use crate::earlier::{FLOOR, Store};
 use crate::history_limit::trimmed_gap;
-use crate::preferences::GroupPreferences;
+use crate::preferences::{GroupPreferences, Line, PreferenceTable};
 use crate::timeline::{Entry, Position};
 
 /// A history, with the preferences that its driver keeps.
 pub struct HistoryStore<'a> {
     /// The history. It must not be [behind](History::is_behind).
     pub history: &'a mut History,
-    /// By their groups' ids.
-    pub preferences: &'a mut BTreeMap<String, GroupPreferences>,
+    /// The preferences.
+    pub preferences: &'a mut PreferenceTable,
 }
 
 impl History {
@@ -100,19 +100,40 @@ impl Store for HistoryStore<'_> {
         self.history.insert_earlier(group, entries)
     }
 
+    fn lines(
+        &mut self,
+        group: GroupId,
+        after: Position,
+        end: Position,
+    ) -> Result<Vec<(Position, Line)>, Missing> {
+        let (history, after) = (&*self.history, after.max(self.history.floor()));
+        let ids = history.ids(group).iter().skip(history.place(group, after));
+        let summaries = ids.map(|id| (*id, &history.summaries[id]));
+        for (id, _) in
+            summaries.filter(|(_, it)| it.last > after).take_while(|(_, it)| it.first <= end)
+        {
+            let items =
+                history.segment(id)?.after(after).iter().take_while(|it| it.position <= end);
+            let lines = Vec::from_iter(items.map(|it| (it.position, Line::of_item(it))));
+            if !lines.is_empty() {
+                return Ok(lines);
+            }
+        }
+        Ok(Vec::new())
+    }
+
     fn preferences(&mut self, group: GroupId) -> Result<GroupPreferences, Missing> {
-        Ok(self.preferences.get(&group.to_string()).copied().unwrap_or_default())
+        Ok(self.preferences.get(group))
     }
 
     fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
         self.history.mark_read(group, position)?;
-        let read = &mut self.preferences.entry(group.to_string()).or_default().read;
-        *read = position.max(*read);
+        self.preferences.set_read(group, position);
         Ok(())
     }
 
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Missing> {
-        self.preferences.entry(group.to_string()).or_default().muted = is_muted;
+        self.preferences.set_muted(group, is_muted);
         Ok(())
     }
 }

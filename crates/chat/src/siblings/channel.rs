@@ -9,6 +9,7 @@ use hawser_protocol::wire::{Attachment, SiblingPayload};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use super::spans::Spans;
 use super::{RETRY_MS, Turn};
 
 /// New kinds go last. A device passes over one that it does not know.
@@ -29,19 +30,36 @@ pub(super) enum Note {
 /// How the person has set a group. Two are merged by taking the greater of each field.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Mark {
-    /// The record of the last message that she has read.
+    /// The record of the last message that she has read. Only a release that has no spans goes by this.
     pub(super) read: u64,
-    /// When she last changed the mute, and to what.
-    pub(super) mute: (u64, bool),
+    pub(super) mute: Mute,
+}
+
+/// Her last choice, and when she made it. The time is 0 if she has made none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Mute {
+    pub(super) time_ms: u64,
+    pub(super) muted: bool,
+}
+
+/// A [`Note::Marks`], with each mark's spans beside it, where earlier releases take no notice of them.
+pub(super) fn marks_payload(marks: Vec<(GroupId, Mark)>, spans: &[Spans]) -> Bytes {
+    let note = SiblingPayload::of(encode(&Note::Marks(marks)).into());
+    SiblingPayload { read_spans: encode(&spans).into(), ..note }.to_bytes()
+}
+
+/// The spans in such a payload. One of an earlier release has none.
+pub(super) fn spans_in(payload: &[u8]) -> Vec<Spans> {
+    SiblingPayload::parse(payload).and_then(|it| decode(&it.read_spans).ok()).unwrap_or_default()
 }
 
 impl Note {
     pub(super) fn parse(payload: &[u8]) -> Option<Self> {
-        decode(&SiblingPayload::note_in(payload)?).ok()
+        decode(&SiblingPayload::parse(payload)?.note).ok()
     }
 
     pub(super) fn to_payload(&self) -> Bytes {
-        SiblingPayload::wrap(encode(self).into())
+        SiblingPayload::of(encode(self).into()).to_bytes()
     }
 }
 

@@ -1,29 +1,33 @@
 //! Keeping read marks and mutes alike on a person's devices.
 //!
-//! A read mark travels as a record, since positions are each device's own, and only moves on. Of two
-//! changes to a mute, the later wins. Any process may change the store's preferences, so they are
-//! looked at rather than reported.
+//! What she has read travels as [spans](super::spans), and only grows. Any process may move the store's
+//! read marks, so they are looked at rather than reported. A mute belongs to a conversation, and is dated
+//! when she gives it. The later of two wins.
 
 use std::collections::BTreeMap;
 
-use hawser_device::{Device, GroupView};
-use hawser_protocol::GroupId;
+use hawser_device::{ConversationId, Device, GroupView};
 use hawser_protocol::limits::HELLO_GROUPS;
+use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Turn;
-use super::channel::{self, Mark, Note};
-use crate::earlier::{FLOOR, Store};
-use crate::timeline::Position;
+use super::channel::{self, Mark, Mute};
+use super::spans::{Reading, Span, Spans, Step};
+use crate::earlier::Store;
+use crate::preferences::Line;
+use crate::timeline::{Entry, Kind, Position};
 
 /// How often the store is looked at, unless the driver knows of a change.
 const LOOK_MS: u64 = 1000;
 /// A reader who follows a busy group adds at most one message to the relays' load in this time.
 const GAP_MS: u64 = 10_000;
-/// How many marks fit in a message with room to spare.
-const MARKS_AT_ONCE: usize = 2048;
-/// How many of a store's pages are searched for a mark.
-const PAGES: usize = 8;
+/// How many marks and spans, of at most 40 bytes each, fit in a message with room to spare.
+const PARTS_AT_ONCE: usize = 2048;
+/// How many of a store's pages are read for one group in one turn.
+const PAGES: usize = 64;
+/// The date of a mute that was set before mutes had dates. Any later choice wins over it.
+const UNDATED_MS: u64 = 1;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Marks {
@@ -39,12 +43,49 @@ pub(super) struct Marks {
 #[derive(Default, Serialize, Deserialize)]
 struct Shared {
     mark: Mark,
-    /// What the store had when it was last looked at or set.
-    position: Position,
-    is_muted: bool,
-    /// Whether the store's read mark is behind `mark`.
+    /// What she has read, here or elsewhere.
+    spans: Spans,
+    reading: Reading,
+    /// A mark that came with no spans, and from whom. It counts from that device's seat.
+    bare: Option<(DeviceId, u64)>,
+    /// What an earlier format last saw of the store's mute, until it has been compared with that.
+    was_muted: Option<bool>,
+    /// Whether the store's read mark may be behind the spans.
     is_behind: bool,
     is_untold: bool,
+    /// Whether the last turn ended before its work did.
+    #[serde(skip)]
+    has_more: bool,
+    /// All the lines from the read mark up to here are harmless.
+    #[serde(skip)]
+    searched: Position,
+    /// The device's cursor when the read mark last went as far as it could.
+    #[serde(skip)]
+    followed_at: Option<u64>,
+}
+
+/// What format 1 kept for a group.
+#[derive(Deserialize)]
+pub(super) struct SharedV1 {
+    mark: Mark,
+    position: Position,
+    is_muted: bool,
+    _is_behind: bool,
+    is_untold: bool,
+}
+
+impl From<BTreeMap<GroupId, SharedV1>> for Marks {
+    fn from(groups: BTreeMap<GroupId, SharedV1>) -> Self {
+        let convert = |SharedV1 { mark, position, is_muted, is_untold, .. }| Shared {
+            mark,
+            reading: Reading::after(position),
+            was_muted: Some(is_muted),
+            is_untold,
+            ..Shared::default()
+        };
+        let groups = groups.into_iter().map(|(id, it)| (id, convert(it))).collect();
+        Self { groups, ..Self::default() }
+    }
 }
 
 impl Marks {
@@ -66,13 +107,55 @@ impl Marks {
         }
     }
 
-    pub(super) fn hear(&mut self, marks: Vec<(GroupId, Mark)>) {
+    /// The user has erased a group's messages, read or not.
+    pub(super) fn handle_cleared(&mut self, group: GroupId) {
+        self.groups.entry(group).and_modify(|it| it.reading.interrupt());
+    }
+
+    /// Dates the user's choice after every other that the device knows of, whatever their clocks said.
+    pub(super) fn date_mute(&mut self, device: &Device, group: GroupId, muted: bool, now_ms: u64) {
+        let last = self.mutes(device).remove(&device.conversation(group)).unwrap_or_default();
+        let it = self.groups.entry(group).or_default();
+        it.mark.mute = Mute { time_ms: now_ms.max(last.time_ms.saturating_add(1)), muted };
+        it.is_untold = true;
+        self.hurry(true);
+    }
+
+    /// Takes each of the device's own entries. Returns whether a sibling has read it already.
+    pub(super) fn note(&mut self, entry: &Entry) -> bool {
+        let (Kind::Message(_), Some(it)) = (&entry.kind, self.groups.get_mut(&entry.group)) else {
+            return false;
+        };
+        let is_read = it.spans.covers(&Line::of_entry(entry));
+        if is_read {
+            it.fall_behind();
+        }
+        is_read
+    }
+
+    /// Takes a sibling's marks, each with its spans unless the sibling's release has none.
+    pub(super) fn hear(&mut self, from: DeviceId, marks: Vec<(GroupId, Mark)>, spans: Vec<Spans>) {
+        let mut spans = spans.into_iter();
         for (group, Mark { read, mute }) in marks {
-            if self.groups.len() < 2 * HELLO_GROUPS || self.groups.contains_key(&group) {
-                let it = self.groups.entry(group).or_default();
-                it.is_behind |= read > it.mark.read;
-                it.mark = Mark { read: read.max(it.mark.read), mute: mute.max(it.mark.mute) };
+            let spans = spans.next();
+            if self.groups.len() >= 2 * HELLO_GROUPS && !self.groups.contains_key(&group) {
+                continue;
             }
+            let it = self.groups.entry(group).or_default();
+            match spans {
+                Some(spans) => {
+                    if it.spans.merge(spans) {
+                        it.fall_behind();
+                    }
+                }
+                // Such a sibling repeats others' marks as its own.
+                None if read <= it.mark.read => {}
+                None => {
+                    it.bare = Some((from, read));
+                    it.fall_behind();
+                }
+            }
+            it.mark = Mark { read: read.max(it.mark.read), mute: mute.max(it.mark.mute) };
         }
         self.hurry(false);
     }
@@ -88,21 +171,21 @@ impl Marks {
         if channels.is_empty() {
             return Ok(());
         }
-        let is_due = turn.now_ms >= self.next_look_ms;
-        for id in Vec::from_iter(device.groups().map(|it| it.id())) {
-            let (it, group) = (self.groups.entry(id).or_default(), device.group(id));
-            if let Some(group) = group.filter(|group| is_due || it.can_catch_up(*group)) {
-                it.look(store, id, turn)?;
-                it.catch_up(store, group, turn)?;
-            }
-            if is_due && it.is_muted != it.mark.mute.1 {
-                store.set_muted(id, it.mark.mute.1)?;
-                (it.is_muted, turn.is_changed) = (it.mark.mute.1, true);
-                device.set_push_muted(id, it.is_muted, turn.now_ms);
+        let (is_due, mut has_more) = (turn.now_ms >= self.next_look_ms, false);
+        for group in device.groups() {
+            let it = self.groups.entry(group.id()).or_default();
+            if is_due || it.has_more || it.can_follow(group) {
+                it.advance(device, store, group, turn)?;
+                has_more |= it.has_more;
             }
         }
         if is_due {
+            self.align_mutes(device, store, turn)?;
             self.next_look_ms = turn.now_ms + LOOK_MS;
+        }
+        if has_more {
+            turn.wake_by(0);
+            return Ok(());
         }
         // Until a channel's last message has gone, marks gather here and not in its outbox.
         if self.groups.values().all(|it| !it.is_untold) || channels.iter().all(|it| !it.1) {
@@ -111,90 +194,180 @@ impl Marks {
             turn.wake_by(self.next_send_ms);
             return Ok(());
         }
-        let untold = self.groups.iter_mut().filter(|(_, it)| it.is_untold).take(MARKS_AT_ONCE);
-        let marks = untold.map(|(id, it)| {
-            it.is_untold = false;
-            (*id, it.mark)
-        });
-        let payload = Note::Marks(marks.collect()).to_payload();
-        for (channel, _) in channels {
-            drop(device.send(channel, payload.clone(), turn.now_ms));
+        while let Some(payload) = self.take_untold() {
+            for (channel, _) in &channels {
+                drop(device.send(*channel, payload.clone(), turn.now_ms));
+            }
         }
         self.next_send_ms = turn.now_ms + GAP_MS;
         turn.note_step();
         Ok(())
     }
-}
 
-impl Shared {
-    /// Takes what the user has changed here.
-    fn look<S: Store>(
+    /// A message with as many of the untold marks as fit.
+    fn take_untold(&mut self) -> Option<bytes::Bytes> {
+        let (mut marks, mut spans, mut parts) = (Vec::new(), Vec::new(), 0);
+        for (id, it) in self.groups.iter_mut().filter(|(_, it)| it.is_untold) {
+            parts += 1 + it.spans.len();
+            if parts > PARTS_AT_ONCE {
+                break;
+            }
+            it.is_untold = false;
+            marks.push((*id, it.mark));
+            spans.push(it.spans.clone());
+        }
+        (!marks.is_empty()).then(|| channel::marks_payload(marks, &spans))
+    }
+
+    /// The latest choice for each conversation, in whichever of its groups that was made.
+    fn mutes(&self, device: &Device) -> BTreeMap<ConversationId, Mute> {
+        let mut mutes = BTreeMap::<_, Mute>::new();
+        for (group, it) in self.groups.iter().filter(|(_, it)| it.mark.mute.time_ms > 0) {
+            let latest = mutes.entry(device.conversation(*group)).or_default();
+            *latest = it.mark.mute.max(*latest);
+        }
+        mutes
+    }
+
+    /// Format 1 dated a choice only on seeing the store change, which it may have yet to do.
+    fn date_released_mutes<S: Store>(
         &mut self,
+        device: &Device,
         store: &mut S,
-        group: GroupId,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
-        let (preferences, old) = (store.preferences(group)?, self.mark);
-        if preferences.read > self.position {
-            let last = last_message(store, group, preferences.read + 1, u64::MAX)?;
-            // Earlier history counts as read here, which says nothing of the user.
-            let own = last.filter(|(position, _)| preferences.read < FLOOR || *position > FLOOR);
-            self.mark.read = self.mark.read.max(own.map_or(0, |(_, record)| record));
-            (self.position, turn.is_changed) = (preferences.read, true);
-        }
-        if preferences.muted != self.is_muted {
-            (self.is_muted, turn.is_changed) = (preferences.muted, true);
-            if self.is_muted != self.mark.mute.1 {
-                let time_ms = turn.now_ms.max(self.mark.mute.0.saturating_add(1));
-                self.mark.mute = (time_ms, self.is_muted);
+        let released = self.groups.iter().filter_map(|(id, it)| Some((*id, it.was_muted?)));
+        for (group, was_muted) in Vec::from_iter(released) {
+            if store.preferences(group)?.muted != was_muted {
+                self.date_mute(device, group, !was_muted, UNDATED_MS);
             }
+            self.groups.entry(group).and_modify(|it| it.was_muted = None);
+            turn.is_changed = true;
         }
-        self.is_untold |= self.mark != old;
         Ok(())
     }
 
-    fn can_catch_up(&self, group: GroupView) -> bool {
-        self.is_behind && group.cursor() > self.mark.read
+    /// Gives the store, and every group of each conversation, that conversation's latest choice.
+    fn align_mutes<S: Store>(
+        &mut self,
+        device: &mut Device,
+        store: &mut S,
+        turn: &mut Turn,
+    ) -> Result<(), S::Error> {
+        self.date_released_mutes(device, store, turn)?;
+        let mut mutes = self.mutes(device);
+        for group in Vec::from_iter(device.groups().map(|it| it.id())) {
+            let muted = store.preferences(group)?.muted;
+            let it = self.groups.entry(group).or_default();
+            let latest = mutes.entry(device.conversation(group)).or_default();
+            if muted && latest.time_ms == 0 {
+                *latest = Mute { time_ms: UNDATED_MS, muted };
+            } else if muted != latest.muted {
+                store.set_muted(group, latest.muted)?;
+                device.set_push_muted(group, latest.muted, turn.now_ms);
+            }
+            // A sibling may know only this group of the conversation.
+            if it.mark.mute != *latest {
+                (it.mark.mute, it.is_untold, turn.is_changed) = (*latest, true, true);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn fall_behind(&mut self) {
+        (self.is_behind, self.followed_at, self.searched) = (true, None, 0);
     }
 
-    /// Moves the store's read mark to a sibling's, once the device has read the log so far.
-    fn catch_up<S: Store>(
+    fn advance<S: Store>(
         &mut self,
+        device: &Device,
         store: &mut S,
         group: GroupView,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
-        if !self.can_catch_up(group) {
-            return Ok(());
+        self.has_more = true;
+        for _ in 0..PAGES {
+            // Following comes first, as a notification may be about to tell of what it passes.
+            self.has_more = self.follow(device, store, group, turn)?
+                || self.look(device, store, group, turn)?;
+            if !self.has_more {
+                break;
+            }
         }
-        let (group, record) = (group.id(), self.mark.read);
-        let position = match store.messages(group, &[record])?.pop().flatten() {
-            Some(item) => Some(item.position),
-            None => last_message(store, group, Position::MAX, record)?.map(|it| it.0),
-        };
-        if let Some(position) = position.filter(|it| *it > self.position) {
-            store.set_read(group, position)?;
-            self.position = position;
-        }
-        (self.is_behind, turn.is_changed) = (false, true);
         Ok(())
     }
-}
 
-/// The position and record of the last message before a position whose record is at most this.
-fn last_message<S: Store>(
-    store: &mut S,
-    group: GroupId,
-    mut before: Position,
-    at_most: u64,
-) -> Result<Option<(Position, u64)>, S::Error> {
-    for _ in 0..PAGES {
-        let Some((first, items)) = store.page(group, before)? else { break };
-        let mut messages = items.iter().filter_map(|it| Some((it.position, it.said()?.record?)));
-        if let Some(found) = messages.rfind(|(_, record)| *record <= at_most) {
-            return Ok(Some(found));
+    /// Takes a page of what has been read here. Returns whether there may be more.
+    fn look<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        group: GroupView,
+        turn: &mut Turn,
+    ) -> Result<bool, S::Error> {
+        let read = store.preferences(group.id())?.read;
+        if read <= self.reading.position {
+            return Ok(false);
         }
-        before = first;
+        let lines = store.lines(group.id(), self.reading.position, read)?;
+        for (_, line) in &lines {
+            let is_known = self.spans.covers(line);
+            if let Some(span) = self.reading.take(line, device).filter(|_| !is_known) {
+                self.is_untold |= self.spans.insert(span);
+                self.mark.read = self.mark.read.max(line.record().unwrap_or(0));
+            }
+        }
+        self.reading.position = lines.last().map_or(read, |it| it.0);
+        if self.reading.position == read {
+            // What stopped the mark may be behind it now.
+            self.fall_behind();
+        }
+        turn.is_changed = true;
+        Ok(true)
     }
-    Ok(None)
+
+    /// Whether anything has happened that could move the read mark.
+    fn can_follow(&self, group: GroupView) -> bool {
+        let mut ends = self.spans.ends().chain(self.bare.map(|(_, record)| record));
+        self.is_behind
+            && self.followed_at.is_none_or(|old| ends.any(|it| (old..group.cursor()).contains(&it)))
+    }
+
+    /// Moves the store's read mark over a page of what siblings have read. Returns whether there may be more.
+    fn follow<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        group: GroupView,
+        turn: &mut Turn,
+    ) -> Result<bool, S::Error> {
+        if !self.can_follow(group) {
+            return Ok(false);
+        }
+        if let Some((from, record)) = self.bare.take_if(|(_, record)| *record < group.cursor()) {
+            if let Some(seat) = group.seated_in(from) {
+                self.spans.insert(Span::since(seat, record));
+            }
+            turn.is_changed = true;
+        }
+        let spans = self.spans.before(group.cursor());
+        let after = self.searched.max(store.preferences(group.id())?.read);
+        let lines = store.lines(group.id(), after, Position::MAX)?;
+        let steps = lines.iter().map(|(position, line)| (*position, spans.step(line, device)));
+        let passable = Vec::from_iter(steps.take_while(|it| it.1 != Step::Stop));
+        if let Some((position, _)) = passable.iter().rfind(|it| it.1 == Step::Read) {
+            store.set_read(group.id(), *position)?;
+            return Ok(true);
+        } else if let Some((last, _)) = passable.last().filter(|_| passable.len() == lines.len()) {
+            self.searched = *last;
+            return Ok(true);
+        }
+        (self.searched, self.followed_at) = (0, Some(group.cursor()));
+        if self.bare.is_none() && spans == self.spans {
+            (self.is_behind, turn.is_changed) = (false, true);
+        }
+        Ok(false)
+    }
 }

@@ -5,6 +5,7 @@
 mod terminal;
 mod waiting;
 
+use std::collections::BTreeSet;
 use std::io::{IsTerminal, stdin, stdout};
 use std::ops::ControlFlow;
 use std::time::Instant;
@@ -21,9 +22,10 @@ use self::waiting::Waiting;
 use super::follow::Follower;
 use super::groups::describe;
 use super::naming::Which;
+use super::pages::Pages;
 use super::session::{Session, progress};
 use super::text::{self, ALERT, BOLD, DIM};
-use super::{changes, devices, preferences, read, verify};
+use super::{changes, devices, preferences, read, showing, verify};
 use crate::exit::usage;
 
 const HISTORY: usize = 30;
@@ -60,7 +62,7 @@ struct Chat<'a> {
     /// A pasted line that looks like a command, while the user is asked what to do with it.
     pasted_command: Option<String>,
     /// What was asked for here and has not ended, each with what to say when it is done.
-    pending: Vec<(Operation, &'static str)>,
+    pending: Vec<(Ticket, &'static str)>,
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
@@ -73,14 +75,20 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     };
     let client = &session.client;
     let look = |it: hawser_client::GroupView| {
-        (text::title(it), it.unsent().map(|(id, _)| (Operation::Message(id), "")).collect())
+        let ticket = |id| Ticket { group: it.id(), operation: Operation::Message(id) };
+        (text::title(it), it.unsent().map(|(id, _)| (ticket(id), "")).collect())
     };
-    client.erase_expired_in(group).await?;
     let end = client.newest().await?;
+    let mut pages = Pages::new(client, group, args.which.names_conversation(group), end);
+    pages.erase_expired().await?;
     // It marks all as read, so it leaves out nothing that is unread.
-    let start =
-        read::back(client, group, end, HISTORY).await?.min(client.preferences(group).await?.read);
-    let mut reader = Follower::new(session, group, start);
+    let recent = read::back(client, group, end, HISTORY).await?;
+    let mut groups = BTreeSet::from_iter(pages.groups().await?);
+    for &it in &groups {
+        let read = client.preferences(it).await?.read;
+        pages.start_after(it, if it == group { read.min(recent) } else { read });
+    }
+    let mut reader = Follower::new(session, pages);
     let mut alerts = client.alerts(end).await?;
     let (name, pending) = session.view(group, look).await?;
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
@@ -101,22 +109,29 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             },
             next = reader.next() => {
                 let (position, entry) = next?;
+                if groups.insert(entry.group) {
+                    chat.move_on().await?;
+                    waiting = Waiting::new(client, chat.group);
+                }
                 chat.hear(&entry)?;
+                showing::note_printed(session, position, &entry).await?;
                 let has_failed = !matches!(entry.kind, Kind::Done { .. });
                 if has_failed && matches!(entry.ends, Some(Operation::Intent(_))) {
-                    client.dismiss_failed_removal(group).await?;
+                    client.dismiss_failed_removal(entry.group).await?;
                 }
                 if !reader.has_more() || entry.has_lifetime() {
-                    client.set_preference(group, Preference::Read(position)).await?;
+                    client.move_read_mark(entry.group, position).await?;
                 }
             }
             next = alerts.next() => {
                 let (there, alert) = next?;
-                if there != group {
+                let is_here = groups.contains(&there)
+                    || (args.which.names_conversation(group) && group.generations().contains(&there));
+                if !is_here {
                     let name = session.view(there, text::title).await?;
                     show(format!("      {}", preferences::line(&name, &alert)))?;
                 }
-                if there != group || alert.mention {
+                if !is_here || alert.mention {
                     preferences::ring();
                 }
             }
@@ -132,6 +147,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         }
     }
     drop(terminal);
+    let group = chat.group;
     if !chat.pending.is_empty() {
         session.flush().await?;
         read::unsent(session, group)
@@ -148,6 +164,14 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
 }
 
 impl Chat<'_> {
+    /// The conversation has a new group, in which what is typed may have to go from now on.
+    async fn move_on(&mut self) -> Result<()> {
+        let old = self.group;
+        self.group = self.session.client.inspect(move |it| it.current_group(old)).await?;
+        self.session.named.set(Some(self.group));
+        Ok(())
+    }
+
     /// Acts on the user's input, and says whether the chat goes on.
     async fn take(&mut self, typed: Typed, terminal: &mut Terminal) -> Result<ControlFlow<()>> {
         match typed {
@@ -188,10 +212,8 @@ impl Chat<'_> {
             return Ok(());
         }
         self.check_seen(words)?;
-        let lifetime_s = client.preferences(group).await?.lifetime_s;
-        let text = Text { body: words.into(), lifetime_s, ..Text::default() };
-        let operation = client.send(group, &text.into()).await?.operation;
-        self.pending.push((operation, ""));
+        let text = Text { body: words.into(), ..Text::default() };
+        self.pending.push((client.send(group, &text.into()).await?, ""));
         Ok(())
     }
 
@@ -226,7 +248,7 @@ impl Chat<'_> {
             }
             _ => return self.turn_down("that is not a command; /help lists them"),
         };
-        self.pending.push((ticket.operation, done));
+        self.pending.push((ticket, done));
         Ok(())
     }
 
@@ -253,8 +275,8 @@ impl Chat<'_> {
     }
 
     fn hear(&mut self, entry: &Entry) -> Result<()> {
-        let ended =
-            self.pending.extract_if(.., |(operation, _)| entry.ends == Some(*operation)).next();
+        let ticket = entry.ends.map(|operation| Ticket { group: entry.group, operation });
+        let ended = self.pending.extract_if(.., |(it, _)| Some(*it) == ticket).next();
         let remark = match (&entry.kind, ended) {
             (Kind::Done { epoch: None }, Some(_)) => "There was nothing to do",
             (Kind::Done { .. }, Some((_, done))) => done,

@@ -41,10 +41,16 @@ pub(super) async fn open(person: &str, waits: bool, session: &Session) -> Result
 
 /// The open conversation with this person, or else the last.
 pub(super) async fn find(person: &str, session: &Session) -> Result<GroupId> {
+    let found = known(person, session).await?;
+    found.ok_or_else(|| usage(format!("you have no direct conversation with \"{person}\"")))
+}
+
+/// The same, if there is any.
+pub(super) async fn known(person: &str, session: &Session) -> Result<Option<GroupId>> {
     let handle = person.to_owned();
     let found = session.client.inspect(move |it| it.direct_with(&handle).map(|it| it.id())).await?;
     session.named.set(found);
-    found.ok_or_else(|| usage(format!("you have no direct conversation with \"{person}\"")))
+    Ok(found)
 }
 
 /// The person whom this word names, if it has the form `@PERSON`. A group may have that name too, and

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hawser_client::Task;
-use hawser_client::native::{Error, Ticket, describe_file};
+use hawser_client::native::{Draft, Error, Ticket, describe_file};
 use hawser_client::timeline::Operation;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FILE_BYTES;
@@ -15,7 +15,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::naming::Which;
-use super::send::Manner;
+use super::send::{Destination, Manner};
 use super::session::Session;
 use super::text::count;
 use crate::exit::{in_part, usage};
@@ -37,11 +37,8 @@ pub(crate) struct Attach {
 }
 
 pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
-    let (group, path, mut bytes) = (
-        args.which.find_seat_to_send(!args.manner.no_wait, session).await?,
-        &args.path,
-        Vec::new(),
-    );
+    let destination = Destination::find(&args.which, &args.manner, session).await?;
+    let (path, mut bytes) = (&args.path, Vec::new());
     let reading =
         File::open(path).and_then(|it| it.take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
     reading.with_context(|| format!("cannot read {}", path.display()))?;
@@ -49,9 +46,12 @@ pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
         return Err(usage(format!("{} is larger than {} MiB", path.display(), FILE_BYTES >> 20)));
     }
     let (body, file) = (args.caption.join(" "), Some(describe_file(path, &bytes)));
-    let text = Text { body, file, ..args.manner.blank(group, session).await? };
-    let key = args.manner.once.as_ref().map(|key| format!("{key}/1"));
-    let ticket = session.client.send_file(group, key.as_deref(), text, bytes.into()).await?;
+    let draft = Draft {
+        file: Some(bytes.into()),
+        ..args.manner.draft(Text { body, file, ..Text::default() })
+    };
+    let key = args.manner.key(1);
+    let ticket = session.client.send_draft(destination.group, key.as_deref(), draft).await?;
     args.manner.see_off(ticket, session).await
 }
 
@@ -72,6 +72,7 @@ pub(crate) struct Save {
 pub(super) async fn save(Save { which, number, to }: Save, session: &Session) -> Result<()> {
     let (group, client) = (which.find_to_read(session).await?, &session.client);
     session.freshen().await?;
+    which.check_number((group, number), false, session).await?;
     client.erase_expired_in(group).await?;
     let item = client.message(group, number).await?;
     let file = item.as_ref().and_then(|it| Some((it.position, it.said()?.file.as_deref()?)));

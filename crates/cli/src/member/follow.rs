@@ -1,18 +1,16 @@
-//! Following a group's timeline, without the words that were gone before they could be shown.
+//! Following a conversation's timeline, without the words that were gone before they could be shown.
 //!
 //! A backlog is held back until all of it has come, since its end may delete what its start says.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
 
-use hawser_client::native::{CatchUp, Client, Error};
+use hawser_client::native::{CatchUp, Error};
 use hawser_client::timeline::{Entry, Position};
-use hawser_protocol::GroupId;
 use tokio::time::timeout;
 
+use super::pages::Pages;
 use super::session::{SHORT_TIMEOUT, Session};
-
-const PAGE: usize = 256;
 
 type Page = VecDeque<(Position, Entry)>;
 type Fetch = Pin<Box<dyn Future<Output = (Cursor, Result<Page, Error>)>>>;
@@ -25,20 +23,18 @@ pub(super) struct Follower {
 }
 
 struct Cursor {
-    client: Client,
-    group: GroupId,
+    pages: Pages,
     /// Until the first page, entries may have been on the device long enough to have expired.
     may_be_old: bool,
-    /// The last entry that has been fetched, and the last that no backlog holds back.
-    fetched: Position,
+    /// The last entry that no backlog holds back, and whether all up to there have been fetched.
     end: Position,
+    is_at_end: bool,
 }
 
 impl Follower {
-    pub(super) fn new(session: &Session, group: GroupId, after: Position) -> Self {
-        let client = session.client.clone();
-        let cursor = Cursor { client, group, may_be_old: true, fetched: after, end: after };
-        let connecting = connect(session, CatchUp::Group(group));
+    pub(super) fn new(session: &Session, pages: Pages) -> Self {
+        let connecting = connect(session, CatchUp::Group(pages.group()));
+        let cursor = Cursor { pages, may_be_old: true, end: 0, is_at_end: true };
         let first = async move {
             connecting.await;
             cursor.fetch().await
@@ -58,7 +54,7 @@ impl Follower {
         }
     }
 
-    /// Whether [`Self::next`] has an entry at hand.
+    /// Whether [`Self::next`] has an entry at hand. All that it has at hand are of one group.
     pub(super) fn has_more(&self) -> bool {
         !self.page.is_empty()
     }
@@ -78,16 +74,14 @@ impl Cursor {
     }
 
     async fn next_page(&mut self) -> Result<Page, Error> {
-        if self.fetched == self.end {
-            let end = self.client.caught_up_past(Some(self.group), self.end).await?;
+        if self.is_at_end {
+            self.end = self.pages.caught_up_past(self.end).await?;
             if std::mem::take(&mut self.may_be_old) {
-                self.client.erase_expired_in(self.group).await?;
+                self.pages.erase_expired().await?;
             }
-            self.end = end;
         }
-        let mut page = self.client.entries_after(Some(self.group), self.fetched, PAGE).await?;
-        page.retain(|(position, _)| *position <= self.end);
-        self.fetched = page.last().map_or(self.end, |(position, _)| *position);
+        let page = self.pages.next(self.end).await?;
+        self.is_at_end = page.last().is_none_or(|(position, _)| *position == self.end);
         Ok(page.into())
     }
 }

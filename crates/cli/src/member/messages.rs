@@ -117,9 +117,10 @@ pub(crate) struct Target {
 
 impl Target {
     /// Its group, once that is up to date, as members would silently ignore a change to the wrong message.
-    async fn group(&self, session: &Session) -> Result<GroupId> {
+    async fn group(&self, is_for_good: bool, session: &Session) -> Result<GroupId> {
         let group = self.which.find_to_change(session).await?;
         session.freshen().await?;
+        self.which.check_number((group, self.number), is_for_good, session).await?;
         session.client.erase_expired_in(group).await?;
         Ok(group)
     }
@@ -136,7 +137,7 @@ pub(crate) struct React {
 
 pub(super) async fn react(React { target, emoji }: React, session: &Session) -> Result<()> {
     let reaction = GroupAction::Send(Payload::reaction(target.number, emoji));
-    act(target.group(session).await?, reaction, session).await
+    act(target.group(false, session).await?, reaction, session).await
 }
 
 /// Change the words of one of your messages
@@ -151,11 +152,11 @@ pub(crate) struct Edit {
 
 pub(super) async fn edit(Edit { target, text }: Edit, session: &Session) -> Result<()> {
     let edit = GroupAction::Send(Payload::edit(target.number, text.join(" ")));
-    act(target.group(session).await?, edit, session).await
+    act(target.group(true, session).await?, edit, session).await
 }
 
 pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
-    let (group, client) = (target.group(session).await?, &session.client);
+    let (group, client) = (target.group(true, session).await?, &session.client);
     let (me, device) = client.inspect(|it| (it.account(), it.id())).await?;
     let item = client.message(group, target.number).await?;
     let needs_admin = item.as_ref().and_then(Item::said).is_some_and(|it| it.sender.account != me);

@@ -202,6 +202,44 @@ impl Which {
         Ok(session.client.inspect(find).await?)
     }
 
+    /// Whether it names all the groups of this one's conversation. Only an id picks one of them, and the
+    /// ids of a direct conversation's differ only at their ends.
+    pub(super) fn names_conversation(&self, group: GroupId) -> bool {
+        match group.is_direct() {
+            true => fold(&self.group) != group.to_string(),
+            false => !self.is_id_of(group),
+        }
+    }
+
+    /// Refuses a message's number if it may be one from another group of the conversation, as each
+    /// group counts from 1. If a mistake `is_for_good`, even a message that has since gone may be meant.
+    pub(super) async fn check_number(
+        &self,
+        (group, number): (GroupId, u64),
+        is_for_good: bool,
+        session: &Session,
+    ) -> Result<()> {
+        if !self.names_conversation(group) {
+            return Ok(());
+        }
+        let rivals = move |me: &Device| {
+            let mut groups = me.groups_of(me.conversation(group));
+            groups
+                .retain(|id| *id != group && me.group(*id).is_some_and(|it| it.cursor() > number));
+            groups
+        };
+        for rival in session.client.inspect(rivals).await?.into_iter().rev() {
+            if is_for_good || session.client.message(rival, number).await?.is_some() {
+                return Err(usage(format!(
+                    "nothing was done: \"{}\" has begun again, and so have its messages' numbers. Use an \
+                     id: {group} for #{number} since then, or {rival} for the earlier one",
+                    line(&self.group)
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn is_id_of(&self, group: GroupId) -> bool {
         begins_id(&fold(&self.group), group)
     }

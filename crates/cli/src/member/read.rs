@@ -3,30 +3,27 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use hawser_client::GroupView;
-use hawser_client::native::{Client, Error, Preference};
+use hawser_client::native::{CatchUp, Client, Error};
 use hawser_client::timeline::{Entry, Kind, Position};
+use hawser_client::{Device, GroupView, Status};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::Payload;
 
 use super::follow::Follower;
 use super::json;
 use super::naming::Which;
+use super::pages::{PAGE, Pages};
 use super::session::Session;
 use super::showing;
 use super::text::{self, DIM};
 
-pub(super) const PAGE: usize = 500;
-
 /// Print a group's latest messages, or follow it
+///
+/// Given @PERSON or a name, --new, --after and --follow cover all that conversation's groups.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
     which: Which,
     /// Keep printing as more arrives
-    // This shows messages as they come. It is off so that the command ends. Give it to watch a
-    // group, or to feed a bot. The gain was not measured, and no journal entry covers the flag. How
-    // commands share one device is in journal/decisions/processes-pass-the-device.md.
     #[arg(short, long)]
     follow: bool,
     /// How many lines to go back
@@ -45,108 +42,125 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find_to_read(session).await?, &session.client);
+    let is_whole = args.which.names_conversation(group);
     if !args.follow {
+        if is_whole {
+            catch_up_on_others(group, session).await?;
+        }
         session.freshen().await?;
     }
     session.warn(group).await?;
     let end = client.newest().await?;
-    client.erase_expired_in(group).await?;
-    let read = client.preferences(group).await?.read;
-    let position = match args {
-        Args { all: true, .. } => 0,
-        Args { new: true, .. } => read,
-        Args { after: Some(position), .. } => position,
-        Args { last, .. } => back(client, group, end, last).await?,
-    };
-    let skips = has_lines(client, group, read, position).await?;
-    if skips && args.after.is_none() {
-        let skipped = match client.unread_in(group, read + 1..=position).await?.count {
-            0 => "earlier unread lines".into(),
-            count => text::count(count, "earlier unread message"),
+    let mut pages = Pages::new(client, group, is_whole, args.after.unwrap_or(end));
+    pages.erase_expired().await?;
+    let mut printer = Printer { session, places: BTreeMap::new() };
+    for it in pages.groups().await? {
+        let read = client.preferences(it).await?.read;
+        let start = match args {
+            Args { new: true, .. } => read,
+            Args { after: Some(position), .. } => position,
+            _ if it != group => end,
+            Args { all: true, .. } => 0,
+            Args { last, .. } => back(client, it, end, last).await?,
         };
-        eprintln!("hawser: this leaves out {skipped}, which --new shows");
+        let skips = has_lines(client, it, read, start).await?;
+        if skips && args.after.is_none() {
+            let skipped = match client.unread_in(it, read + 1..=start).await?.count {
+                0 if it != group => None,
+                0 => Some("earlier unread lines".into()),
+                count => Some(text::count(count, "earlier unread message")),
+            };
+            skipped.inspect(|it| eprintln!("hawser: this leaves out {it}, which --new shows"));
+        }
+        pages.start_after(it, start);
+        printer.places.insert(it, Place { printed: start, moves_mark: !skips && start <= end });
     }
-    let moves_mark = !skips && position <= end;
-    let mut printer = Printer { session, group, printed: position, moves_mark, start: position };
     if args.follow {
-        let mut reader = Follower::new(session, group, position);
+        let (mut reader, start) = (Follower::new(session, pages), args.after.unwrap_or(end));
         loop {
             let (position, entry) = reader.next().await?;
+            printer.meet(entry.group, start).await?;
             printer.print(position, &entry).await?;
             if !reader.has_more() {
-                printer.mark().await?;
+                printer.mark(entry.group).await?;
             }
         }
     }
-    loop {
-        let mut page = client.entries_after(Some(group), printer.printed, PAGE).await?;
-        page.retain(|(position, _)| *position <= end);
-        if page.is_empty() {
-            break;
-        }
-        for (position, entry) in &page {
+    while let page @ [(_, first), ..] = &pages.next(end).await?[..] {
+        printer.meet(first.group, args.after.unwrap_or(end)).await?;
+        for (position, entry) in page {
             printer.print(*position, entry).await?;
         }
-        printer.mark().await?;
+        printer.mark(first.group).await?;
     }
     unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
 }
 
-/// Prints entries and tells the device, so that disappearing messages' lifetimes start.
+/// Fetches what is left in the other groups of this one's conversation, the earliest first.
+async fn catch_up_on_others(group: GroupId, session: &Session) -> Result<()> {
+    let others = move |me: &Device| {
+        let mut groups = me.groups_of(me.conversation(group));
+        groups.retain(|id| {
+            *id != group && me.group(*id).is_some_and(|it| it.status() != Status::Removed)
+        });
+        groups
+    };
+    for other in session.client.inspect(others).await? {
+        if session.is_offline() || !session.try_catch_up(CatchUp::Group(other)).await? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Prints entries, starts the lifetimes of those that it has printed, and moves the read marks.
 struct Printer<'a> {
     session: &'a Session,
-    group: GroupId,
+    places: BTreeMap<GroupId, Place>,
+}
+
+/// How far it has come in one group.
+#[derive(Clone, Copy)]
+struct Place {
     /// The last entry that has been printed.
     printed: Position,
     /// The read mark must not pass an unread line that was left out.
     moves_mark: bool,
-    /// The entries up to here were left out.
-    start: Position,
 }
 
 impl Printer<'_> {
-    async fn print(&mut self, position: Position, entry: &Entry) -> Result<()> {
-        let session = self.session;
-        if showing::withholds(session) && self.unshown(entry).await?.is_some() {
-            self.mark().await?;
-            (self.moves_mark, self.printed) = (false, position);
-            return session.options.say_aside(showing::WITHHELD);
-        }
-        session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())?;
-        self.printed = position;
-        // The next line may never be printed, if the command is interrupted.
-        if entry.has_lifetime() && entry.file().is_none() {
-            showing::start(session, self.group, position).await?;
-        } else if self.start > 0
-            && let Some(left_out) = self.unshown(entry).await?
-        {
-            showing::start(session, self.group, left_out).await?;
+    /// Makes ready for a group that may have begun since the command did, and is read after `start`.
+    async fn meet(&mut self, group: GroupId, start: Position) -> Result<()> {
+        if !self.places.contains_key(&group) {
+            let client = &self.session.client;
+            let skips =
+                has_lines(client, group, client.preferences(group).await?.read, start).await?;
+            self.places.insert(group, Place { printed: start, moves_mark: !skips });
         }
         Ok(())
     }
 
-    /// The position of the unshown message that an entry is, or is an edit of.
-    async fn unshown(&self, entry: &Entry) -> Result<Option<Position>> {
-        let record = match &entry.kind {
-            Kind::Message(message) if entry.has_lifetime() => message.record,
-            _ => edited_record(entry),
-        };
-        let Some(record) = record else { return Ok(None) };
-        let item = self.session.client.message(self.group, record).await?;
-        Ok(item.filter(|it| it.said().is_some_and(showing::starts)).map(|it| it.position))
-    }
-
-    async fn mark(&self) -> Result<(), Error> {
-        if !self.moves_mark {
-            return Ok(());
+    async fn print(&mut self, position: Position, entry: &Entry) -> Result<()> {
+        let (session, group, place) = (self.session, entry.group, self.places[&entry.group]);
+        if showing::withholds(session) && showing::unshown(session, entry).await?.is_some() {
+            self.mark(group).await?;
+            self.places.insert(group, Place { printed: position, moves_mark: false });
+            return session.options.say_aside(showing::WITHHELD);
         }
-        self.session.client.set_preference(self.group, Preference::Read(self.printed)).await
+        session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())?;
+        self.places.insert(group, Place { printed: position, ..place });
+        // The next line may never be printed, if the command is interrupted.
+        showing::note_printed(session, position, entry).await
     }
-}
 
-fn edited_record(entry: &Entry) -> Option<u64> {
-    let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
-    Payload::parse(&message.payload)?.traits().new_words().map(|(record, _)| record)
+    async fn mark(&self, group: GroupId) -> Result<(), Error> {
+        match self.places[&group] {
+            Place { moves_mark: true, printed, .. } => {
+                self.session.client.move_read_mark(group, printed).await
+            }
+            Place { moves_mark: false, .. } => Ok(()),
+        }
+    }
 }
 
 /// Whether anything after one position and up to another has a line that is news to the user.

@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::Result;
-use hawser_client::native::{Error, Ticket};
+use hawser_client::native::{Draft, Error, Ticket};
 use hawser_client::timeline::{Entry, Kind};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
@@ -12,10 +12,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use super::naming::Which;
-use super::offline;
 use super::preferences::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};
+use super::{direct, offline};
 use crate::exit::{Stop, if_unsaved, is_queued, usage};
 
 /// Lines that are ready together share one synced write, up to this many.
@@ -43,32 +43,65 @@ pub(super) struct Manner {
     #[arg(long, value_name = "NUMBER")]
     reply_to: Option<u64>,
     /// Have every member erase it after this long
-    // This keeps the words from lasting on members' devices. The gain was not measured. It is off
-    // because they are then gone for good. Give it for words that should not be kept. See
-    // journal/decisions/conversations-are-folds.md.
     #[arg(long, value_name = "TIME", value_parser = lifetime_s)]
     disappear: Option<u32>,
     /// Make the command safe to repeat: a repeat with the same key sends nothing twice
-    // With this, a script that was killed and repeated lost and doubled nothing
-    // (docs/reliability.md). No other gain was measured. It is off because only the caller knows
-    // which commands are repeats. Give it in a script that may be killed. No journal entry covers
-    // it.
     #[arg(long, value_name = "KEY")]
-    pub(super) once: Option<String>,
+    once: Option<String>,
     /// Only queue it, for the next command that connects
-    // This returns without waiting for a relay. It is off because success then does not mean that
-    // the message is saved. Give it when offline, or to queue many messages. The gain was not
-    // measured, and no journal entry covers it.
     #[arg(long)]
-    pub(super) no_wait: bool,
+    no_wait: bool,
+}
+
+/// Where a command's messages go.
+pub(super) struct Destination<'a> {
+    which: &'a Which,
+    pub(super) group: GroupId,
+    /// Whether the command has so far only repeated what was sent to a person, and so has yet to
+    /// open their conversation. That would start a new one if it has ended.
+    is_repeat: bool,
+}
+
+impl<'a> Destination<'a> {
+    pub(super) async fn find(which: &'a Which, manner: &Manner, session: &Session) -> Result<Self> {
+        if let Some(key) = manner.key(1)
+            && let Some(person) = direct::person_in(&which.group, session).await?
+            && let Some(group) = direct::known(person, session).await?
+            && session.client.has_sent(group, vec![key]).await?
+        {
+            return Ok(Self { which, group, is_repeat: true });
+        }
+        let group = which.find_seat_to_send(!manner.no_wait, session).await?;
+        if let Some(number) = manner.reply_to {
+            which.check_number((group, number), false, session).await?;
+        }
+        Ok(Self { which, group, is_repeat: false })
+    }
+
+    /// Makes ready for messages with these keys.
+    async fn prepare(
+        &mut self,
+        keys: Vec<String>,
+        manner: &Manner,
+        session: &Session,
+    ) -> Result<()> {
+        if self.is_repeat && !session.client.has_sent(self.group, keys).await? {
+            self.group = self.which.find_seat_to_send(!manner.no_wait, session).await?;
+            self.is_repeat = false;
+        }
+        Ok(())
+    }
 }
 
 impl Manner {
-    /// A message with no words yet.
-    pub(super) async fn blank(&self, group: GroupId, session: &Session) -> Result<Text> {
-        let lifetime_s =
-            self.disappear.unwrap_or(session.client.preferences(group).await?.lifetime_s);
-        Ok(Text { reply_to: self.reply_to.unwrap_or(0), lifetime_s, ..Text::default() })
+    pub(super) fn draft(&self, text: Text) -> Draft {
+        let text = Text { reply_to: self.reply_to.unwrap_or(0), ..text };
+        Draft { text, lifetime_s: self.disappear, file: None }
+    }
+
+    /// The key of the command's message with this number, counted from 1.
+    pub(super) fn key(&self, number: usize) -> Option<String> {
+        self.once.as_ref().map(|key| format!("{key}/{number}"))
     }
 
     /// Waits until a message is saved, if that is wanted.
@@ -78,7 +111,7 @@ impl Manner {
         }
         let outcome = tokio::select! {
             outcome = session.finish(session.outcome(ticket)) => outcome,
-            Ok(()) = super::direct::until_held(ticket.group, session), if ticket.group.is_direct() => Err(Stop::Held.into()),
+            Ok(()) = direct::until_held(ticket.group, session), if ticket.group.is_direct() => Err(Stop::Held.into()),
         };
         if outcome.as_ref().is_err_and(is_queued) {
             session.explain_wait(ticket.group);
@@ -104,7 +137,7 @@ fn refused(group: GroupId, number: Option<usize>, reason: &str) -> (Value, Strin
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let Args { which, text, manner } = args;
-    let group = which.find_seat_to_send(!manner.no_wait, session).await?;
+    let mut destination = Destination::find(&which, &manner, session).await?;
     let (queued, mut tickets) = mpsc::unbounded_channel();
     let (is_open, input) = watch::channel(());
     let mut total = 0;
@@ -117,12 +150,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         };
         let outages = offline::watch(&session.client, |text| eprintln!("hawser: {text}"));
         tokio::select! {
-            outcome = queue(lines, group, &manner, note, session) => outcome,
+            outcome = queue(lines, &mut destination, &manner, note, session) => outcome,
             never = outages => match never {},
         }
     };
     let (outcome, told) = tokio::join!(queueing, tell(&mut tickets, input, &manner, session));
-    let Told { mut untold, refusal } = told?;
+    let (Told { mut untold, refusal }, group) = (told?, destination.group);
     untold.extend(std::iter::from_fn(|| tickets.try_recv().ok()));
     let mut failure = outcome.err().map(|error| match total {
         0 => error,
@@ -153,22 +186,23 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
 /// Queues each line, and passes its ticket to `note`, until the input ends or one cannot be queued.
 async fn queue(
     mut lines: mpsc::Receiver<Result<String>>,
-    group: GroupId,
+    destination: &mut Destination<'_>,
     manner: &Manner,
     mut note: impl FnMut(Ticket),
     session: &Session,
 ) -> Result<()> {
     let (mut batch, mut done) = (Vec::new(), 0);
     while lines.recv_many(&mut batch, BATCH).await > 0 {
-        let key = |number| manner.once.as_ref().map(|key| format!("{key}/{number}"));
-        // `disappear` may have been run since the last line.
-        let blank = manner.blank(group, session).await?;
-        let payload = |body| Text { body, ..blank.clone() }.into();
-        let mut messages = Vec::new();
+        let mut drafts = Vec::new();
         let reading = (done + 1..).zip(batch.drain(..)).try_for_each(|(number, body)| {
-            body.map(|body| messages.push((key(number), payload(body))))
+            let draft = |body| manner.draft(Text { body, ..Text::default() });
+            body.map(|body| drafts.push((manner.key(number), draft(body))))
         });
-        for ticket in session.client.send_all(group, messages).await? {
+        destination
+            .prepare(drafts.iter().filter_map(|it| it.0.clone()).collect(), manner, session)
+            .await?;
+        let group = destination.group;
+        for ticket in session.client.send_drafts(group, drafts).await? {
             let ticket = ticket?;
             if done == 0 {
                 // If the device has failed, the wait for this message says what that means for it.

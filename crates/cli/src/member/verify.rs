@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::json::hex;
 use super::naming::Which;
-use super::read::PAGE;
+use super::pages::PAGE;
 use super::session::Session;
 use super::text::{BOLD, line};
 use crate::exit::{Stop, usage};

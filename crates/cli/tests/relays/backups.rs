@@ -23,7 +23,7 @@ fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
     nodes.for_each(|node| fleet.await_ready(node));
 }
 
-fn lose_and_restore(fleet: &mut Fleet, file: &str) {
+pub(crate) fn lose_and_restore(fleet: &mut Fleet, file: &str) {
     lose_everything(fleet, &["may-found", "await-restore"]);
     fleet.admin(&["restore", file]);
 }

@@ -100,6 +100,23 @@ fn chat_sends_the_words_that_were_typed() {
 }
 
 #[test]
+fn chat_goes_on_in_a_direct_conversations_next_group_and_starts_lifetimes_there() {
+    let fleet = Fleet::init(1, "").with_movable_clock().launched();
+    let [ana, bram] = pair(&fleet);
+    let chat = Chat::open(&ana, "@Bram de Vries");
+    chat.press("hello\r");
+    bram.expect("@ana", &["ana: hello"]);
+    bram.ok(&["leave", "@ana"]);
+    bram.ok(&["send", "@ana", "--disappear=1h", "gate code"]);
+    chat.shows("gate code");
+    chat.press("thanks\r");
+    bram.expect("@ana", &["Bram de Vries: gate code", "ana: thanks"]);
+    drop(chat);
+    fleet.skip_to(0.1);
+    assert_eq!(ana.ok(&["search", "@Bram de Vries", "code"]).len(), 0);
+}
+
+#[test]
 fn send_status_groups_read_and_chat_give_one_reason_for_a_wait() {
     let mut fleet = Fleet::start(1, "");
     let [ana, bram] = pair(&fleet);

@@ -52,6 +52,7 @@ fn a_linked_device_gets_the_history_and_shares_read_marks_and_mutes() {
     bram.ok(&["disappear", "Quay", "1h"]);
     bram.ok(&["send", "Quay", "gate code"]);
     bram.ok(&["disappear", "Quay", "0"]);
+    ada.ok(&["read", "Quay", "--new"]);
     let new = link(&fleet, &ada, "new");
 
     // The old device is not running, and these reach the new one with its history or before.

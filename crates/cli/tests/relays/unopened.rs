@@ -36,6 +36,17 @@ fn a_file_begins_to_disappear_when_it_is_saved_and_not_when_its_name_is_printed(
     assert!(!is_kept(&bram));
 }
 
+/// Bug YB1.
+#[test]
+fn a_file_that_could_not_be_saved_outlasts_a_later_read() {
+    let (fleet, bram, number) = scene();
+    let folder = fleet.dir.path().to_str().unwrap();
+    bram.fails(&["save", "Quay", &number, &format!("{folder}/no/such")], 1, "cannot save");
+    bram.ok(&["read", "Quay", "--new"]);
+    fleet.skip_to(0.1);
+    bram.ok(&["save", "Quay", &number, folder]);
+}
+
 #[tokio::test]
 async fn a_programs_file_begins_to_disappear_once_it_is_both_read_and_fetched() {
     for (reads, fetches) in [(0, 1), (1, 0)] {

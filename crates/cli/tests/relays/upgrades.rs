@@ -2,6 +2,7 @@
 //!
 //! `fixtures/write-federation` wrote it, and shows what each person did.
 
+mod conversations;
 mod people;
 mod requests;
 mod room;

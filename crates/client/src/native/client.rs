@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use hawser_chat::preferences::GroupPreferences;
 use hawser_chat::timeline::{Entry, Kind, Operation, Position};
 use hawser_device::{Announcement, CommandError, Device, GroupView, Intent, Listing};
 use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy, Reason};
@@ -14,11 +13,9 @@ use tokio::sync::watch;
 use super::driver::Opening;
 use super::handle::Handle;
 use super::session::Program;
-use super::session::{DeviceSession, Question, REFUSED_NAME};
-use super::store::preferences;
+use super::session::{Outgoing, Question, REFUSED_NAME};
 use super::store::{End, RESTORED, Store};
-use super::wall_clock::wall_ms;
-use super::{Alerts, CatchUp, Error, Mark, Preference, Reader, Secret, State, reader};
+use super::{Alerts, CatchUp, Draft, Error, Mark, Reader, Secret, State, reader};
 
 /// How often the device is inspected for what no event tells of.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -150,22 +147,24 @@ impl Client {
         Ok(Ticket { group, operation: Operation::Creation })
     }
 
-    /// Queues a message. Every member gets it once, after this device's earlier ones.
+    /// Queues a message. Every member gets it once, after this device's earlier ones. A text with no
+    /// lifetime gets the one that is [set](super::Preference::LifetimeS), and a [`Draft`] can be exempt.
     pub async fn send(&self, group: GroupId, payload: &Payload) -> Result<Ticket, Error> {
-        self.send_one(group, None, payload).await
+        self.queue(group, None, payload.clone().into()).await
     }
 
     /// Like [`Self::send`], but a repeat with the same `key` sends nothing, and returns the first
     /// ticket. So a caller that may be killed before it notes the answer can simply repeat.
     /// A repeat with other words or another file is refused. A message that failed as the device
-    /// was no longer in the group is queued anew. Keys are kept for good, and are not sealed.
+    /// was no longer in the group is queued anew. A key holds in all the groups of a
+    /// [conversation](Device::conversation). Keys are kept for good, and are not sealed.
     pub async fn send_once(
         &self,
         group: GroupId,
         key: &str,
         payload: &Payload,
     ) -> Result<Ticket, Error> {
-        self.send_one(group, Some(key.into()), payload).await
+        self.queue(group, Some(key), payload.clone().into()).await
     }
 
     /// Queues messages in one transaction, each with a key as in [`Self::send_once`] or without.
@@ -175,17 +174,16 @@ impl Client {
         group: GroupId,
         messages: Vec<(Option<String>, Payload)>,
     ) -> Result<Vec<Result<Ticket, Error>>, Error> {
-        let queueing = self.handle.command(move |session, store| {
-            let mut results = Vec::new();
-            for (key, payload) in messages {
-                results.push(queue(session, store, group, key, &payload));
-                if let Some(Err(_)) = results.last() {
-                    break;
-                }
-            }
-            Ok(results)
-        });
-        queueing.await
+        self.queue_all(group, messages).await
+    }
+
+    /// The same for [drafts](Self::send_draft).
+    pub async fn send_drafts(
+        &self,
+        group: GroupId,
+        drafts: Vec<(Option<String>, Draft)>,
+    ) -> Result<Vec<Result<Ticket, Error>>, Error> {
+        self.queue_all(group, drafts).await
     }
 
     /// Makes an [edit](hawser_device::Label::edit) of a group's name or topic. Only an admin may, if it has any.
@@ -479,35 +477,6 @@ impl Client {
         self.handle.read(move |store| store.entries(group, 0..before, End::Newest, limit)).await
     }
 
-    /// How a group is used on this device.
-    pub async fn preferences(&self, group: GroupId) -> Result<GroupPreferences, Error> {
-        self.handle.read(move |store| preferences::load(store, group)).await
-    }
-
-    /// Changes that.
-    pub async fn set_preference(
-        &self,
-        group: GroupId,
-        preference: Preference,
-    ) -> Result<(), Error> {
-        let save = move |store: &Store| {
-            let mut preference = preference;
-            if let Preference::Read(position) = &mut preference {
-                *position = store.newest()?.min(*position);
-                preferences::show_up_to(store, group, *position, wall_ms())?;
-            }
-            preferences::save(store, group, preference)
-        };
-        self.handle.read(save).await?;
-        let Preference::Muted(muted) = preference else { return Ok(()) };
-        let muting = self.handle.command(move |session, _| {
-            session.device.set_push_muted(group, muted, session.now_ms());
-            session.siblings.handle_preference(false);
-            Ok(())
-        });
-        muting.await
-    }
-
     /// Follows all groups from just after a position, for what is worth a notification.
     pub async fn alerts(&self, after: Position) -> Result<Alerts, Error> {
         Ok(Alerts::new(self.handle.clone(), self.person().await?, after))
@@ -539,14 +508,34 @@ impl Client {
         self.inspect(|device| device.person().to_owned()).await
     }
 
-    async fn send_one(
+    pub(super) async fn queue(
         &self,
         group: GroupId,
-        key: Option<String>,
-        payload: &Payload,
+        key: Option<&str>,
+        message: Outgoing,
     ) -> Result<Ticket, Error> {
-        let payload = payload.clone();
-        self.handle.command(move |session, store| queue(session, store, group, key, &payload)).await
+        let key = key.map(String::from);
+        self.handle
+            .command(move |session, store| session.send(store, group, key.as_deref(), message))
+            .await
+    }
+
+    async fn queue_all(
+        &self,
+        group: GroupId,
+        messages: Vec<(Option<String>, impl Into<Outgoing> + Send + 'static)>,
+    ) -> Result<Vec<Result<Ticket, Error>>, Error> {
+        let queueing = self.handle.command(move |session, store| {
+            let mut results = Vec::new();
+            for (key, message) in messages {
+                results.push(session.send(store, group, key.as_deref(), message.into()));
+                if let Some(Err(_)) = results.last() {
+                    break;
+                }
+            }
+            Ok(results)
+        });
+        queueing.await
     }
 
     pub(super) async fn run<T: Send + 'static>(
@@ -559,16 +548,4 @@ impl Client {
         });
         running.await
     }
-}
-
-pub(super) fn queue(
-    session: &mut DeviceSession,
-    store: &Store,
-    group: GroupId,
-    key: Option<String>,
-    payload: &Payload,
-) -> Result<Ticket, Error> {
-    let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = session.send_payload(store, group, note, payload)?;
-    Ok(Ticket { group, operation: Operation::Message(id) })
 }

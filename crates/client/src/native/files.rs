@@ -9,9 +9,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hawser_chat::timeline::{Operation, Position};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Attachment, Payload, Text};
+use hawser_protocol::wire::{Attachment, Text};
 
-use super::client::queue;
 use super::session::Question;
 use super::store::preferences;
 use super::wall_clock::wall_ms;
@@ -24,7 +23,7 @@ const PARTS_AT_ONCE: usize = 3;
 pub struct Draft {
     /// All but its lifetime.
     pub text: Text,
-    /// `None` for the one that is [set](super::Preference) for the group on this device.
+    /// `None` for the one that is [set](super::Preference) for the conversation on this device, and 0 for good.
     pub lifetime_s: Option<u32>,
     /// The bytes of the file that the text describes.
     pub file: Option<Bytes>,
@@ -40,7 +39,7 @@ impl Client {
         text: Text,
         file: Bytes,
     ) -> Result<Ticket, Error> {
-        let lifetime_s = Some(text.lifetime_s);
+        let lifetime_s = Some(text.lifetime_s).filter(|it| *it != 0);
         self.send_draft(group, key, Draft { text, lifetime_s, file: Some(file) }).await
     }
 
@@ -51,21 +50,7 @@ impl Client {
         key: Option<&str>,
         draft: Draft,
     ) -> Result<Ticket, Error> {
-        let (key, Draft { mut text, lifetime_s, file }) = (key.map(String::from), draft);
-        // The preference is read in the same call, so that drafts keep the order in which they were given.
-        let queueing = self.handle.command(move |session, store| {
-            text.lifetime_s = lifetime_s.unwrap_or(preferences::load(store, group)?.lifetime_s);
-            let Some(file) = file else { return queue(session, store, group, key, &text.into()) };
-            let (note, caption) = (key.map(|key| format!("sent/{group}/{key}")), text.body.clone());
-            let is_same = |it: &Payload| {
-                it.words() == Some(&caption) && it.as_file().is_some_and(|it| it.describes(&file))
-            };
-            let id = session.send(store, group, note, is_same, |device, now| {
-                device.send_file(group, text, &file, now)
-            })?;
-            Ok(Ticket { group, operation: Operation::Message(id) })
-        });
-        queueing.await
+        self.queue(group, key, draft.into()).await
     }
 
     /// Gives up a queued file, so that the messages behind it can go.
@@ -91,11 +76,11 @@ impl Client {
     }
 
     /// The file of the message at this position, from this device's copy or else from the relays.
-    /// If that message has been read and is to disappear, this starts its lifetime.
+    /// If a program here has [marked](super::Preference::Read) that message as read and it is to disappear, this starts its lifetime.
     pub async fn file(&self, position: Position) -> Result<Vec<u8>, Error> {
         let (group, _) = self.attachment(position).await?;
         let bytes = self.prefetch_file(position).await?;
-        if position <= self.preferences(group).await?.read {
+        if position <= self.handle.read(move |store| preferences::shown(store, group)).await? {
             self.mark_opened(group, position).await?;
         }
         Ok(bytes)

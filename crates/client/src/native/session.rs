@@ -2,21 +2,22 @@
 
 mod removals;
 mod repeats;
+mod sending;
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_chat::conversation::Clock;
 use hawser_chat::earlier;
+use hawser_chat::recorder::{Recorded, Recorder};
 use hawser_chat::siblings::Siblings;
 use hawser_chat::timeline::{Operations, TimelineWriter};
 use hawser_device::internal::{decode, encode};
 use hawser_device::{
-    CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
-    MessageId, Task, Transfer,
+    Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId, Task, Transfer,
 };
-use hawser_protocol::wire::{Invitation, Payload};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::wire::Invitation;
+use hawser_protocol::{Denial, DeviceId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -26,10 +27,11 @@ use super::clock::BootClock;
 use super::lease::Lease;
 use super::links::{Bell, Links, fallback_address};
 use super::seal::random;
-use super::store::{EarlierStore, FLOOR, HORIZON, Notes, OPERATIONS, Store};
+use super::store::{EarlierStore, FLOOR, HORIZON, Notes, OPERATIONS, Store, preferences};
 use super::wall_clock::wall_ms;
 use super::{Error, State};
 pub(super) use removals::Program;
+pub(super) use sending::Outgoing;
 
 const REGION: &str = "region";
 /// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
@@ -189,45 +191,6 @@ impl DeviceSession {
         self.replies.push(Box::new(|| drop(reply.send(result))));
     }
 
-    /// Queues a message, unless one was queued under this note before, which must be the same.
-    pub(super) fn send(
-        &mut self,
-        store: &Store,
-        group: GroupId,
-        note: Option<String>,
-        is_same: impl FnOnce(&Payload) -> bool,
-        send: impl FnOnce(&mut Device, u64) -> Result<(MessageId, Bytes), CommandError>,
-    ) -> Result<MessageId, Error> {
-        if let Some(note) = &note
-            && let Some(id) = self.note(store, note)?
-            && repeats::holds_key(&self.device, store, group, id, is_same)?
-        {
-            return Ok(id);
-        }
-        self.check_told(store, group)?;
-        let now_ms = self.now_ms();
-        let (id, payload) = send(&mut self.device, now_ms)?;
-        self.timeline_writer.queued(group, id, payload);
-        self.notes.extend(note.map(|note| (note, id)));
-        Ok(id)
-    }
-
-    /// The same for one that has no file to upload.
-    pub(super) fn send_payload(
-        &mut self,
-        store: &Store,
-        group: GroupId,
-        note: Option<String>,
-        payload: &Payload,
-    ) -> Result<MessageId, Error> {
-        let is_same =
-            |it: &Payload| (it.words(), it.as_file()) == (payload.words(), payload.as_file());
-        self.send(store, group, note, is_same, |device, now_ms| {
-            let bytes = payload.to_bytes();
-            Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
-        })
-    }
-
     /// A note as the next transaction will leave it.
     fn note(&self, store: &Store, name: &str) -> Result<Option<u64>, Error> {
         Ok(self.notes.get(name).copied().or(store.note(name)?))
@@ -302,10 +265,16 @@ impl DeviceSession {
     ) -> Result<(), Error> {
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = wall_ms();
-            let mut entries = self.timeline_writer.write(&self.device, &batch.events, wall_ms);
-            entries.iter_mut().for_each(|entry| self.operations.explain(entry));
+            let Self { timeline_writer, operations, siblings, device, clock, .. } = self;
+            let Recorded { entries, continuations } =
+                Recorder { timeline_writer, operations, siblings }.record(
+                    device,
+                    &batch.events,
+                    clock.now_ms(),
+                    wall_ms,
+                );
+            continuations.into_iter().try_for_each(|it| preferences::continue_in(store, it))?;
             self.note_ended_removals(store, &entries)?;
-            self.siblings.note(&self.device, &batch.events, &entries, self.now_ms());
             batch.changes.extend(self.siblings.take_change());
             if self.operations != self.saved_operations {
                 self.saved_operations.clone_from(&self.operations);
@@ -315,11 +284,6 @@ impl DeviceSession {
             let is_asker = |it: &Question| matches!(it, Question::Name(_)) && !it.is_abandoned();
             if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
                 self.notes.insert(REFUSED_NAME.into(), 1);
-            }
-            for event in &batch.events {
-                if let Event::Group(old, GroupEvent::RestartChanged(Some(new))) = event {
-                    super::store::preferences::inherit(store, (*old, *new), &mut self.notes)?;
-                }
             }
             self.backlogs.update(&self.device, &entries, &mut self.notes);
             if !entries.is_empty() {
@@ -406,6 +370,7 @@ impl DeviceSession {
                 state.backlogs.insert(group, (done, total));
                 state.backlogs.retain(|_, (done, total)| done < total);
             }
+            Event::Group(group, GroupEvent::Removed { .. }) => drop(state.backlogs.remove(&group)),
             Event::Group(group, GroupEvent::Troubled(why)) => {
                 drop(state.troubled.insert(group, why))
             }

@@ -137,11 +137,11 @@ impl Store {
         &self.seal
     }
 
-    /// The device's person, for a process that may not be running it.
-    fn person(&self) -> Result<String, Error> {
+    /// A copy of the device to look at, for a process that may not be running it.
+    fn device(&self) -> Result<Device, Error> {
         let pairs =
             self.pairs()?.into_iter().filter(|(key, _)| key != OPERATIONS && key != Siblings::KEY);
-        Ok(Device::resume(pairs, Config::default(), random())?.person().into())
+        Ok(Device::resume(pairs, Config::default(), random())?)
     }
 
     fn transaction(&self) -> Result<Transaction<'_>, Error> {

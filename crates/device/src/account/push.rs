@@ -101,8 +101,15 @@ impl PushReporter {
 
     pub(crate) fn set_muted(&mut self, group: GroupId, is_muted: bool, cx: &mut Context) {
         let muted = &mut self.settings.muted;
-        let has_changed = if is_muted { muted.insert(group) } else { muted.remove(&group) };
-        if has_changed {
+        let (conversation, count) =
+            (cx.conversations.predecessors.conversation(group), muted.len());
+        match is_muted {
+            true => _ = muted.insert(group),
+            false => {
+                muted.retain(|it| cx.conversations.predecessors.conversation(*it) != conversation)
+            }
+        }
+        if muted.len() != count {
             cx.output.touch(Key::Push);
             self.report_now();
         }
@@ -159,7 +166,9 @@ impl PushReporter {
     /// The next report, which the caller must send. `cursors` take no account of mutes.
     pub(crate) fn report(&mut self, mut cursors: Vec<PushCursor>, cx: &mut Context) -> PushReport {
         let subscription = self.settings.subscription.clone();
-        for cursor in cursors.iter_mut().filter(|it| self.settings.muted.contains(&it.group)) {
+        let conversation = |group: &GroupId| cx.conversations.predecessors.conversation(*group);
+        let muted = BTreeSet::from_iter(self.settings.muted.iter().map(conversation));
+        for cursor in cursors.iter_mut().filter(|it| muted.contains(&conversation(&it.group))) {
             cursor.set_level(match cursor.level() {
                 PushLevel::All => PushLevel::Mentions,
                 PushLevel::AllIfKept => PushLevel::MentionsIfKept,

@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hawser_protocol::GroupId;
+use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
+
+use crate::base::peer::Person;
 
 /// What all the groups of one conversation share. See [`Device::conversation`](crate::Device::conversation).
 ///
@@ -33,6 +35,16 @@ impl fmt::Display for ConversationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
+}
+
+/// What a device knows of its conversations, apart from their groups.
+#[derive(Debug, Default)]
+pub(crate) struct Conversations {
+    /// The other person in each direct one, as a device list or a checked tree has shown her.
+    pub(crate) peers: BTreeMap<GroupId, Person>,
+    /// The user's other devices, which leaving a direct one takes out too. This is not saved.
+    pub(crate) siblings: Vec<DeviceId>,
+    pub(crate) predecessors: Predecessors,
 }
 
 /// The frozen group that each restarted one continues. It is derived from the groups, and is not saved.

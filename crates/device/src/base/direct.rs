@@ -1,19 +1,4 @@
-//! What is known of direct conversations, apart from their groups.
-
-use std::collections::BTreeMap;
-
-use hawser_protocol::{DeviceId, GroupId};
-
-use crate::base::peer::Person;
-
-/// What a device keeps for all its direct conversations.
-#[derive(Debug, Default)]
-pub(crate) struct Directs {
-    /// The other person in each, as a device list or a checked tree has shown her.
-    pub(crate) peers: BTreeMap<GroupId, Person>,
-    /// The user's other devices, which a leave takes out too. This is not saved.
-    pub(crate) siblings: Vec<DeviceId>,
-}
+//! How a direct conversation stands, in the words that every app uses.
 
 /// How a direct conversation stands.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -66,7 +66,7 @@ impl Device {
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
             self.work.stir_all(self.inbox.requests());
-            let directs = self.cx.directs.peers.iter();
+            let directs = self.cx.conversations.peers.iter();
             let blocked = directs.filter(|(_, it)| self.blocks.list().blocks(it.account));
             self.work
                 .stir_all(blocked.map(|(id, _)| *id).filter(|id| self.groups.contains_key(id)));
@@ -79,7 +79,7 @@ impl Device {
     /// Leaves a direct conversation with somebody whom the user has blocked. The device on which she did
     /// may not have had it. This is a leave and no decline, so all that has been saved there is still read.
     pub(super) fn leave_if_blocked(&mut self, id: GroupId) {
-        let Some(peer) = self.cx.directs.peers.get(&id) else { return };
+        let Some(peer) = self.cx.conversations.peers.get(&id) else { return };
         let goes_on = |it: GroupView| {
             it.is_caught_up()
                 && it.direct_state() != Some(DirectState::Ended)

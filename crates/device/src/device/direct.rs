@@ -7,7 +7,6 @@ use hawser_protocol::{AccountId, Denial, GroupId};
 use super::Device;
 use crate::base::direct::DirectState;
 use crate::base::error::CommandError;
-use crate::base::event::GroupEvent;
 use crate::base::intent::Intent;
 use crate::base::peer::Person;
 use crate::group::GroupView;
@@ -40,13 +39,8 @@ impl Device {
         }
         let id = self.choose_generation(pair, generation)?;
         if self.groups.get(&id).is_none_or(|it| it.is_blank() && !it.has_seats()) {
-            let open = self.direct_with(&peer.person).filter(|it| !has_ended(it)).map(|it| it.id());
             let extensions = Policy::direct(&pair).to_extensions();
             self.create_with(id, extensions, &LabelTexts::default(), now_ms)?;
-            // It may be frozen unknown to the device, and the user's settings must hold from the first word.
-            if let Some(old) = open.filter(|it| *it != id) {
-                self.tell(old, |_, cx| cx.event(GroupEvent::RestartChanged(Some(id))));
-            }
         }
         // The device that made it may have been lost before it added her.
         let group = &self.groups[&id];
@@ -121,19 +115,19 @@ impl Device {
     /// her name once she has left. A declined request keeps nothing.
     pub(super) fn prepare_direct(&mut self, id: GroupId) {
         let Some(group) = id.is_direct().then(|| self.groups.get(&id)).flatten() else { return };
-        self.cx.directs.siblings = Vec::from_iter(self.other_devices());
+        self.cx.conversations.siblings = Vec::from_iter(self.other_devices());
         if group.is_hidden() {
             self.set_direct_peer(id, None);
-        } else if !self.cx.directs.peers.contains_key(&id) {
+        } else if !self.cx.conversations.peers.contains_key(&id) {
             self.set_direct_peer(id, group.direct_peer(&self.cx));
         }
     }
 
     fn set_direct_peer(&mut self, id: GroupId, peer: Option<Person>) {
-        if self.cx.directs.peers.remove(&id) != peer {
+        if self.cx.conversations.peers.remove(&id) != peer {
             self.cx.output.touch(Key::DirectPeer(id));
         }
-        self.cx.directs.peers.extend(peer.map(|it| (id, it)));
+        self.cx.conversations.peers.extend(peer.map(|it| (id, it)));
     }
 
     /// The conversations with this person that go on, and are more than requests.

@@ -59,8 +59,8 @@ impl Device {
         self.push.status()
     }
 
-    /// Sets whether only mentions in a group are worth a push. The relays are told only while the
-    /// device has a subscription.
+    /// Sets whether only mentions in a group's conversation are worth a push. The relays are told only
+    /// while the device has a subscription.
     pub fn set_push_muted(&mut self, group: GroupId, muted: bool, now_ms: u64) {
         self.set_time(now_ms);
         self.push.set_muted(group, muted, &mut self.cx);

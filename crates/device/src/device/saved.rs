@@ -68,7 +68,9 @@ impl Device {
                 Key::Waiting => device.inbox.waiting = decode(value)?,
                 Key::Left(_) => return Err(LoadError::Damaged),
                 Key::Declines => device.declines = decode(value)?,
-                Key::DirectPeer(id) => drop(device.cx.directs.peers.insert(id, decode(value)?)),
+                Key::DirectPeer(id) => {
+                    drop(device.cx.conversations.peers.insert(id, decode(value)?))
+                }
                 Key::Blocks => device.blocks.load(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
@@ -84,7 +86,7 @@ impl Device {
                 group.note_upgrade(&mut device.cx.scope(id));
             }
             if let Some(new) = group.view(id, &device.cx).restart().and_then(|it| it.successor()) {
-                device.cx.predecessors.link(id, new);
+                device.cx.conversations.predecessors.link(id, new);
             }
             // Its adder may have been judged by rosters that were out of date.
             device.inbox.provisional.extend(group.consent.request().map(|_| id));
@@ -177,7 +179,7 @@ impl Device {
             Key::Waiting => Some(encode(&self.inbox.waiting)),
             Key::Left(_) => None,
             Key::Declines => Some(encode(&self.declines)),
-            Key::DirectPeer(id) => self.cx.directs.peers.get(id).map(encode),
+            Key::DirectPeer(id) => self.cx.conversations.peers.get(id).map(encode),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),

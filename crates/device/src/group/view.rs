@@ -78,12 +78,19 @@ impl<'a> GroupView<'a> {
 
     /// The other person, if it is a direct conversation that the device has opened or joined.
     pub fn direct_peer(&self) -> Option<&'a Person> {
-        self.device.directs.peers.get(&self.id)
+        self.device.conversations.peers.get(&self.id)
     }
 
     /// How it stands, if it is a direct conversation.
     pub fn direct_state(&self) -> Option<DirectState> {
         self.id.is_direct().then(|| self.group.direct_state(self.device))
+    }
+
+    /// Whether its conversation can go on only in another group, as it is a direct one that has ended or
+    /// has been restarted.
+    pub fn has_ended(&self) -> bool {
+        self.direct_state() == Some(DirectState::Ended)
+            || self.restart().is_some_and(|it| it.successor().is_some())
     }
 
     /// Whether it is a direct conversation whose messages wait for another device, perhaps for days.

@@ -3,6 +3,7 @@
 mod app;
 mod apps;
 mod backups;
+mod marks;
 
 use hawser_chat::conversation::Item;
 use hawser_chat::earlier::{FLOOR, Store};
@@ -215,7 +216,7 @@ fn a_parcel_opens_only_on_the_phone_that_it_is_for_although_others_are_in_the_ch
     let channel = apps.device(other).own_channels().next().unwrap().id();
     let files = apps.world.phones[other].events(channel).filter_map(|event| {
         let GroupEvent::Received(it) = event else { return None };
-        let note = SiblingPayload::note_in(&it.payload)?;
+        let note = SiblingPayload::parse(&it.payload)?.note;
         let (_, _, _, file): (
             u8,
             hawser_protocol::DeviceId,
@@ -243,48 +244,6 @@ fn another_persons_group_that_poses_as_the_own_channel_is_left_and_never_used() 
     let seen = apps.world.view(0, fake);
     assert!(seen.status() == Status::Removed || seen.is_leaving(victim));
     assert_eq!(apps.world.phones[1].heard(fake), [""; 0]);
-}
-
-#[test]
-fn read_marks_only_move_on_and_the_later_change_of_a_mute_wins() {
-    let (mut apps, group) = pair(1);
-    apps.apps[0].with(|_, store| store.set_muted(group, true));
-    let laptop = apps.link(0, true);
-    apps.run(10_000);
-    let is_muted =
-        |apps: &mut Apps, phone: usize| apps.apps[phone].with(|_, it| it.preferences(group)).muted;
-    assert!(is_muted(&mut apps, laptop));
-    apps.world.go_offline(0);
-    for text in ["one", "two", "three"] {
-        apps.say(1, group, Payload::text(text));
-    }
-    let second = apps.items(laptop, group)[1].position;
-    apps.apps[laptop].with(|_, store| store.set_read(group, second));
-    apps.apps[laptop].with(|_, store| store.set_muted(group, false));
-    apps.run(15_000);
-    apps.world.go_online(0);
-    apps.run(15_000);
-    assert_eq!((apps.apps[0].history.unread(group).count, is_muted(&mut apps, 0)), (1, false));
-
-    // The laptop's changes are earlier, and arrive later.
-    apps.world.go_offline(laptop);
-    apps.apps[laptop].with(|_, store| store.set_muted(group, true));
-    apps.run(2000);
-    let third = apps.items(0, group)[2].position;
-    apps.apps[0].with(|_, store| store.set_read(group, third));
-    for muted in [true, false] {
-        apps.apps[0].with(|_, store| store.set_muted(group, muted));
-        apps.run(2000);
-    }
-    apps.crash(laptop);
-    apps.world.go_online(laptop);
-    apps.run(30_000);
-    for phone in [0, laptop] {
-        assert_eq!(
-            (apps.apps[phone].history.unread(group).count, is_muted(&mut apps, phone)),
-            (0, false)
-        );
-    }
 }
 
 /// Phones 0 and 1 go on talking and amending while 0 links two more, and phones and nodes fail.

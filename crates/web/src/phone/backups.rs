@@ -50,7 +50,7 @@ impl Phone {
         if history.is_behind() {
             return Ok(Value::Null);
         }
-        let store = &mut HistoryStore { history, preferences: &mut notes.groups };
+        let store = &mut HistoryStore { history, preferences: &mut notes.preferences };
         let is_done = match job {
             Some(Job::Backup(backup)) => backup.advance(device, siblings, store)?,
             Some(Job::Export(transcript)) => transcript.advance(store)?,

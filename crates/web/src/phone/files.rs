@@ -112,8 +112,6 @@ impl Phone {
         let group = about.group.parse()?;
         let text = Text {
             body: about.text,
-            reply_to: about.reply_to.unwrap_or_default(),
-            lifetime_s: self.lifetime_s(group, about.lifetime_s),
             file: Some(Attachment {
                 name,
                 media_type,
@@ -122,6 +120,7 @@ impl Phone {
                 thumbnail,
                 ..Attachment::default()
             }),
+            ..self.blank_text(group, (about.reply_to, about.lifetime_s), about.replaces)?
         };
         let (id, payload) = self.replacing(group, about.replaces, |it| {
             it.device.send_file(group, text, &file, now_ms)

@@ -11,7 +11,8 @@ use crate::native::Error;
 use crate::native::store::Store;
 
 /// Whether this message still holds its key. One that was lost with its seat was never sent, nor was
-/// any behind it, so it does not. Fails if the device has it, and it is not the same as the repeat.
+/// any behind it, so it does not. Nor does one that failed in a group which has ended.
+/// Fails if the device has it, and it is not the same as the repeat.
 pub(super) fn holds_key(
     device: &Device,
     store: &Store,
@@ -21,7 +22,10 @@ pub(super) fn holds_key(
 ) -> Result<bool, Error> {
     let first = match store.ending(group, Operation::Message(id))?.map(|entry| entry.kind) {
         Some(Kind::Message(message)) => unless_deleted(&message),
-        Some(Kind::Failed { reason, .. }) if reason.starts_with(&Failure::Moot.to_string()) => {
+        Some(Kind::Failed { reason, .. })
+            if reason.starts_with(&Failure::Moot.to_string())
+                || device.group(group).is_some_and(|it| it.has_ended()) =>
+        {
             return Ok(false);
         }
         Some(_) => None,

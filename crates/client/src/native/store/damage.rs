@@ -58,7 +58,7 @@ impl Store {
                 return result;
             };
             let (tx, mut editor) = (self.transaction()?, TimelineEditor::new(self));
-            editor.reindex(group, Position::MAX, &self.person()?)?;
+            editor.reindex(group, Position::MAX, self.device()?.person())?;
             editor.finish()?;
             tx.commit()?;
         }

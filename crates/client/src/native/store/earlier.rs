@@ -2,13 +2,12 @@
 
 use hawser_chat::conversation::{Clock, Item};
 use hawser_chat::earlier;
-use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::preferences::{GroupPreferences, Line};
 use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 
-use super::Store;
-use super::preferences::{self, Preference};
 use super::timeline::TimelineEditor;
+use super::{End, PAGE, Store, preferences};
 use crate::native::Error;
 use crate::native::wall_clock::wall_ms;
 
@@ -57,15 +56,26 @@ impl earlier::Store for EarlierStore<'_> {
         Ok(())
     }
 
+    fn lines(
+        &mut self,
+        group: GroupId,
+        after: Position,
+        end: Position,
+    ) -> Result<Vec<(Position, Line)>, Error> {
+        let range = after.max(self.store.floor()?) + 1..end.saturating_add(1);
+        let entries = self.store.entries(Some(group), range, End::Oldest, PAGE)?;
+        Ok(entries.iter().map(|(position, entry)| (*position, Line::of_entry(entry))).collect())
+    }
+
     fn preferences(&mut self, group: GroupId) -> Result<GroupPreferences, Error> {
         preferences::load(self.store, group)
     }
 
     fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
-        preferences::follow_sibling(self.store, group, position)
+        preferences::set_read(self.store, group, position)
     }
 
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Error> {
-        preferences::save(self.store, group, Preference::Muted(is_muted))
+        preferences::set_muted(self.store, group, is_muted)
     }
 }

@@ -1,7 +1,9 @@
 //! Converting the databases of earlier releases.
 
+use hawser_chat::preferences::Continuation;
+
 use super::timeline::is_spared;
-use super::{PAGE, RELEASED_VERSION, ROW_BYTES, Store, UNINDEXED, VERSION, version};
+use super::{PAGE, RELEASED_VERSION, ROW_BYTES, Store, UNINDEXED, VERSION, preferences, version};
 use crate::native::Error;
 
 impl Store {
@@ -12,7 +14,7 @@ impl Store {
         tx.execute_batch(include_str!("schema.sql"))?;
         if found == RELEASED_VERSION {
             if self.newest()? > 0 {
-                self.index_released(0, &self.person()?)?;
+                self.index_released(0, self.device()?.person())?;
             }
             self.set_note(UNINDEXED, self.newest()? + 1)?;
         }
@@ -27,6 +29,9 @@ impl Store {
         }
         if found < 5 {
             self.copy_all_timers()?;
+        }
+        if found < 6 && !self.is_empty()? {
+            preferences::migrate(self, Continuation::all(&self.device()?))?;
         }
         if found < VERSION {
             tx.pragma_update(None, "user_version", VERSION)?;

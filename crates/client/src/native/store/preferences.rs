@@ -1,23 +1,27 @@
 //! Preferences among the store's notes. Each has its own, so two processes never undo each other's.
+//!
+//! A read mark goes by its group, and a mute or a lifetime by its conversation.
 
-use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::preferences::{Continuation, GroupPreferences};
 use hawser_chat::timeline::Position;
+use hawser_device::ConversationId;
 use hawser_protocol::{AccountId, GroupId};
+use rusqlite::{OptionalExtension, params};
 
 use super::Store;
 use crate::native::Error;
 
 const READ: &str = "bookmark";
-/// The first position that a sibling's mark has passed and this device's user has not, or 0.
-const UNSHOWN: &str = "unshown";
+/// The last position that a program on this device has [marked as read](Preference::Read).
+const SHOWN: &str = "shown";
 const MUTED: &str = "muted";
 const LIFETIME: &str = "lifetime";
 
 /// A change to a group's [`GroupPreferences`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Preference {
-    /// All up to here has been read, and so [shown](super::Client::mark_shown). The mark never
-    /// moves back, nor beyond the newest entry.
+    /// The entry here, and all that was unread before it, has been [shown](super::Client::mark_shown)
+    /// and read. The mark never moves back, nor beyond the newest entry.
     Read(Position),
     /// See [`GroupPreferences::muted`].
     Muted(bool),
@@ -53,66 +57,132 @@ impl Mark {
 }
 
 pub(in crate::native) fn load(store: &Store, group: GroupId) -> Result<GroupPreferences, Error> {
-    let note = |name| store.note(&format!("{name}/{group}")).map(Option::unwrap_or_default);
+    let conversation = conversation(store, group)?;
+    let setting =
+        |name| store.note(&format!("{name}/{conversation}")).map(Option::unwrap_or_default);
     Ok(GroupPreferences {
-        read: note(READ)?.max(store.floor()?),
-        muted: note(MUTED)? != 0,
-        lifetime_s: note(LIFETIME)? as u32,
+        read: store.note(&format!("{READ}/{group}"))?.unwrap_or(0).max(store.floor()?),
+        muted: setting(MUTED)? != 0,
+        lifetime_s: setting(LIFETIME)? as u32,
     })
 }
 
-pub(in crate::native) fn save(
-    store: &Store,
-    group: GroupId,
-    preference: Preference,
-) -> Result<(), Error> {
-    let (name, number) = match preference {
-        Preference::Read(position) if position <= load(store, group)?.read => return Ok(()),
-        Preference::Read(position) => (READ, position),
-        Preference::Muted(muted) => (MUTED, muted.into()),
-        Preference::LifetimeS(seconds) => (LIFETIME, seconds.into()),
-    };
-    store.set_note(&format!("{name}/{group}"), number)
-}
-
-/// Moves the read mark to where the user has read on another device.
-pub(super) fn follow_sibling(
+/// Moves a read mark on. That starts no lifetime.
+pub(in crate::native) fn set_read(
     store: &Store,
     group: GroupId,
     position: Position,
 ) -> Result<(), Error> {
-    store.set_note(&format!("{UNSHOWN}/{group}"), first_unshown(store, group)?)?;
-    save(store, group, Preference::Read(position))
+    raise(store, &format!("{READ}/{group}"), position.min(store.newest()?))
 }
 
-/// Starts the lifetimes of what the user has now read here, up to a position.
-pub(in crate::native) fn show_up_to(
+/// See [`Preference::Read`]. What a sibling's mark has passed may never have been on this screen.
+pub(in crate::native) fn show_and_read(
     store: &Store,
     group: GroupId,
     position: Position,
     now_ms: u64,
 ) -> Result<(), Error> {
-    let (first, read) = (first_unshown(store, group)?, load(store, group)?.read);
+    let position = position.min(store.newest()?);
+    let first = position.min(load(store, group)?.read + 1);
     store.mark_shown(group, [first..=position], now_ms)?;
-    if first > read || first > position {
-        return Ok(());
-    }
-    store.set_note(&format!("{UNSHOWN}/{group}"), if position < read { position + 1 } else { 0 })
+    raise(store, &format!("{SHOWN}/{group}"), position)?;
+    set_read(store, group, position)
 }
 
-fn first_unshown(store: &Store, group: GroupId) -> Result<Position, Error> {
-    let passed = store.note(&format!("{UNSHOWN}/{group}"))?.filter(|it| *it > 0);
-    Ok(passed.unwrap_or(load(store, group)?.read + 1))
+/// How far a program on this device has said that it has shown a group.
+pub(in crate::native) fn shown(store: &Store, group: GroupId) -> Result<Position, Error> {
+    Ok(store.note(&format!("{SHOWN}/{group}"))?.unwrap_or(0))
 }
 
-/// Has a restarted group go on with the old one's settings, when these notes are saved.
-pub(in crate::native) fn inherit(
+pub(super) fn set_muted(store: &Store, group: GroupId, muted: bool) -> Result<(), Error> {
+    store.set_note(&format!("{MUTED}/{}", conversation(store, group)?), muted.into())
+}
+
+pub(in crate::native) fn set_lifetime_s(
     store: &Store,
-    (old, new): (GroupId, GroupId),
-    notes: &mut super::Notes,
+    group: GroupId,
+    seconds: u32,
 ) -> Result<(), Error> {
+    store.set_note(&format!("{LIFETIME}/{}", conversation(store, group)?), seconds.into())
+}
+
+/// See [`Continuation`]. If this is cut short, doing it again completes it.
+pub(in crate::native) fn continue_in(
+    store: &Store,
+    continuation: Continuation,
+) -> Result<(), Error> {
+    let Continuation { group, conversation } = continuation;
     for name in [MUTED, LIFETIME] {
-        notes.extend(store.note(&format!("{name}/{old}"))?.map(|it| (format!("{name}/{new}"), it)));
+        let names = params![format!("{name}/{conversation}"), format!("{name}/{group}")];
+        store
+            .db
+            .prepare_cached("UPDATE OR REPLACE notes SET name = ? WHERE name = ?")?
+            .execute(names)?;
+    }
+    if continuation.is_restart() {
+        let row = params![group.to_bytes(), conversation.first().to_bytes()];
+        store.db.prepare_cached("REPLACE INTO restarts VALUES (?, ?)")?.execute(row)?;
+    }
+    Ok(())
+}
+
+/// The groups of this one's conversation that may have entries, in no order. It needs no device, so a
+/// process that only reads can ask.
+pub(in crate::native) fn groups_with(store: &Store, group: GroupId) -> Result<Vec<GroupId>, Error> {
+    if !group.is_direct() {
+        let first = conversation(store, group)?.first();
+        let mut select =
+            store.db.prepare_cached("SELECT group_id FROM restarts WHERE conversation = ?")?;
+        let later = select
+            .query_and_then([first.to_bytes()], |row| Ok(GroupId::from_bytes(row.get(0)?)))?;
+        return [Ok(first)].into_iter().chain(later).collect();
+    }
+    let (latest, first) = group.generations().into_inner();
+    let mut next = store.db.prepare_cached(
+        "SELECT group_id FROM timeline WHERE group_id BETWEEN ? AND ? ORDER BY group_id LIMIT 1",
+    )?;
+    let mut groups = Vec::<GroupId>::new();
+    loop {
+        // Each step is one seek, where `DISTINCT` would walk every entry.
+        let from = match groups.last() {
+            None => latest,
+            Some(last) if *last == first => return Ok(groups),
+            Some(last) => last.with_generation(last.generation() - 1),
+        };
+        let range = params![from.to_bytes(), first.to_bytes()];
+        match next.query_one(range, |row| row.get(0)).optional()? {
+            Some(id) => groups.push(GroupId::from_bytes(id)),
+            None => return Ok(groups),
+        }
+    }
+}
+
+/// Before format 6 settings went by group, and a read mark stood for what had been shown.
+pub(super) fn migrate(store: &Store, continuations: Vec<Continuation>) -> Result<(), Error> {
+    store.db.execute_batch(&format!(
+        "INSERT INTO notes SELECT '{SHOWN}' || substr(name, length('{READ}') + 1), number FROM notes
+         WHERE name GLOB '{READ}/*' AND length(name) = length('{READ}/') + 32;
+         DELETE FROM notes WHERE name GLOB 'unshown/*'"
+    ))?;
+    continuations.into_iter().try_for_each(|it| continue_in(store, it))
+}
+
+fn conversation(store: &Store, group: GroupId) -> Result<ConversationId, Error> {
+    let mut select =
+        store.db.prepare_cached("SELECT conversation FROM restarts WHERE group_id = ?")?;
+    let first = select.query_one([group.to_bytes()], |row| row.get(0)).optional()?;
+    Ok(ConversationId::of(first.map_or(group, GroupId::from_bytes)))
+}
+
+/// Sets a note, unless it is greater already. Another process may be doing the same.
+fn raise(store: &Store, name: &str, number: u64) -> Result<(), Error> {
+    if store.note(name)? < Some(number) {
+        let mut upsert = store.db.prepare_cached(
+            "INSERT INTO notes VALUES (?, ?)
+             ON CONFLICT (name) DO UPDATE SET number = max(number, excluded.number)",
+        )?;
+        upsert.execute(params![name, number])?;
     }
     Ok(())
 }

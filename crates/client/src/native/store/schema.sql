@@ -47,3 +47,8 @@ CREATE TABLE IF NOT EXISTS summaries (
 CREATE TABLE IF NOT EXISTS timers (
     first INTEGER PRIMARY KEY, seed BLOB NOT NULL, sealed BLOB NOT NULL
 ) STRICT;
+
+-- The first group of each restarted group's conversation, under whose id the notes have its settings.
+CREATE TABLE IF NOT EXISTS restarts (group_id BLOB PRIMARY KEY, conversation BLOB NOT NULL)
+    STRICT, WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS restarts_by_conversation ON restarts (conversation);

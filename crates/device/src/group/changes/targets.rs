@@ -396,8 +396,9 @@ pub(in crate::group) fn sign_removal(
     let mut accounts =
         Vec::from_iter(accounts.iter().copied().filter(|it| *it != identity.account()));
     if cx.group.is_direct() && devices.contains(&cx.device.id) {
-        let unnamed =
-            Vec::from_iter(cx.device.directs.siblings.iter().filter(|it| !devices.contains(it)));
+        let unnamed = Vec::from_iter(
+            cx.device.conversations.siblings.iter().filter(|it| !devices.contains(it)),
+        );
         devices.extend(unnamed);
         accounts.push(identity.account());
     }

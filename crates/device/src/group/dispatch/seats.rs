@@ -497,7 +497,7 @@ impl Group {
         self.close(epoch, &Failure::Unknown, cx);
         self.breaker.reset();
         *self.restart() = Restart { done: Some((successor, left_out)), ..Restart::default() };
-        cx.device.predecessors.link(cx.group, successor);
+        cx.device.conversations.predecessors.link(cx.group, successor);
         cx.event(GroupEvent::RestartChanged(Some(successor)));
         cx.touch(Part::Restart);
     }

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use hawser_chat::conversation::Item;
 use hawser_chat::earlier::Store;
 use hawser_chat::history::{History, HistoryStore, Missing, SegmentId};
-use hawser_chat::preferences::GroupPreferences;
+use hawser_chat::preferences::PreferenceTable;
+use hawser_chat::recorder::{Recorded, Recorder};
 use hawser_chat::siblings::Siblings;
-use hawser_chat::timeline::TimelineWriter;
+use hawser_chat::timeline::{Operations, TimelineWriter};
 use hawser_device::{CommandError, Device, Event};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
@@ -18,7 +19,7 @@ use hawser_protocol::wire::Payload;
 pub(super) struct App {
     pub(super) siblings: Siblings,
     pub(super) history: History,
-    pub(super) preferences: BTreeMap<String, GroupPreferences>,
+    pub(super) preferences: PreferenceTable,
     pub(super) disk: Disk,
     writer: TimelineWriter,
 }
@@ -26,6 +27,7 @@ pub(super) struct App {
 #[derive(Clone, Default)]
 pub(super) struct Disk {
     siblings: Option<Bytes>,
+    preferences: PreferenceTable,
     head: Option<Bytes>,
     summaries: BTreeMap<SegmentId, Bytes>,
     segments: BTreeMap<SegmentId, Bytes>,
@@ -43,7 +45,8 @@ impl App {
 
     /// Starts again from its disk, with a device that has just been loaded.
     pub(super) fn reload(&mut self, device: &Device) {
-        let Disk { siblings, head, summaries, .. } = &self.disk;
+        let Disk { siblings, preferences, head, summaries, .. } = &self.disk;
+        self.preferences.clone_from(preferences);
         self.siblings = Siblings::load(siblings.as_deref()).unwrap();
         (self.writer, self.history) = (TimelineWriter::new(device), History::new(device.person()));
         head.iter().for_each(|it| self.history.restore(it, summaries.values()).unwrap());
@@ -51,8 +54,11 @@ impl App {
 
     /// Takes the events of the device's batches.
     pub(super) fn note(&mut self, device: &Device, events: &[Event], now_ms: u64) {
-        let entries = self.writer.write(device, events, now_ms);
-        self.siblings.note(device, events, &entries, now_ms);
+        let (timeline_writer, siblings) = (&mut self.writer, &mut self.siblings);
+        let recorder =
+            Recorder { timeline_writer, operations: &mut Operations::default(), siblings };
+        let Recorded { entries, continuations } = recorder.record(device, events, now_ms, now_ms);
+        continuations.into_iter().for_each(|it| self.preferences.continue_in(it));
         entries.into_iter().for_each(|entry| _ = self.history.push(entry));
     }
 
@@ -103,6 +109,7 @@ impl App {
 
     pub(super) fn save(&mut self) {
         let (changes, disk) = (self.history.take_changes(), &mut self.disk);
+        disk.preferences.clone_from(&self.preferences);
         disk.head = changes.head.map(Bytes::from).or(disk.head.take());
         for (saved, list) in
             [(&mut disk.summaries, changes.summaries), (&mut disk.segments, changes.segments)]
@@ -118,7 +125,7 @@ impl App {
 
     /// Whether these words are anywhere on its disk.
     pub(super) fn holds(&self, words: &str) -> bool {
-        let Disk { siblings, head, summaries, segments } = &self.disk;
+        let Disk { siblings, head, summaries, segments, .. } = &self.disk;
         let all = siblings.iter().chain(head).chain(segments.values());
         all.chain(summaries.values())
             .any(|it| it.windows(words.len()).any(|it| it == words.as_bytes()))

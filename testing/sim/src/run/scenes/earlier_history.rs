@@ -5,6 +5,7 @@
 
 #[path = "../../../../../crates/device/tests/core/siblings/app.rs"]
 mod app;
+mod preferences;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -295,11 +296,15 @@ fn link_under_faults(seed: u64) {
 
 #[test]
 fn a_linked_phone_shows_the_earlier_messages_as_its_sponsor_does_whatever_fails() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..7".into());
+    for_each_seed("0..7", link_under_faults);
+}
+
+fn for_each_seed(usual: &str, run: fn(u64)) {
+    let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is a range");
     std::thread::scope(|scope| {
         for seed in from.parse().unwrap()..to.parse().unwrap() {
-            scope.spawn(move || link_under_faults(seed));
+            scope.spawn(move || run(seed));
         }
     });
 }

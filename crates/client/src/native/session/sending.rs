@@ -1,0 +1,102 @@
+//! Queuing a message: every one gets its lifetime here, and has its key checked.
+//!
+//! A key holds in the whole of a conversation. It is noted under the group in which its message was
+//! queued, as a message's id means nothing in another.
+
+use bytes::Bytes;
+use hawser_chat::preferences::Lifetime;
+use hawser_chat::timeline::Operation;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Text, payload};
+
+use super::{DeviceSession, repeats};
+use crate::native::store::{Store, preferences};
+use crate::native::{Draft, Error, Ticket};
+
+/// A message that is to be queued.
+pub(in crate::native) struct Outgoing {
+    payload: Payload,
+    lifetime: Lifetime,
+    /// The bytes of the file that its text describes, if they are to be uploaded.
+    file: Option<Bytes>,
+}
+
+impl From<Payload> for Outgoing {
+    fn from(payload: Payload) -> Self {
+        Self { lifetime: Lifetime::in_text(payload.traits().lifetime_s), payload, file: None }
+    }
+}
+
+impl From<Draft> for Outgoing {
+    fn from(Draft { text, lifetime_s, file }: Draft) -> Self {
+        Self { payload: text.into(), lifetime: Lifetime::chosen(lifetime_s), file }
+    }
+}
+
+impl Outgoing {
+    fn repeats(&self, first: &Payload) -> bool {
+        first.words() == self.payload.words()
+            && match &self.file {
+                Some(file) => first.as_file().is_some_and(|it| it.describes(file)),
+                None => first.as_file() == self.payload.as_file(),
+            }
+    }
+}
+
+impl DeviceSession {
+    /// Queues a message, unless one was queued under this key before, which must be the same.
+    pub(in crate::native) fn send(
+        &mut self,
+        store: &Store,
+        group: GroupId,
+        key: Option<&str>,
+        message: Outgoing,
+    ) -> Result<Ticket, Error> {
+        if let Some(key) = key
+            && let Some(first) = self.key_holder(store, group, key, |it| message.repeats(it))?
+        {
+            return Ok(first);
+        }
+        self.check_told(store, group)?;
+        let (Outgoing { mut payload, lifetime, file }, now_ms) = (message, self.now_ms());
+        if let Some(payload::Kind::Text(Text { lifetime_s, .. })) = &mut payload.kind {
+            *lifetime_s = preferences::load(store, group)?.decide(lifetime);
+        }
+        let (id, bytes) = match (file, &payload.kind) {
+            (Some(file), Some(payload::Kind::Text(text))) => {
+                self.device.send_file(group, text.clone(), &file, now_ms)?
+            }
+            _ => {
+                let bytes = payload.to_bytes();
+                (self.device.send(group, bytes.clone(), now_ms)?, bytes)
+            }
+        };
+        self.timeline_writer.queued(group, id, bytes);
+        self.notes.extend(key.map(|key| (note(group, key), id)));
+        Ok(Ticket { group, operation: Operation::Message(id) })
+    }
+
+    /// The message that holds a key in this group's conversation. Fails if that is not the same as the repeat.
+    pub(in crate::native) fn key_holder(
+        &self,
+        store: &Store,
+        group: GroupId,
+        key: &str,
+        is_same: impl Fn(&Payload) -> bool,
+    ) -> Result<Option<Ticket>, Error> {
+        let mut others = self.device.groups_of(self.device.conversation(group));
+        others.retain(|it| *it != group);
+        for group in others.into_iter().chain([group]).rev() {
+            if let Some(id) = self.note(store, &note(group, key))?
+                && repeats::holds_key(&self.device, store, group, id, &is_same)?
+            {
+                return Ok(Some(Ticket { group, operation: Operation::Message(id) }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn note(group: GroupId, key: &str) -> String {
+    format!("sent/{group}/{key}")
+}
