@@ -1,6 +1,7 @@
 import { MessagesSquare } from "lucide-react";
 import { Component, type ReactNode, useEffect, useState } from "react";
 import { call, start, useQuery, useStanding } from "./app/device";
+import { useHandover } from "./app/handover";
 import { usePush } from "./app/push";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { useSignal } from "./app/signal";
@@ -81,6 +82,7 @@ function Gate() {
 
 function Enrolled() {
   const me = useQuery("overview", {});
+  useHandover(me);
   const code = useInvitation();
   const unread = me?.groups.reduce((sum, it) => sum + (it.muted ? 0 : it.unread), 0);
   useEffect(() => {

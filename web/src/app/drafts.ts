@@ -51,6 +51,15 @@ class Draft {
     this.save();
   }
 
+  /** The other is saved first, so that a kill in between loses nothing. */
+  moveTo(other: Draft) {
+    const text = this.typed.get();
+    if (!text) return;
+    other.giveBack({ text });
+    this.type("");
+    this.save();
+  }
+
   restore(all: Record<string, Bytes>) {
     const [saved, typed] = [decode(all[this.group]), this.typed.get()];
     const isNews = saved !== this.saved && !typed.includes(saved);

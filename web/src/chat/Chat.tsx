@@ -9,7 +9,7 @@ import {
 } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call } from "../app/device";
-import { openDirect } from "../app/direct";
+import { openDirect, startDirect } from "../app/direct";
 import { hasKeyboard, useArrival } from "../app/focus";
 import { usePeerName } from "../app/names";
 import { useClearing } from "../app/notifications";
@@ -27,6 +27,7 @@ import { DirectEnd, DirectWait } from "./Direct";
 import { findMessage, type Intent, intents } from "./intents";
 import { Request } from "./Request";
 import { Restart, Restarted } from "./Restart";
+import type { Onward } from "./Rows";
 import { Timeline } from "./Timeline";
 
 const STATUS: Partial<Record<Group["status"], string>> = {
@@ -45,6 +46,12 @@ interface Props {
   isHit: boolean;
 }
 
+function findOnward(me: Overview, { direct, peer, name, next }: Group): Onward {
+  if (me.rejection) return null;
+  if (direct === "ended" && peer) return () => startDirect(me, name);
+  return next ? async () => next : null;
+}
+
 /** A group's conversation, opened at a position or else where the reader left off. */
 export function Chat({ me, group, at, isHit }: Props) {
   const [chosen, setChosen] = useState<Message | null>(null);
@@ -60,6 +67,7 @@ export function Chat({ me, group, at, isHit }: Props) {
     count(group.people, "person", "people")
   );
   const posting = may(me, group, "post") && !me.rejection;
+  const onward = findOnward(me, group);
   // This is a copy, which must change and go as its message does.
   useEffect(() => {
     if (!chosen) return;
@@ -153,7 +161,7 @@ export function Chat({ me, group, at, isHit }: Props) {
           that has the keys is online.
         </p>
       )}
-      <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />
+      <Timeline {...{ group, at, sent, posting, onward }} onChoose={setChosen} />
       {isLeaveQueued(group) ? (
         <p className="closed" role="status">
           <UserX /> {LEAVING}

@@ -10,7 +10,7 @@ import { Avatar, hue } from "../parts/Avatar";
 import { Name } from "../parts/Name";
 import { Confirm } from "../parts/Sheet";
 import { Shown } from "../parts/Shown";
-import { attempt } from "../parts/Toasts";
+import { attempt, toast } from "../parts/Toasts";
 import { react } from "./Actions";
 import { Words } from "./Words";
 
@@ -146,34 +146,27 @@ export function continues(before: Row | undefined, message: Message): boolean {
   );
 }
 
-export function Remark({
-  notice,
-  group,
-  posting,
-}: {
-  notice: Notice;
+/** For a group that has ended: finds or starts the one in which its conversation goes on, if it can. */
+export type Onward = (() => Promise<string>) | null;
+
+interface Place {
   group: string;
   posting: boolean;
-}) {
+  onward: Onward;
+}
+
+export function Remark({ notice, ...place }: Place & { notice: Notice }) {
   if ((notice.kind === "failed" || notice.kind === "unknown") && notice.text !== null) {
-    return <Failed failure={notice} {...{ group, posting }} />;
+    return <Failed failure={notice} {...place} />;
   }
   return (
     <p className={ALARMS.includes(notice.kind) ? "remark alarm" : "remark"}>{wording(notice)}</p>
   );
 }
 
-function Failed({
-  failure,
-  group,
-  posting,
-}: {
-  failure: Failure;
-  group: string;
-  posting: boolean;
-}) {
+function Failed({ failure, group, posting, onward }: Place & { failure: Failure }) {
   const { position, file, hasCopy } = failure;
-  const retry = async () => {
+  const sendTo = async (group: string) => {
     const words = { group, text: failure.text!, replaces: position, ...failure.again };
     if (failure.edits) return call("edit", { ...words, record: failure.edits });
     if (!file) return call("send", words);
@@ -181,6 +174,13 @@ function Failed({
     if (!content) throw new Error("this device no longer has the file, so attach it again");
     const files = [{ ...file, content: new Blob([content]), thumbnail: thumbnailOf(file) }];
     return call("sendFiles", { ...words, files });
+  };
+  // An edit cannot follow, as its message stays in this group.
+  const elsewhere = failure.edits ? null : onward;
+  const retry = async () => {
+    if (!elsewhere) return sendTo(group);
+    await sendTo(await elsewhere());
+    toast("It is being sent where this conversation goes on.");
   };
   return (
     <article className="message mine opens failed" aria-label="You">
@@ -202,7 +202,7 @@ function Failed({
           >
             Discard
           </Confirm>
-          {posting && (!file || hasCopy) && (
+          {(posting || elsewhere) && (!file || hasCopy) && (
             <button className="quiet" onClick={() => attempt(retry())}>
               Send again
             </button>

@@ -18,7 +18,7 @@ import type { Group, Message, Row } from "../model";
 import { Rushing } from "../parts/Shown";
 import { Announcer } from "./Announcer";
 import { useMention, usePlace } from "./reading";
-import { Bubble, continues, Remark } from "./Rows";
+import { Bubble, continues, type Onward, Remark } from "./Rows";
 import { Unsent } from "./Unsent";
 
 /** How near an end of the stretch counts as at it, and how near calls for the next. */
@@ -33,6 +33,7 @@ interface Props {
   /** Goes up when the user sends. */
   sent: number;
   posting: boolean;
+  onward: Onward;
   onChoose: (message: Message) => void;
 }
 
@@ -41,7 +42,7 @@ type Anchor = { position: number; offset: number } | null;
 
 const isIncoming = (row: Row) => row.kind === "message" && !row.mine;
 
-export function Timeline({ group, at, sent, posting, onChoose }: Props) {
+export function Timeline({ group, at, sent, posting, onward, onChoose }: Props) {
   /** The view has jumped past unread messages, and the reader has not chosen to pass those. */
   const [isAhead, setIsAhead] = useState(at !== null && group.unread > 0);
   const sentBefore = useRef(sent).current;
@@ -212,7 +213,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
                         onJump={skipTo}
                       />
                     ) : (
-                      <Remark notice={row} group={group.id} posting={posting} />
+                      <Remark notice={row} group={group.id} {...{ posting, onward }} />
                     )}
                   </div>
                 </Fragment>

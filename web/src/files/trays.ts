@@ -52,6 +52,15 @@ export class Files {
     await call("draft", { part: "tray", key, value: null }).catch(console.warn);
   }
 
+  /** The vault keeps each here until it has it there. */
+  async moveTo(other: Files) {
+    if (this.shown.get().length === 0) return;
+    const files = this.take();
+    const keys = files.map((file) => other.attach(file));
+    await Promise.all(other.saving.values());
+    for (const [n, file] of files.entries()) if (other.saved.has(keys[n])) await this.remove(file);
+  }
+
   restore(all: Record<string, Bytes>) {
     const keys = Object.keys(all).filter((key) => key.startsWith(this.group));
     const unsaved = this.shown.get().filter(({ key }) => !this.saved.has(key) && !all[key]);
@@ -75,8 +84,10 @@ export class Files {
 
   private attach(file: Prepared) {
     attachedMs = Math.max(attachedMs + 1, Date.now());
-    this.shown.set([...this.shown.get(), { ...file, key: `${this.group}/${attachedMs}` }]);
+    const key = `${this.group}/${attachedMs}`;
+    this.shown.set([...this.shown.get(), { ...file, key }]);
     this.save();
+    return key;
   }
 }
 
