@@ -69,7 +69,7 @@ Any member can send amendments of empty records. Beyond 16,384 in a group, that 
 
 ## Read marks and mutes
 
-They merge by taking the greater record, and the later change. A device sends at most one message in 10 s, none while its last is queued, and none unless it has been linked.
+They merged by taking the greater record, [until spans replaced that](shown-is-not-read.md), and the later change. A device sends at most one message in 10 s, none while its last is queued, and none unless it has been linked.
 A sibling's mark starts no lifetime, since the words may never have been on either screen. Earlier history counts as read only where it was taken in, so linking marks nothing as read on the old phone.
 
 ## Figures
