@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_chat::timeline::{Entry, Kind, Operation, Position};
-use hawser_device::{Announcement, CommandError, Device, GroupView, Intent, Listing};
+use hawser_device::{Announcement, CommandError, Device, GroupView, Intent, Listing, MessageId};
 use hawser_protocol::wire::{Invitation, Payload, PlaceCursor, Policy, Reason};
 use hawser_protocol::{Account, DeviceId, GroupId};
 use tokio::sync::watch;
@@ -15,7 +15,7 @@ use super::handle::Handle;
 use super::session::Program;
 use super::session::{Outgoing, Question, REFUSED_NAME};
 use super::store::{End, RESTORED, Store};
-use super::{Alerts, CatchUp, Draft, Error, Mark, Reader, Secret, State, reader};
+use super::{Alerts, CatchUp, Error, Mark, Reader, Secret, State, reader};
 
 /// How often the device is inspected for what no event tells of.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -38,6 +38,12 @@ pub struct Ticket {
     pub group: GroupId,
     /// What.
     pub operation: Operation,
+}
+
+impl Ticket {
+    fn of_message((group, id): (GroupId, MessageId)) -> Self {
+        Self { group, operation: Operation::Message(id) }
+    }
 }
 
 impl Client {
@@ -148,7 +154,7 @@ impl Client {
     }
 
     /// Queues a message. Every member gets it once, after this device's earlier ones. A text with no
-    /// lifetime gets the one that is [set](super::Preference::LifetimeS), and a [`Draft`] can be exempt.
+    /// lifetime gets the one that is [set](super::Preference::LifetimeS), and a [draft](super::Draft) can be exempt.
     pub async fn send(&self, group: GroupId, payload: &Payload) -> Result<Ticket, Error> {
         self.queue(group, None, payload.clone().into()).await
     }
@@ -175,15 +181,6 @@ impl Client {
         messages: Vec<(Option<String>, Payload)>,
     ) -> Result<Vec<Result<Ticket, Error>>, Error> {
         self.queue_all(group, messages).await
-    }
-
-    /// The same for [drafts](Self::send_draft).
-    pub async fn send_drafts(
-        &self,
-        group: GroupId,
-        drafts: Vec<(Option<String>, Draft)>,
-    ) -> Result<Vec<Result<Ticket, Error>>, Error> {
-        self.queue_all(group, drafts).await
     }
 
     /// Makes an [edit](hawser_device::Label::edit) of a group's name or topic. Only an admin may, if it has any.
@@ -516,11 +513,13 @@ impl Client {
     ) -> Result<Ticket, Error> {
         let key = key.map(String::from);
         self.handle
-            .command(move |session, store| session.send(store, group, key.as_deref(), message))
+            .command(move |session, store| {
+                session.send(store, group, key.as_deref(), message).map(Ticket::of_message)
+            })
             .await
     }
 
-    async fn queue_all(
+    pub(super) async fn queue_all(
         &self,
         group: GroupId,
         messages: Vec<(Option<String>, impl Into<Outgoing> + Send + 'static)>,
@@ -528,7 +527,11 @@ impl Client {
         let queueing = self.handle.command(move |session, store| {
             let mut results = Vec::new();
             for (key, message) in messages {
-                results.push(session.send(store, group, key.as_deref(), message.into()));
+                results.push(
+                    session
+                        .send(store, group, key.as_deref(), message.into())
+                        .map(Ticket::of_message),
+                );
                 if let Some(Err(_)) = results.last() {
                     break;
                 }

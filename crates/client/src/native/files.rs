@@ -7,11 +7,12 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use hawser_chat::preferences::Lifetime;
 use hawser_chat::timeline::{Operation, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Text};
 
-use super::session::Question;
+use super::session::{Outgoing, Question};
 use super::store::preferences;
 use super::wall_clock::wall_ms;
 use super::{Client, Error, Ticket};
@@ -27,6 +28,12 @@ pub struct Draft {
     pub lifetime_s: Option<u32>,
     /// The bytes of the file that the text describes.
     pub file: Option<Bytes>,
+}
+
+impl From<Draft> for Outgoing {
+    fn from(Draft { text, lifetime_s, file }: Draft) -> Self {
+        Self { payload: text.into(), lifetime: Lifetime::chosen(lifetime_s), file }
+    }
 }
 
 impl Client {
@@ -51,6 +58,15 @@ impl Client {
         draft: Draft,
     ) -> Result<Ticket, Error> {
         self.queue(group, key, draft.into()).await
+    }
+
+    /// Queues several in one transaction, as [`Self::send_all`] does.
+    pub async fn send_drafts(
+        &self,
+        group: GroupId,
+        drafts: Vec<(Option<String>, Draft)>,
+    ) -> Result<Vec<Result<Ticket, Error>>, Error> {
+        self.queue_all(group, drafts).await
     }
 
     /// Gives up a queued file, so that the messages behind it can go.

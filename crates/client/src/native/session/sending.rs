@@ -5,31 +5,25 @@
 
 use bytes::Bytes;
 use hawser_chat::preferences::Lifetime;
-use hawser_chat::timeline::Operation;
+use hawser_device::MessageId;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Text, payload};
 
 use super::{DeviceSession, repeats};
+use crate::native::Error;
 use crate::native::store::{Store, preferences};
-use crate::native::{Draft, Error, Ticket};
 
 /// A message that is to be queued.
 pub(in crate::native) struct Outgoing {
-    payload: Payload,
-    lifetime: Lifetime,
+    pub(in crate::native) payload: Payload,
+    pub(in crate::native) lifetime: Lifetime,
     /// The bytes of the file that its text describes, if they are to be uploaded.
-    file: Option<Bytes>,
+    pub(in crate::native) file: Option<Bytes>,
 }
 
 impl From<Payload> for Outgoing {
     fn from(payload: Payload) -> Self {
         Self { lifetime: Lifetime::in_text(payload.traits().lifetime_s), payload, file: None }
-    }
-}
-
-impl From<Draft> for Outgoing {
-    fn from(Draft { text, lifetime_s, file }: Draft) -> Self {
-        Self { payload: text.into(), lifetime: Lifetime::chosen(lifetime_s), file }
     }
 }
 
@@ -45,13 +39,14 @@ impl Outgoing {
 
 impl DeviceSession {
     /// Queues a message, unless one was queued under this key before, which must be the same.
+    /// Returns it with its group, which for a repeat may be an earlier one.
     pub(in crate::native) fn send(
         &mut self,
         store: &Store,
         group: GroupId,
         key: Option<&str>,
         message: Outgoing,
-    ) -> Result<Ticket, Error> {
+    ) -> Result<(GroupId, MessageId), Error> {
         if let Some(key) = key
             && let Some(first) = self.key_holder(store, group, key, |it| message.repeats(it))?
         {
@@ -73,7 +68,7 @@ impl DeviceSession {
         };
         self.timeline_writer.queued(group, id, bytes);
         self.notes.extend(key.map(|key| (note(group, key), id)));
-        Ok(Ticket { group, operation: Operation::Message(id) })
+        Ok((group, id))
     }
 
     /// The message that holds a key in this group's conversation. Fails if that is not the same as the repeat.
@@ -83,14 +78,14 @@ impl DeviceSession {
         group: GroupId,
         key: &str,
         is_same: impl Fn(&Payload) -> bool,
-    ) -> Result<Option<Ticket>, Error> {
+    ) -> Result<Option<(GroupId, MessageId)>, Error> {
         let mut others = self.device.groups_of(self.device.conversation(group));
         others.retain(|it| *it != group);
         for group in others.into_iter().chain([group]).rev() {
             if let Some(id) = self.note(store, &note(group, key))?
                 && repeats::holds_key(&self.device, store, group, id, &is_same)?
             {
-                return Ok(Some(Ticket { group, operation: Operation::Message(id) }));
+                return Ok(Some((group, id)));
             }
         }
         Ok(None)
