@@ -30,6 +30,7 @@ mod push;
 mod queries;
 mod quota;
 mod reseats;
+mod restart_rates;
 mod restarts;
 mod restores;
 mod retention;
@@ -118,7 +119,6 @@ pub struct Sequencer {
     clock_lag_ms: u64,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
-    awaits_restore: bool,
     /// For a shard of which this node is the first leader.
     spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
@@ -130,6 +130,7 @@ pub struct Sequencer {
     group_rate: u64,
     revokers: Revokers,
     rewinds: restores::Rewinds,
+    restart_rates: restart_rates::RestartRates,
     /// The count of the device that wants the most attestations, if that is more than others do.
     highest_count: Option<hawser_protocol::wire::NodeCount>,
     shut_out: ShutOutChecks,
@@ -153,7 +154,6 @@ impl Sequencer {
             clocks_disagree_since: None,
             clock_lag_ms: 0,
             short_of_room: false,
-            awaits_restore: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
@@ -163,6 +163,7 @@ impl Sequencer {
             group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
             rewinds: Default::default(),
+            restart_rates: Default::default(),
             highest_count: None,
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout, now.instant),
@@ -270,6 +271,7 @@ impl Sequencer {
     }
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
+        self.phase().check_open()?;
         if let Route::Leader(shard) = self.state.layout.route(&request, origin.device) {
             self.leadership(shard)?;
         }
@@ -320,8 +322,7 @@ impl Sequencer {
     /// Applies a shard's next committed entry.
     pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
         self.now = now;
-        let applied =
-            self.state.machine(shard).apply(format::decode_versioned(entry)?, &mut self.out);
+        let applied = self.state.apply(shard, format::decode_versioned(entry)?, &mut self.out);
         let time_ms = self.state.shard(shard).time_ms;
         let refusal = match &applied {
             Ok(Applied::Listed(Err(denial))) => Some(denial.clone()),
@@ -365,9 +366,9 @@ impl Sequencer {
             }
             Applied::Blocked(account, list) => self.announce_block_list(account, &list),
             Applied::OwnerWanted(to, of, lookup) => self.look_up_owner(shard, to, of, lookup),
-            Applied::LastKnown(origin, known) => {
+            Applied::LastKnown(origin, known, ends_wait) => {
                 self.charge(time_ms, origin.device, entry.len());
-                self.last_known_applied(origin, &known);
+                self.last_known_applied(origin, &known, ends_wait);
             }
             Applied::Restored => self.acknowledge_endings_everywhere(),
             Applied::Swept(swept) => self.note_swept(shard, swept),
