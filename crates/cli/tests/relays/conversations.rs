@@ -142,7 +142,7 @@ fn a_reader_of_a_person_skips_no_generation() {
 #[test]
 fn a_number_that_two_generations_have_picks_neither() {
     let (_fleet, ana, ben) = scene();
-    let old = (0..6).map(|_| ana.ok(&["send", "@ben", "old"]).remove(0)).last().unwrap();
+    let old = Vec::from_iter((0..6).map(|_| ana.ok(&["send", "@ben", "old"]).remove(0))).remove(5);
     begin_again(&ben, "again");
     let new = Vec::from_iter((0..12).map(|_| ana.ok(&["send", "@ben", "new"]).remove(0)));
     assert!(new.iter().any(|it| it["record"] == old["record"]));
