@@ -100,6 +100,9 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A page needs no relay to be alive, and no single relay can send a false one](decisions/pages-need-no-relay.md)
 - [Settings that must match are compared, and the one that may change takes its least value](decisions/settings-that-must-match.md)
 - [The guide's sizes come from a command, and the command's costs from measurements](decisions/sizes-are-computed.md)
+- [A cluster has one phase](decisions/a-cluster-has-one-phase.md)
+- [A record names its branch, and no date decides](decisions/a-record-names-its-branch.md)
+- [Frozen groups are paid for by those who report them](decisions/frozen-groups-are-paid-for-by-their-reporters.md)
 
 ### History
 
@@ -126,6 +129,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Retention is signed by the authority, and a shorter one waits](decisions/retention-is-signed.md)
 - [A node with 2.5 million fragments restarts in time, so it still checks every one](decisions/a-full-node-restarts-in-time.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](decisions/files-are-segments.md)
+- [A gateway peeks, and never asks for a page twice](decisions/a-gateway-peeks-and-never-asks-twice.md)
 
 ### Speed
 
@@ -221,6 +225,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Leaving and reading are never put off for hours](decisions/leaving-and-reading-are-never-put-off.md)
 - [One rule says which nodes can be counted on](decisions/one-rule-for-spare-nodes.md)
 - [A succession is committed in order](decisions/succession-is-committed-in-order.md)
+- [A conversation outlives its groups](decisions/a-conversation-outlives-its-groups.md)
+- [Shown is not read](decisions/shown-is-not-read.md)
 
 ### Attack and overload
 
@@ -1209,4 +1215,37 @@ Each says whether a fix has been tried since `414cbc76`.
 - [What was left undone, and the leads that were not followed](runs/what-was-left-undone.md)
 - [Trying to break earlier history](runs/trying-to-break-earlier-history.md)
 - [Trying to break backups](runs/trying-to-break-backups.md)
-- [YD1: An invitation was still held just after the operator had ended the hold](bugs/yd1-a-hold-outlasted-the-operators-word.md)
+- [KA30: `backup` and `status` did not know of an awaited restore](bugs/ka30-backup-and-status-did-not-know-of-an-awaited-restore.md)
+- [RP1: `delete @PERSON` picked another message](bugs/rp1-delete-picked-another-message.md)
+- [RP4: A mark passed delayed messages](bugs/rp4-a-mark-passed-delayed-messages.md)
+- [RR2: A backup held a group twice](bugs/rr2-a-backup-held-a-group-twice.md)
+- [RR3: A restore could be dated before its backup](bugs/rr3-a-restore-could-be-dated-before-its-backup.md)
+- [XC1: A rollback to a backup of 2 to 24 hours was never noticed](bugs/xc1-a-rollback-of-over-two-hours-was-never-noticed.md)
+- [A disappearing message was erased unseen](bugs/xd1-a-disappearing-message-was-erased-unseen.md)
+- [A later unmute lost](bugs/xd14-a-later-unmute-lost.md)
+- [A sibling's mark passed what nobody had seen](bugs/xd3-a-siblings-mark-passed-what-nobody-saw.md)
+- [Scripts doubled and skipped after an ending](bugs/xd5-scripts-doubled-and-skipped-after-an-ending.md)
+- [The other person could end a lifetime](bugs/xd6-the-other-person-could-end-a-lifetime.md)
+- [XG1: One device killed the relays of a restored cluster](bugs/xg1-one-device-killed-the-relays-of-a-restored-cluster.md)
+- [XG2: Made-up groups took memory beyond their bound](bugs/xg2-made-up-groups-took-memory-beyond-their-bound.md)
+- [XG3: A stranger stopped the restart of every young group](bugs/xg3-a-stranger-stopped-the-restart-of-every-young-group.md)
+- [XG4: Small requests for a restart stalled a relay](bugs/xg4-small-requests-for-a-restart-stalled-a-relay.md)
+- [XG7: An outsider rewrote a live group in later backups](bugs/xg7-an-outsider-rewrote-a-live-group-in-later-backups.md)
+- [XG8: An outsider learnt who was in a live group](bugs/xg8-an-outsider-learnt-who-was-in-a-live-group.md)
+- [XG9: A blocked stranger made a phone send requests](bugs/xg9-a-blocked-stranger-made-a-phone-send-requests.md)
+- [XK4: A removal of somebody who has no device waits for the backlog](bugs/xk4-a-removal-of-an-awaited-person-waits.md)
+- [XL6: A send waits for all of another group's backlog](bugs/xl6-a-send-waits-for-another-groups-backlog.md)
+- [XO10: A once-restored cluster restarted a live group](bugs/xo10-a-once-restored-cluster-restarted-a-live-group.md)
+- [XO13: A restore lost the counts of the nodes](bugs/xo13-a-restore-lost-the-counts-of-the-nodes.md)
+- [XO4: An invitation defeated an awaited restore](bugs/xo4-an-invitation-defeated-an-awaited-restore.md)
+- [XO9: Groups never froze if the restored cluster's clock was behind](bugs/xo9-groups-never-froze-under-a-slow-clock.md)
+- [XP4: One missed message waits behind every backlog](bugs/xp4-one-missed-message-waits-behind-every-backlog.md)
+- [XP5: The merge said that balanced books did not balance, and could hide a loss](bugs/xp5-the-merge-blamed-balanced-books.md)
+- [XP6: Parts counted a reader's absence as a wait](bugs/xp6-parts-counted-a-readers-absence-as-a-wait.md)
+- [XS9: An invitation was still held just after the operator had ended the hold](bugs/xs9-a-hold-outlasted-the-operators-word.md)
+- [XT3: Words that failed in an ended conversation could only be discarded](bugs/xt3-failed-words-could-only-be-discarded.md)
+- [YA1: A start without threads called a sound log damaged, and the next deleted it](bugs/ya1-a-start-without-threads-deleted-the-log.md)
+- [YA2: One read that failed during a start cut a sound log off](bugs/ya2-one-failed-read-cut-off-the-log.md)
+- [YB1: A failed `save` let `read` erase a file](bugs/yb1-a-failed-save-let-read-erase-a-file.md)
+- [YB2: A restart left keys, readers and numbers behind](bugs/yb2-a-restart-left-keys-readers-and-numbers-behind.md)
+- [YB5: A restart undid a later unmute](bugs/yb5-a-restart-undid-a-later-unmute.md)

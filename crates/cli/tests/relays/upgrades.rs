@@ -3,6 +3,7 @@
 //! `fixtures/write-federation` wrote it, and shows what each person did.
 
 mod backups;
+mod conversations;
 mod people;
 mod requests;
 mod room;
