@@ -32,7 +32,10 @@ fn a_name_that_is_not_checked_picks_no_request() {
     let group = create(&mallory, &["Payroll", "ben"]);
     ben.ok(&["requests"]);
     create(&ana, &["Payroll", "ben"]);
+    // The device connects by itself, and could otherwise hear of Ana's group before it picks.
+    fleet.signal(0, "STOP");
     ben.fails(&["send", "--no-wait", "Payroll", "wages"], 2, "is a request from mallory");
+    fleet.signal(0, "CONT");
     ben.fails(&["send", "Payroll", "wages"], 2, "fits several groups");
     assert!(said(&mallory.timeline(&group)).is_empty());
 }
