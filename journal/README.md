@@ -1249,3 +1249,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YB1: A failed `save` let `read` erase a file](bugs/yb1-a-failed-save-let-read-erase-a-file.md)
 - [YB2: A restart left keys, readers and numbers behind](bugs/yb2-a-restart-left-keys-readers-and-numbers-behind.md)
 - [YB5: A restart undid a later unmute](bugs/yb5-a-restart-undid-a-later-unmute.md)
+- [XO5: `restart` exited with 0, and did not name whom it could not add](bugs/xo5-restart-did-not-name-whom-it-could-not-add.md)

@@ -1,6 +1,8 @@
 //! `hawser restart`.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeSet;
+
+use anyhow::Result;
 use hawser_client::native::{Error, Ticket};
 use hawser_client::timeline::Operation;
 use hawser_client::{CommandError, Device, GroupView, RestartState};
@@ -9,8 +11,8 @@ use hawser_protocol::wire::Reason;
 
 use super::json as shape;
 use super::session::Session;
-use super::text::{line, short};
-use crate::exit::{Stop, in_part};
+use super::text::{line, names, short};
+use crate::exit::Stop;
 
 pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
     // Only the relays can say that a group is frozen, or that another admin has restarted it.
@@ -22,9 +24,10 @@ pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
         me.groups().find(leads_here).map(|it| it.id())
     };
     let group = session.client.inspect(predecessor).await?.unwrap_or(group);
+    let expected = session.view(group, people_to_carry_on).await?;
     let state = session.finish(session.client.restart_group(group)).await?;
-    let successor = match &state {
-        RestartState::Done { successor, .. } => *successor,
+    let (successor, left_out) = match &state {
+        RestartState::Done { successor, left_out } => (*successor, left_out),
         RestartState::Refused(_) => {
             let refusal = Reason::Forbidden.because(line(&state.to_string()));
             return Err(Error::from(CommandError::from(refusal)).into());
@@ -39,11 +42,16 @@ pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
         }
     };
     session.named.set(Some(successor));
-    let mut added = Ok(());
     for id in session.view(successor, |it| Vec::from_iter(it.intents())).await? {
         let ticket = Ticket { group: successor, operation: Operation::Intent(id) };
-        added = added.and(session.finish(session.outcome(ticket)).await.map(drop));
+        // An addition may have ended already, so only the roll says who is in.
+        session.finish(async { Ok::<_, Error>(session.outcome(ticket).await.is_ok()) }).await?;
     }
+    let me = session.client.inspect(|it| it.account()).await?;
+    let is_founder = group.is_direct() || successor.continues(group, me).is_some();
+    let seated = session.view(successor, people).await?;
+    let missing = expected.difference(&seated).filter(|it| is_founder && !left_out.contains(it));
+    let missing = Vec::from_iter(missing);
     let mut object = session.view(successor, shape::group).await?;
     object["continues"] = session.view(group, shape::group).await?;
     let (new, old) = (short(successor), group);
@@ -52,5 +60,21 @@ pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
         line(&state.to_string())
     );
     session.say(object, text)?;
-    added.map_err(in_part).context("the group is restarted, but not everyone is in it")
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let why = format!("the group is restarted, but without {}", names(missing));
+    Err(anyhow::Error::from(Stop::Partial).context(why))
+}
+
+/// The handles of all who have a place in a group.
+fn people(group: GroupView) -> BTreeSet<String> {
+    let seated = group.members().into_iter().map(|it| it.person);
+    seated.chain(group.awaited().into_iter().map(|it| it.person)).collect()
+}
+
+/// The same, or nobody if it has been restarted already, as people may have gone since.
+fn people_to_carry_on(group: GroupView) -> BTreeSet<String> {
+    let is_done = group.restart().is_some_and(|it| it.successor().is_some());
+    if is_done { BTreeSet::new() } else { people(group) }
 }

@@ -241,6 +241,21 @@ fn dock(fleet: &Fleet) -> [Member; 3] {
     [ana, ben, eve]
 }
 
+/// Bug XO5.
+#[test]
+fn a_restart_names_a_member_whom_the_relays_no_longer_know() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    ben.ok(&["status"]);
+    Member::enrol(&fleet, "dora", 0);
+    ana.ok(&["add", "Dock", "dora"]);
+    lose_and_restore(&mut fleet, "people");
+    ben.ok(&["status"]);
+    ana.fails(&["restart", "Dock"], 10, "restarted, but without dora");
+    assert_eq!(people(&ana, "Dock"), "ana ben eve");
+    ana.ok(&["restart", "Dock"]);
+}
+
 /// Open bug BR1.
 #[test]
 #[should_panic(expected = "eve is back")]
@@ -251,9 +266,7 @@ fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
     ben.ok(&["remove", &ben.id("Dock"), "eve"]);
     lose_and_restore(&mut fleet, "people");
     fleet.admin(&["revoke", text(&device["device"])]);
-    // Ben cannot be added. By open bug XO5, a race decides whether the exit code says so.
-    let restarted = ana.command(&["restart", "Dock"]).output().unwrap();
-    assert!(matches!(restarted.status.code(), Some(0 | 10)), "{restarted:?}");
+    ana.fails(&["restart", "Dock"], 10, "without ben");
     assert!(!people(&ana, "Dock").contains("eve"), "eve is back");
 }
 
