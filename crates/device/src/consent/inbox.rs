@@ -163,12 +163,12 @@ impl Inbox {
         let (mut following, mut catching_up) = (Slots::default(), Slots::default());
         for id in &self.requests {
             let Some(group) = groups.get_mut(id) else { continue };
-            let needs_tree = group.is_fetching_tree();
+            let (needs_tree, age_ms) = (group.is_fetching_tree(), group.request_age_ms(cx));
             let Consent::Pending(pending) = &mut group.consent else { continue };
             let own = by_person.entry(pending.adder.account).or_default();
             let mut paused = quota.bytes.is_reached(own.bytes, total.bytes);
             if !paused && pending.bytes.is_none() && quota.requests.is_reached(own.groups, prompt) {
-                let left_ms = self.waiting.left_ms(pending.adder.account, cx);
+                let left_ms = self.waiting.left_ms(pending.adder.account, age_ms, cx);
                 let due_ms = left_ms.filter(|it| *it > 0).map(|it| cx.now_ms + it);
                 self.review_ms = self.review_ms.into_iter().chain(due_ms).min();
                 paused = left_ms != Some(0)

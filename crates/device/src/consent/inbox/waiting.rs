@@ -1,7 +1,7 @@
 //! How long each stranger's requests have waited for a place in the quota.
 //!
 //! In plain use it is the number of groups that pauses a request. So once somebody has waited for a
-//! thirtieth of the retention period, more of his requests are joined. Their bytes are limited as before.
+//! thirtieth of the retention period, more of his requests are joined, if they are that old themselves. Their bytes are limited as before.
 
 use std::collections::BTreeMap;
 
@@ -20,9 +20,14 @@ const WAIT_MS: u64 = 24 * 60 * 60 * 1000 / 30;
 pub(crate) struct Waiting(BTreeMap<AccountId, u64>);
 
 impl Waiting {
-    /// Notes that this person is waiting, and returns for how much longer. `None` while the log's time
-    /// is unknown. Whoever began longest ago makes room.
-    pub(super) fn left_ms(&mut self, person: AccountId, cx: &mut Context) -> Option<u64> {
+    /// Notes that this person is waiting, and returns how much longer a request of this age must. `None` while
+    /// the log's time is unknown. Whoever began longest ago makes room.
+    pub(super) fn left_ms(
+        &mut self,
+        person: AccountId,
+        age_ms: Option<u64>,
+        cx: &mut Context,
+    ) -> Option<u64> {
         let now_ms = cx.connected.then(|| cx.log_ms())?;
         if !self.0.contains_key(&person) {
             let oldest = self.0.iter().min_by_key(|(_, since_ms)| **since_ms).map(|it| *it.0);
@@ -33,6 +38,6 @@ impl Waiting {
         }
         let waited_ms = now_ms.saturating_sub(*self.0.entry(person).or_insert(now_ms));
         let wait_ms = WAIT_MS * u64::from(cx.retention.presented.target_days());
-        Some(wait_ms.saturating_sub(waited_ms))
+        Some(wait_ms.saturating_sub(waited_ms.min(age_ms.unwrap_or(u64::MAX))))
     }
 }

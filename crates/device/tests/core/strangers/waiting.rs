@@ -33,3 +33,15 @@ fn waiting_gets_a_stranger_only_so_many_places_and_keeps_out_no_other() {
     assert!(!is_paused(&world, other));
     assert_eq!(requests(&world).1, 8 * QUOTA.requests.each + 1);
 }
+
+/// Bug XS10.
+#[test]
+fn a_stranger_who_has_once_waited_gets_no_more_places_for_new_requests_until_they_have() {
+    let (mut world, _) = scene(1);
+    add_to_new(&mut world, 2, QUOTA.requests.each + 1);
+    world.run(DAY_MS + 60_000);
+    add_to_new(&mut world, 2, 4);
+    assert_eq!(requests(&world).1, QUOTA.requests.each + 1);
+    world.run(DAY_MS + 60_000);
+    assert_eq!(requests(&world).1, QUOTA.requests.each + 5);
+}
