@@ -22,4 +22,4 @@ A deposit takes 4 s to notice a lost datagram, where it took half a second. Real
 
 ## The test
 
-`blobs_are_stored_over_links_whose_queues_outlast_a_timeout` failed with "ten minutes passed before the blobs are stored". `a_transfer_that_is_queued_behind_others_waits_and_one_that_is_passed_over_fails` checks the rule for transfers.
+`blobs_are_stored_over_links_whose_queues_outlast_a_timeout` failed with "ten minutes passed before the blobs are stored". `the_window_fills_any_path_with_a_short_queue_and_nothing_is_asked_for_twice` checks the rule for transfers.

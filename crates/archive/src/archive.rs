@@ -40,6 +40,7 @@ use crate::{
     replica::holder::Holder,
     replica::local_inventory::LocalInventory,
     replica::scrub::Scrub,
+    replica::server::Server,
     replica::share::{Debts, Share},
     transfer::{Miss, PIECE_BYTES},
 };
@@ -72,6 +73,7 @@ pub struct Archive {
     reads: Reads,
     fetches: Fetches,
     holder: Holder,
+    server: Server,
     local_inventory: LocalInventory,
     arrivals: RestartBarrier,
     debts: Debts,
@@ -103,7 +105,8 @@ impl Archive {
             changes: Changes::default(),
             reads: Reads::new(config.cache_bytes / 4, 0, 0),
             fetches: Fetches::default(),
-            holder: Holder::default(),
+            holder: Holder::new(),
+            server: Server::default(),
             local_inventory: LocalInventory::new(shards),
             arrivals: RestartBarrier::new(&context),
             debts: Debts::new(shards),
@@ -172,7 +175,8 @@ impl Archive {
     /// The same for many records, whose data is in one buffer. All of the buffer stays in memory
     /// until they are sealed, so it should hold little else.
     pub fn append_all(&mut self, shard: ShardId, data: &Bytes, records: &[NewRecord]) {
-        let Context { shards, outbox, config, .. } = &mut self.context;
+        let Context { shards, outbox, config, pace, .. } = &mut self.context;
+        pace.pressure.log_bytes += data.len() as u64;
         let state = &mut shards[shard.index()];
         state.append(data, records, outbox);
         if state.tail().bytes() >= config.seal_bytes {
@@ -301,13 +305,16 @@ impl Archive {
                 Some(bytes) => {
                     context.outbox.send_datagram(from, Message::Got(piece).encode(bytes))
                 }
-                None => self.holder.serve(from, piece, context),
+                None => self.server.request(from, piece, context),
             },
             Message::Got(piece) => {
-                context.transfers.got(from, &piece, payload, &mut context.outbox)
+                self.holder.report_progress(from, &piece, context);
+                context.transfers.answered(from, &piece, Ok(payload));
             }
-            Message::Absent(piece) => context.transfers.refused(&piece, Miss::Absent),
-            Message::Unreadable(piece) => context.transfers.refused(&piece, Miss::Unknown),
+            Message::Absent(piece) => context.transfers.answered(from, &piece, Err(Miss::Absent)),
+            Message::Unreadable(piece) => {
+                context.transfers.answered(from, &piece, Err(Miss::of_unreadable(&payload)));
+            }
             Message::Hold { fragment, supplied, asked } => {
                 self.holder.hold((from, asked), fragment, supplied, context);
             }
@@ -370,7 +377,7 @@ impl Archive {
                 self.holder.written(fragment, result, context);
             }
             Outcome::Served { to, datagram, unreadable } => {
-                self.holder.served(to, datagram, context);
+                self.server.served(to, datagram, context);
                 if let Some((fragment, flaw)) = unreadable {
                     self.unreadable(fragment, flaw);
                 }
@@ -429,12 +436,13 @@ impl Archive {
     /// Gives the time, on a monotonic clock with any origin. Calling early is cheap.
     pub fn tick(&mut self, now: Duration) {
         let context = &mut self.context;
-        context.now = now;
+        context.set_time(now);
+        self.server.advance(context);
         if now < self.next_tick {
             return;
         }
         self.next_tick = now + TICK;
-        context.transfers.tick(now, &mut context.outbox);
+        context.tick();
         self.fetches.tick(context);
         self.local_inventory.tick(context);
         self.arrivals.tick(context);
@@ -557,8 +565,7 @@ impl Archive {
             self.refill.fetched(&extent, bytes.as_ref(), &mut self.keeper, context);
             self.blob_fetched(&extent, bytes.as_ref());
         } else {
-            // Polling the fetches may have begun some at this node's own disk.
-            return !context.outbox.loopback.is_empty();
+            return context.ask();
         }
         true
     }

@@ -22,9 +22,9 @@ pub struct Config {
     pub keeper_bytes: u64,
     /// How far back those go, from the latest segment's time.
     pub keeper_age: Duration,
-    /// Bytes being fetched at once. Further fetches queue.
+    /// The most bytes being fetched at once, however fast the links are.
     pub fetch_bytes: usize,
-    /// How long a peer may be silent before it is asked again. Well above the longest round trip.
+    /// How long a peer may be silent before it is probed. Well above the longest round trip.
     pub peer_timeout: Duration,
     /// A change of the node list waits this long for a node that is down. After that it goes on
     /// if it takes away no running node's fragments. New history allows for the node's return

@@ -17,6 +17,7 @@ use crate::{
     model::stamp::Stamp,
     model::stats::Stats,
     output::Outbox,
+    pace::Pace,
     planning::budget::Inventory,
     shard::Shard,
     transfer::Transfers,
@@ -43,6 +44,7 @@ pub(crate) struct Context {
     /// No segment older than this has a keeper.
     pub kept_since_ms: u64,
     pub transfers: Transfers,
+    pub pace: Pace,
     pub outbox: Outbox,
     /// Only the counters are kept up to date.
     pub stats: Stats,
@@ -63,7 +65,8 @@ impl Context {
             shards: (0..shards.into()).map(|index| Shard::new(ShardId::at(index))).collect(),
             recent: Cache::new(config.recent_bytes),
             kept_since_ms: 0,
-            transfers: Transfers::new(config.peer_timeout, seed),
+            transfers: Transfers::new(&config, me, seed),
+            pace: Pace::default(),
             outbox: Outbox::new(me),
             stats: Stats::default(),
             config,
@@ -74,7 +77,24 @@ impl Context {
         let lapsed = nodes.iter().filter(|node| node.live != self.node_list.is_live(node.id));
         self.lapses.extend(lapsed.map(|node| (node.id, self.now)));
         nodes.iter().for_each(|node| _ = self.lapses.entry(node.id).or_insert(self.now));
+        nodes.iter().for_each(|node| self.transfers.set_live(node.id, node.live));
         self.node_list = NodeList::new(nodes);
+    }
+
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+        self.transfers.set_time(now);
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.pace.review(self.now);
+        self.transfers.farthest = self.pace.pressure.farthest;
+        self.transfers.tick(&mut self.outbox);
+    }
+
+    /// Asks for the pieces that there is room for, and says whether there were any.
+    pub(crate) fn ask(&mut self) -> bool {
+        self.transfers.ask(&mut self.pace, &mut self.outbox)
     }
 
     pub(crate) fn update_kept_since(&mut self) {

@@ -24,6 +24,8 @@ pub struct Done(pub(crate) Outcome);
 pub(crate) enum Source {
     Segment(Bytes),
     Pieces(Vec<Bytes>),
+    /// The file itself, which is only checked and synced.
+    Disk,
 }
 
 pub(crate) enum Work {
@@ -184,21 +186,30 @@ fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io
         true => space.room_bytes() > fragment.file_length() as u64,
         false => space.has_room_for_fragment(fragment.file_length()),
     };
-    if !disk.space().is_none_or(has_room) {
-        // A leader asks again if the answer was lost, and a new leader asks again in any case.
-        let is_held = !fragment.is_kept() && read(disk, fragment, 0..fragment.width()).is_ok();
-        return match is_held {
-            true => disk.sync(&fragment.path()),
-            false => Err(io::ErrorKind::StorageFull.into()),
-        };
-    }
     let Fragment { needed, position, .. } = *fragment;
     let row = match source {
+        Source::Disk => return confirm(disk, fragment, io::ErrorKind::NotFound),
+        // A leader asks again if the answer was lost, and a new leader asks again in any case.
+        _ if !disk.space().is_none_or(has_room) => {
+            return confirm(disk, fragment, io::ErrorKind::StorageFull);
+        }
         Source::Segment(bytes) => erasure::encode(&bytes, needed, position..position + 1).remove(0),
         Source::Pieces(pieces) => pieces.concat().into(),
     };
     let durability = if fragment.is_kept() { Durability::Scratch } else { Durability::Synced };
     disk.write(&fragment.path(), &fragment.frame(&row), durability)
+}
+
+/// Syncs a fragment that is already whole on the disk, or else gives this error.
+fn confirm(
+    disk: &(impl Disk + ?Sized),
+    fragment: &Fragment,
+    otherwise: io::ErrorKind,
+) -> io::Result<()> {
+    match !fragment.is_kept() && read(disk, fragment, 0..fragment.width()).is_ok() {
+        true => disk.sync(&fragment.path()),
+        false => Err(otherwise.into()),
+    }
 }
 
 fn read(

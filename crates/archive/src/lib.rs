@@ -12,8 +12,8 @@
 //!    segment's *manifest*. When that is applied, the log may be trimmed to the seal.
 //! 4. **Expired.** Whole segments are dropped, oldest first.
 //!
-//! Reads come from memory, else from the segment's *keeper* in the reader's region, else from the
-//! fragments. Each node audits and scrubs what it should hold. All nodes share the work of
+//! Reads come from memory, else from one of the segment's *keepers*, the nearest first, else from the
+//! fragments. They take only what the log leaves of each link. Each node audits and scrubs what it should hold. All nodes share the work of
 //! rebuilding what one lacks. A node that joins is given fragments of the codes that are in use, and
 //! the leader codes a segment afresh only when it needs more or less redundancy. A node that has just
 //! started can tell when it holds its [`Share`] again.
@@ -38,6 +38,7 @@ mod job;
 mod leader;
 mod model;
 mod output;
+mod pace;
 mod planning;
 mod rate_limiter;
 mod read;
@@ -67,6 +68,7 @@ pub use model::snapshot::{Snapshot, VERSION as SNAPSHOT_VERSION};
 pub use model::stats::{Health, Readability, Stats};
 pub use model::tail::NewRecord;
 pub use output::{Fault, Output};
+pub use pace::LogDelay;
 pub use planning::budget::{Inventory, space_to_fit};
 pub use planning::forecast::{Forecast, Obstacle};
 pub use planning::redundancy::fragments_needed;

@@ -8,4 +8,5 @@ pub(crate) mod prepared;
 pub(crate) mod publication;
 pub(crate) mod reads;
 pub(crate) mod refill;
+mod search;
 pub(crate) mod walk;

@@ -22,7 +22,7 @@ use crate::{
     read::prepared::PreparedRead,
     read::publication::Publication,
     read::reads::{ReadHint, Reads},
-    replica::holder::Holder,
+    replica::server::Server,
     transfer::Miss,
 };
 
@@ -46,7 +46,7 @@ pub struct Reader {
     next_tick: Duration,
     reads: Reads,
     fetches: Fetches,
-    holder: Holder,
+    server: Server,
     prepared: BTreeMap<Ticket, PreparedRead>,
     /// The files found unreadable since the last tick, and the reports of them that are still to be polled.
     unreadable: BTreeSet<Fragment>,
@@ -75,7 +75,7 @@ impl Reader {
             context: Context::new(config, me, ShardId::TIERS * shards, seed),
             next_tick: Duration::ZERO,
             fetches: Fetches::default(),
-            holder: Holder::default(),
+            server: Server::default(),
             prepared: BTreeMap::new(),
             unreadable: BTreeSet::new(),
             reports: VecDeque::new(),
@@ -101,16 +101,41 @@ impl Reader {
         }
     }
 
+    /// The page, if it begins with records that are in memory. Nothing is fetched.
+    pub fn peek(&mut self, mut prepared: PreparedRead) -> Option<Page> {
+        let page = prepared.take_unsealed();
+        page.or_else(|| {
+            let page = self.reads.peek(prepared.query, &mut self.context)?;
+            Some(prepared.finish(page))
+        })
+    }
+
+    /// Gives up a pending read, which is then never answered. What only it wanted is not fetched.
+    pub fn withdraw(&mut self, ticket: Ticket) {
+        self.prepared.remove(&ticket);
+        let is_its_answer =
+            |it: &Output| matches!(it, Output::Read { ticket: its, .. } if *its == ticket);
+        self.context.outbox.outputs.retain(|it| !is_its_answer(it));
+        self.reads.withdraw(ticket, &mut self.fetches, &mut self.context);
+    }
+
+    /// Makes a pending read [urgent](ReadHint::is_urgent).
+    pub fn hasten(&mut self, ticket: Ticket) {
+        self.reads.hasten(ticket, &mut self.fetches);
+    }
+
     /// Takes a datagram from another node's reader.
     pub fn handle_datagram(&mut self, from: NodeId, datagram: Bytes) -> Result<(), FormatError> {
         let context = &mut self.context;
         match Message::decode(datagram, context.shards.len())? {
-            (Message::Get(piece), _) => self.holder.serve(from, piece, context),
-            (Message::Got(piece), payload) => {
-                context.transfers.got(from, &piece, payload, &mut context.outbox);
+            (Message::Get(piece), _) => self.server.request(from, piece, context),
+            (Message::Got(piece), payload) => context.transfers.answered(from, &piece, Ok(payload)),
+            (Message::Absent(piece), _) => {
+                context.transfers.answered(from, &piece, Err(Miss::Absent));
             }
-            (Message::Absent(piece), _) => context.transfers.refused(&piece, Miss::Absent),
-            (Message::Unreadable(piece), _) => context.transfers.refused(&piece, Miss::Unknown),
+            (Message::Unreadable(piece), payload) => {
+                context.transfers.answered(from, &piece, Err(Miss::of_unreadable(&payload)));
+            }
             _ => return Err(FormatError::Malformed("datagram")),
         }
         Ok(())
@@ -120,7 +145,7 @@ impl Reader {
     pub fn handle_done(&mut self, done: Done) {
         match done.0 {
             Outcome::Served { to, datagram, unreadable } => {
-                self.holder.served(to, datagram, &mut self.context);
+                self.server.served(to, datagram, &mut self.context);
                 if let Some((fragment, flaw)) = unreadable.filter(|it| self.unreadable.insert(it.0))
                 {
                     self.reports.push_back(Done(Outcome::Unreadable(fragment, flaw)));
@@ -135,18 +160,21 @@ impl Reader {
 
     /// When [`tick`](Self::tick) is next due, unless the reader is idle.
     pub fn deadline(&self) -> Option<Duration> {
-        (!self.fetches.is_idle() || self.reads.has_read_ahead()).then_some(self.next_tick)
+        let Context { transfers, pace, .. } = &self.context;
+        let is_idle = self.fetches.is_idle() && transfers.is_idle() && self.server.is_idle();
+        (!is_idle || self.reads.has_read_ahead() || pace.is_limited()).then_some(self.next_tick)
     }
 
     /// Gives the time, on a monotonic clock with any origin. Calling early is cheap.
     pub fn tick(&mut self, now: Duration) {
         let context = &mut self.context;
-        context.now = now;
+        context.set_time(now);
+        self.server.advance(context);
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            context.transfers.tick(now, &mut context.outbox);
+            context.tick();
             self.fetches.tick(context);
-            self.reads.tick(now);
+            self.reads.tick(&mut self.fetches, context);
             self.unreadable.clear();
         }
     }
@@ -178,9 +206,8 @@ impl Reader {
 
     fn count_sent(&mut self, to: NodeId, bytes: u64) {
         let Context { stats, node_list, me, .. } = &mut self.context;
-        let [here, there] = [*me, to].map(|id| node_list.get(id).map(|node| node.region));
         stats.reader_sent_bytes += bytes;
-        stats.reader_wide_area_bytes += if here == there { 0 } else { bytes };
+        stats.reader_wide_area_bytes += if node_list.is_near(*me, to) { 0 } else { bytes };
     }
 
     /// Passes one event from one part to another, if any waits.
@@ -194,8 +221,7 @@ impl Reader {
         } else if let Some((extent, bytes)) = self.fetches.poll(context) {
             self.reads.fetched(extent, bytes.ok(), &mut self.fetches, context);
         } else {
-            // Polling the fetches may have begun some at this node's own disk.
-            return !context.outbox.loopback.is_empty();
+            return context.ask();
         }
         true
     }

@@ -1,43 +1,92 @@
-//! Getting a range of one fragment from one node, over datagrams that may be lost.
+//! Getting ranges of fragments from other nodes, over datagrams that may be lost.
 //!
-//! The receiver pulls, a few pieces at a time, so a large range never floods a link that the log
-//! shares. Every transfer ends: with all its pieces, or when the node lacks them or stays silent.
+//! The receiver pulls, and lateness only ever makes it ask for less:
 //!
-//! A node answers roughly in the order asked. So a transfer counts no time while pieces of earlier ones
-//! are arriving from its node: it is queued behind them, and asking again would lengthen the queue.
-//!
-//! Background transfers also share one delay-based congestion window, whatever their nodes. So they
-//! take what a link has to spare, and keep no long queue in front of reads or of each other.
+//! - All transfers share one [`Window`], and the node's [`Pace`]. They wait for room here, by priority.
+//! - A piece is asked for again only once its [holder](source) has answered a later request.
+//! - A transfer fails only if its holder refuses, goes down, keeps passing it over, or answers nothing.
+
+mod source;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::{Range, RangeInclusive},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
 use bytes::Bytes;
 
+pub(crate) use self::source::Standing;
+use self::{
+    source::{Asked, Source},
+    window::Window,
+};
 use crate::{
+    config::Config,
     model::fragment::Fragment,
     model::ids::NodeId,
-    model::message::{Message, Piece},
+    model::message::{BUSY, Message, Piece},
     output::Outbox,
+    pace::{Direction, Pace},
 };
 
 pub(crate) const PIECE_BYTES: u32 = 128 << 10;
 
-/// Pieces asked for and not yet received.
-const WINDOW: usize = 4;
+/// Multiples of the peers' timeout: the wait after which a holder is late, and the silence that ends
+/// its transfers, without and with bulk among them.
+const LATE_AFTER: u32 = 2;
+const SILENT_AFTER: [u32; 2] = [4, 24];
 
-/// The same for all background transfers together.
-const BACKGROUND_WINDOW: RangeInclusive<usize> = 1..=1024;
+/// A transfer fails once one of its pieces has been lost this often.
+const LOSSES: usize = 3;
 
-/// How many times as long bulk waits.
-const BULK_WAIT: u32 = 8;
+/// One that is partly done waits for a busy holder, until it has made no progress for this long.
+const STALL: Duration = Duration::from_secs(10);
+
+/// Time in which this node did not run is not its holders' silence, so no step counts for more.
+const LONGEST_STEP: Duration = Duration::from_millis(250);
+
+/// What an idle holder may add to its distance. A round trip that has never been less than the two
+/// together has been in a queue all along.
+const DISK_TIME: Duration = Duration::from_millis(50);
+
+/// The window is reopened after this long with nothing asked.
+const IDLE: Duration = Duration::from_secs(5);
 
 /// Whether it takes several pieces, and so may be long on a thin link.
 pub(crate) fn is_large(fragment: &Fragment) -> bool {
     fragment.width() > PIECE_BYTES as usize
+}
+
+/// What a piece costs a link, with its request and both their headers.
+pub(crate) fn wire_bytes(length: u32) -> usize {
+    length as usize + 256
+}
+
+/// Which transfers go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// A new fragment, which its leader keeps only until enough other nodes have theirs. It waits for no
+    /// room, as the leader bounds how many there are, and a missed one is repaired at many times the bytes.
+    Perishable,
+    Urgent,
+    Normal,
+    /// Nobody is waiting for it.
+    Background,
+}
+
+impl Priority {
+    const COUNT: usize = 4;
+    const ALL: [Self; Self::COUNT] =
+        [Self::Perishable, Self::Urgent, Self::Normal, Self::Background];
+
+    /// What a byte counts as when the priorities take turns. So none starves.
+    fn cost(self) -> u64 {
+        [0, 1, 3, 12][self as usize]
+    }
 }
 
 /// What to get.
@@ -45,268 +94,448 @@ pub(crate) struct Request {
     pub node: NodeId,
     pub fragment: Fragment,
     pub range: Range<u32>,
-    /// How many timeouts in a row end the transfer. Each is twice as long as the one before.
-    pub time_limit: u32,
-    /// Bulk may fill a link, where asking again would only lengthen the queue. So it waits longer,
-    /// and counts no time while other bulk is arriving from the same node.
-    pub bulk: bool,
-    /// Whether nobody is waiting for it. Such transfers take turns, the earliest first.
-    pub background: bool,
+    pub priority: Priority,
+    /// Bulk may fill its holder's link, so that holder may be silent for longer.
+    pub is_bulk: bool,
 }
 
 /// Why a transfer failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Miss {
     /// The node said that those bytes are missing or damaged.
     Absent,
-    /// It was silent, or could not look.
+    /// It has no room to serve them just now. A transfer that is partly done waits instead.
+    Busy,
+    /// It is down or silent, or could not look.
     Unknown,
+}
+
+impl Miss {
+    /// That of a holder which could not look, by what follows its answer.
+    pub(crate) fn of_unreadable(payload: &[u8]) -> Self {
+        if payload == BUSY { Self::Busy } else { Self::Unknown }
+    }
 }
 
 struct Transfer {
     request: Request,
-    /// One for each piece asked for so far.
-    pieces: Vec<Option<Bytes>>,
-    /// When each was first asked for.
-    asked: Vec<Duration>,
-    timeouts: u32,
-    /// Set at the first tick after any progress, because only a tick knows the time.
-    deadline: Option<Duration>,
-}
-
-pub(crate) struct Transfers {
-    timeout: Duration,
-    /// As of the last tick.
-    now: Duration,
-    /// It grows by one for each piece that comes within the timeout, and loses a quarter for any other.
-    background_window: usize,
-    /// How long the last full background piece from another node took. Such transfers wait a few times that.
-    background_delay: Duration,
-    next_id: u64,
-    active: BTreeMap<u64, Transfer>,
-    /// The earliest transfer, active or not, for which each node has sent a piece since the last tick.
-    arriving: BTreeMap<NodeId, u64>,
-    ended: VecDeque<(u64, Result<Vec<Bytes>, Miss>)>,
+    /// When it started, or last got a piece.
+    progressed: Duration,
+    /// The offsets of the pieces that are neither here nor on their way.
+    unasked: VecDeque<u32>,
+    pieces: BTreeMap<u32, Bytes>,
+    /// The offset of each request that was lost.
+    lost: Vec<u32>,
 }
 
 impl Transfer {
+    fn piece(&self, id: u64, offset: u32) -> Piece {
+        let Request { fragment, ref range, .. } = self.request;
+        Piece { transfer: id, fragment, offset, length: PIECE_BYTES.min(range.end - offset) }
+    }
+
     fn piece_count(&self) -> usize {
         self.request.range.len().div_ceil(PIECE_BYTES as usize)
     }
 
-    fn piece(&self, id: u64, index: usize) -> Piece {
-        let Request { fragment, ref range, .. } = self.request;
-        let offset = range.start + index as u32 * PIECE_BYTES;
-        Piece { transfer: id, fragment, offset, length: PIECE_BYTES.min(range.end - offset) }
-    }
-
-    /// Which of the awaited pieces this is.
-    fn awaited(&self, piece: &Piece) -> Option<usize> {
-        let index = (piece.offset.checked_sub(self.request.range.start)? / PIECE_BYTES) as usize;
-        let awaited = self.pieces.get(index)?.is_none();
-        (awaited && self.piece(piece.transfer, index) == *piece).then_some(index)
-    }
-
-    /// When the earliest of the awaited pieces was asked for.
-    fn waits_since(&self) -> Option<Duration> {
-        Some(self.asked[self.pieces.iter().position(Option::is_none)?])
-    }
-
-    fn in_flight(&self) -> usize {
-        self.pieces.iter().filter(|it| it.is_none()).count()
-    }
-
-    /// Says whether there was a piece to ask for, and room.
-    fn ask_next(&mut self, id: u64, now: Duration, outbox: &mut Outbox) -> bool {
-        let may_ask = self.pieces.len() < self.piece_count() && self.in_flight() < WINDOW;
-        if may_ask {
-            outbox.send(self.request.node, &Message::Get(self.piece(id, self.pieces.len())));
-            self.pieces.push(None);
-            self.asked.push(now);
-        }
-        may_ask
+    fn unasked_bytes(&self) -> usize {
+        self.unasked.iter().map(|offset| wire_bytes(self.piece(0, *offset).length)).sum()
     }
 }
 
+pub(crate) struct Transfers {
+    me: NodeId,
+    timeout: Duration,
+    /// The host's time, and this one's own, which leaves out stalls.
+    host_time: Duration,
+    now: Duration,
+    /// The numbers given to transfers and requests so far.
+    numbers: Range<u64>,
+    active: BTreeMap<u64, Transfer>,
+    sources: BTreeMap<NodeId, Source>,
+    /// Those that may have a transfer waiting.
+    wanted: BTreeSet<NodeId>,
+    window: Window,
+    /// What other nodes have been asked for, and what they are still to be, by [`Priority`].
+    in_flight_bytes: [usize; Priority::COUNT],
+    unasked_bytes: [usize; Priority::COUNT],
+    /// What each priority has had, as in start-time fair queueing (Goyal et al., 1996).
+    virtual_time: [u64; Priority::COUNT],
+    asked_at: Duration,
+    /// The round trip to the farthest node, without queues.
+    pub farthest: Duration,
+    /// Whether a holder that was silent has answered, since this was last taken.
+    pub has_recovery: bool,
+    /// How long other nodes' answers have lately taken.
+    delay: Duration,
+    /// The earliest request that another node has answered since the last tick.
+    earliest_answered: u64,
+    ended: VecDeque<(u64, Result<Vec<Bytes>, Miss>)>,
+}
+
 impl Transfers {
-    pub(crate) fn new(timeout: Duration, seed: u64) -> Self {
-        let next_id = u64::from(seed as u32);
+    pub(crate) fn new(config: &Config, me: NodeId, seed: u64) -> Self {
+        let first = u64::from(seed as u32) + 1;
         Self {
-            timeout,
+            me,
+            timeout: config.peer_timeout,
+            host_time: Duration::ZERO,
             now: Duration::ZERO,
-            background_window: WINDOW,
-            background_delay: Duration::ZERO,
-            next_id,
+            numbers: first..first,
             active: BTreeMap::new(),
-            arriving: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            wanted: BTreeSet::new(),
+            window: Window::new(config.fetch_bytes),
+            in_flight_bytes: [0; Priority::COUNT],
+            unasked_bytes: [0; Priority::COUNT],
+            virtual_time: [0; Priority::COUNT],
+            asked_at: Duration::ZERO,
+            farthest: Duration::ZERO,
+            has_recovery: false,
+            delay: Duration::ZERO,
+            earliest_answered: u64::MAX,
             ended: VecDeque::new(),
         }
     }
 
-    /// Begins a transfer of a range that is not empty, and returns its id.
-    pub(crate) fn start(&mut self, request: Request, outbox: &mut Outbox) -> u64 {
-        self.next_id += 1;
-        let (pieces, asked) = Default::default();
-        let mut transfer = Transfer { request, pieces, asked, timeouts: 0, deadline: None };
-        let background = transfer.request.background;
-        while !background && transfer.ask_next(self.next_id, self.now, outbox) {}
-        self.active.insert(self.next_id, transfer);
-        if background {
-            self.fill_background_window(outbox);
-        }
-        self.next_id
+    pub(crate) fn set_time(&mut self, host_time: Duration) {
+        let last = std::mem::replace(&mut self.host_time, host_time);
+        self.now += host_time.saturating_sub(last).min(LONGEST_STEP);
     }
 
-    /// Says whether it is then full. A transfer that has timed out takes no room, or a silent node
-    /// would hold up the others.
-    fn fill_background_window(&mut self, outbox: &mut Outbox) -> bool {
-        let counts = |it: &Transfer| it.request.background && it.timeouts == 0;
-        let mut used: usize =
-            self.active.values().filter(|it| counts(it)).map(Transfer::in_flight).sum();
-        for (&id, transfer) in self.active.iter_mut().filter(|(_, it)| counts(it)) {
-            while used < self.background_window && transfer.ask_next(id, self.now, outbox) {
-                used += 1;
+    /// Says whether a node is believed to be up. One that answers is asked whatever the belief.
+    pub(crate) fn set_live(&mut self, node: NodeId, is_live: bool) {
+        let source = self.sources.entry(node).or_default();
+        if node != self.me && std::mem::replace(&mut source.is_down, !is_live) == is_live {
+            self.has_recovery |= is_live;
+            match is_live {
+                true => source.hear(None, self.now),
+                false => self.give_up(node),
             }
         }
-        used >= self.background_window
     }
 
-    /// Whether fetching these segments, each given by a fragment, keeps the background window full.
+    pub(crate) fn standing(&self, node: NodeId) -> Standing {
+        self.sources.get(&node).map_or(Standing::Ready, |it| it.standing(self.now))
+    }
+
+    /// The round trip to a node without queues, or zero if that is not known.
+    pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
+        self.sources.get(&node).map_or(Duration::ZERO, Source::base)
+    }
+
+    /// Whether a further transfer would wait behind less than a window of others.
+    pub(crate) fn has_room(&self, priority: Priority) -> bool {
+        self.unasked_bytes[..=priority as usize].iter().sum::<usize>() < self.window.bytes()
+    }
+
+    /// Whether half of the window is unused.
+    pub(crate) fn is_slack(&self) -> bool {
+        2 * self.in_flight() < self.window.bytes()
+    }
+
+    /// Whether so many holders are late or busy that the trouble is this node's own, or everybody's.
+    pub(crate) fn is_congested(&self) -> bool {
+        let live = self.sources.values().filter(|it| !it.is_down);
+        let is_slow =
+            |it: &&Source| matches!(it.standing(self.now), Standing::Late | Standing::Busy);
+        live.clone().filter(is_slow).count() > (live.count() / 4).max(1)
+    }
+
+    /// Whether fetching these segments, each given by a fragment, keeps the window full.
     pub(crate) fn is_filled_by(&self, segments: impl Iterator<Item = Fragment>) -> bool {
-        let at_once = |it: Fragment| {
-            usize::from(it.needed) * it.width().div_ceil(PIECE_BYTES as usize).min(WINDOW)
-        };
-        // Twice over, as some pieces come from this node's own disk, and transfers end unevenly.
-        segments.filter(is_large).map(at_once).sum::<usize>() > 2 * self.background_window
+        // A long segment counts for only part of itself, so that the next has begun when it ends.
+        let part = |it: Fragment| usize::from(it.needed) * it.width().min(4 * PIECE_BYTES as usize);
+        segments.filter(is_large).map(part).sum::<usize>() > 2 * self.window.bytes()
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.active.is_empty() && self.in_flight() == 0
+    }
+
+    /// Queues a transfer of a range that is not empty, and returns its id.
+    pub(crate) fn start(&mut self, request: Request) -> u64 {
+        let id = self.next_number();
+        self.sources.entry(request.node).or_default().fragment = Some(request.fragment);
+        let offsets = request.range.clone().step_by(PIECE_BYTES as usize);
+        let (unasked, pieces, lost) = Default::default();
+        self.active.insert(id, Transfer { request, progressed: self.now, unasked, pieces, lost });
+        offsets.rev().for_each(|offset| self.queue(id, offset));
+        id
+    }
+
+    /// Whether any of a transfer is on its way, or has come.
+    pub(crate) fn has_begun(&self, id: u64) -> bool {
+        self.active.get(&id).is_none_or(|it| it.unasked.len() < it.piece_count())
+    }
+
+    /// Asks for no more of a transfer.
     pub(crate) fn cancel(&mut self, id: u64) {
-        self.active.remove(&id);
-    }
-
-    pub(crate) fn got(&mut self, from: NodeId, piece: &Piece, payload: Bytes, outbox: &mut Outbox) {
-        let id = piece.transfer;
-        self.arriving
-            .entry(from)
-            .and_modify(|earliest| *earliest = id.min(*earliest))
-            .or_insert(id);
-        let Some(transfer) = self.active.get_mut(&id) else { return };
-        let whole = payload.len() == piece.length as usize;
-        let Some(index) = transfer.awaited(piece).filter(|_| whole) else { return };
-        transfer.pieces[index] = Some(payload);
-        (transfer.timeouts, transfer.deadline) = (0, None);
-        let Request { node, bulk, background, .. } = transfer.request;
-        let asked = transfer.asked[index];
-        let is_prompt = self.now <= asked + self.timeout;
-        if !background {
-            transfer.ask_next(id, self.now, outbox);
-        }
-        if transfer.pieces.len() == transfer.piece_count() && transfer.in_flight() == 0 {
-            self.ended.push_back((id, Ok(transfer.pieces.drain(..).flatten().collect())));
-            self.cancel(id);
-        }
-        if background {
-            let (least, most) = BACKGROUND_WINDOW.into_inner();
-            if !is_prompt {
-                self.background_window = least.max(self.background_window * 3 / 4);
-            }
-            // This node's own disk says nothing of its link.
-            let is_remote = node != outbox.me;
-            if is_remote && piece.length == PIECE_BYTES {
-                // What was asked for no sooner may be behind this piece on this node's own link.
-                let behind = self.active.values_mut().filter(|it| it.waits_since() >= Some(asked));
-                behind.filter(|it| it.request.background).for_each(|it| it.deadline = None);
-                self.background_delay = (self.now - asked).min(2 * BULK_WAIT * self.timeout);
-            }
-            let may_grow = is_prompt && is_remote && self.background_window < most;
-            if self.fill_background_window(outbox) && may_grow {
-                self.background_window += 1;
-                self.fill_background_window(outbox);
-            }
-        }
-        if bulk {
-            let behind =
-                self.active.values_mut().filter(|it| it.request.bulk && it.request.node == node);
-            behind.for_each(|it| it.deadline = None);
+        let Some(transfer) = self.active.remove(&id) else { return };
+        let Request { node, priority, .. } = transfer.request;
+        if self.source(node).waiting[priority as usize].remove(&id) && node != self.me {
+            self.unasked_bytes[priority as usize] -= transfer.unasked_bytes();
         }
     }
 
-    pub(crate) fn refused(&mut self, piece: &Piece, miss: Miss) {
-        if self.active.get(&piece.transfer).is_some_and(|it| it.awaited(piece).is_some()) {
-            self.cancel(piece.transfer);
-            self.ended.push_back((piece.transfer, Err(miss)));
+    /// Asks for all that there is room for, and says whether that was anything.
+    pub(crate) fn ask(&mut self, pace: &mut Pace, outbox: &mut Outbox) -> bool {
+        let (before, now) = (self.numbers.end, self.host_time);
+        if self.now >= self.asked_at + IDLE && self.in_flight() == 0 {
+            self.window.reopen();
+        }
+        while let Some((node, priority, id)) =
+            self.next_waiting(pace.allows(Direction::Asking, now))
+        {
+            let (start, bytes) = (self.virtual_time[priority as usize], self.ask_piece(id, outbox));
+            if node != self.me {
+                self.virtual_time = self.virtual_time.map(|it| it.max(start));
+                self.virtual_time[priority as usize] += priority.cost() * bytes as u64;
+                self.asked_at = self.now;
+                pace.spend(Direction::Asking, bytes, now);
+            }
+        }
+        self.numbers.end > before
+    }
+
+    /// Takes the answer to a request or a probe.
+    pub(crate) fn answered(&mut self, from: NodeId, piece: &Piece, answer: Result<Bytes, Miss>) {
+        let (id, now, is_busy) = (piece.transfer, self.now, answer == Err(Miss::Busy));
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        let transfer = self.active.get(&id).filter(|it| it.request.node == from);
+        let is_ours = |it: &Transfer| {
+            it.request.range.contains(&piece.offset) && it.piece(id, piece.offset) == *piece
+        };
+        let is_whole = answer.as_ref().map_or(true, |it| it.len() == piece.length as usize);
+        if !self.numbers.contains(&id) || !is_whole || transfer.is_some_and(|it| !is_ours(it)) {
+            return;
+        }
+        let asked = source.awaited.remove(&(id, piece.offset));
+        // The answer to a repeated request may be that to the first.
+        let timed = asked.filter(|it| !it.is_repeat);
+        self.has_recovery |= source.is_silent && !is_busy;
+        // A refusal for want of room passes the queue, and so says nothing of what is in it.
+        match is_busy {
+            true => source.set_busy(now),
+            false => {
+                source.hear(timed.map_or_else(|| source.time_of_probe(id), |it| Some(it.at)), now)
+            }
+        }
+        let Some(asked) = asked else { return };
+        self.in_flight_bytes[asked.priority as usize] -= asked.wire_bytes;
+        if timed.is_some() && answer.is_ok() && from != self.me {
+            let round_trip = now - asked.at;
+            source.time(round_trip, now);
+            let base = source.base().min(self.farthest + DISK_TIME);
+            let times = [base, round_trip - base];
+            self.window.answered(asked.wire_bytes, times, asked.was_window_limiting);
+            self.delay = (3 * self.delay + round_trip) / 4;
+            self.earliest_answered = self.earliest_answered.min(asked.order);
+        }
+        match answer {
+            Ok(bytes) => self.got(id, piece.offset, bytes),
+            Err(Miss::Busy) => self.divert(from, id, piece.offset),
+            Err(miss) => self.end(id, Err(miss)),
         }
     }
 
-    pub(crate) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
-        let arriving = std::mem::take(&mut self.arriving);
-        self.now = now;
-        self.active.retain(|&id, transfer| {
-            if transfer.in_flight() == 0 {
-                return true;
+    pub(crate) fn tick(&mut self, outbox: &mut Outbox) {
+        let earliest_answered = std::mem::replace(&mut self.earliest_answered, u64::MAX);
+        for node in Vec::from_iter(self.sources.keys().copied()) {
+            match self.source(node).is_silent {
+                true => self.review_silent(node, outbox),
+                false => self.review(node, earliest_answered, outbox),
             }
-            if arriving.get(&transfer.request.node).is_some_and(|earliest| *earliest < id) {
-                transfer.deadline = None;
-            }
-            let mut timeout = self.timeout * if transfer.request.bulk { BULK_WAIT } else { 1 };
-            if transfer.request.background {
-                timeout = timeout.max(3 * self.background_delay);
-            }
-            if now < *transfer.deadline.get_or_insert(now + timeout) {
-                return true;
-            }
-            transfer.timeouts += 1;
-            if transfer.timeouts >= transfer.request.time_limit {
-                self.ended.push_back((id, Err(Miss::Unknown)));
-                return false;
-            }
-            transfer.deadline = Some(now + timeout * (1 << transfer.timeouts));
-            for index in (0..transfer.pieces.len()).filter(|&i| transfer.pieces[i].is_none()) {
-                outbox.send(transfer.request.node, &Message::Get(transfer.piece(id, index)));
-            }
-            true
-        });
-        self.fill_background_window(outbox);
+        }
     }
 
     /// A transfer that has ended, with its pieces in order if it succeeded.
     pub(crate) fn poll(&mut self) -> Option<(u64, Result<Vec<Bytes>, Miss>)> {
         self.ended.pop_front()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{
-        model::fragment::Content,
-        model::ids::{SegmentId, ShardId},
-    };
+    fn next_number(&mut self) -> u64 {
+        self.numbers.end += 1;
+        self.numbers.end - 1
+    }
 
-    #[test]
-    fn a_transfer_that_is_queued_behind_others_waits_and_one_that_is_passed_over_fails() {
-        let (node, timeout) = (NodeId(1), Duration::from_millis(500));
-        let (mut transfers, mut outbox) = (Transfers::new(timeout, 0), Outbox::new(NodeId(0)));
-        let segment = SegmentId { shard: ShardId(0), number: 0 };
-        let fragment = Fragment::kept(segment, Content { length: 1, checksum: 0 });
-        let request = || Request {
-            node,
-            fragment,
-            range: 0..1,
-            time_limit: 2,
-            bulk: false,
-            background: false,
-        };
-        let ids = Vec::from_iter((0..100).map(|_| transfers.start(request(), &mut outbox)));
+    fn source(&mut self, node: NodeId) -> &mut Source {
+        self.sources.get_mut(&node).expect("a holder that has been asked is never forgotten")
+    }
 
-        // One answer comes every 100 ms, for ten seconds, and the first is lost.
-        for (&transfer, step) in ids.iter().zip(0..).skip(1) {
-            let piece = Piece { transfer, fragment, offset: 0, length: 1 };
-            transfers.got(node, &piece, Bytes::from_static(&[0]), &mut outbox);
-            transfers.tick(timeout * step / 5, &mut outbox);
+    /// Makes a piece the next that its transfer asks for.
+    fn queue(&mut self, id: u64, offset: u32) {
+        let Some(transfer) = self.active.get_mut(&id) else { return };
+        transfer.unasked.push_front(offset);
+        let Request { node, priority, .. } = transfer.request;
+        if node != self.me {
+            self.unasked_bytes[priority as usize] += wire_bytes(transfer.piece(id, offset).length);
         }
-        let ended = Vec::from_iter(std::iter::from_fn(|| transfers.poll()));
-        let failed = ended.iter().filter(|(_, pieces)| pieces.is_err()).map(|(id, _)| *id);
-        assert_eq!((ended.len(), Vec::from_iter(failed)), (100, vec![ids[0]]));
+        self.source(node).waiting[priority as usize].insert(id);
+        self.wanted.insert(node);
+    }
+
+    /// The transfer whose turn it is, of those that there is room for.
+    fn next_waiting(&mut self, is_paid: bool) -> Option<(NodeId, Priority, u64)> {
+        let fits = Priority::ALL.map(|priority| is_paid && self.fits(priority));
+        let mut first = None;
+        self.wanted.retain(|&node| {
+            let source = &self.sources[&node];
+            for (priority, waiting) in Priority::ALL.into_iter().zip(&source.waiting) {
+                let Some(&id) = waiting.first() else { continue };
+                // This node's own disk takes nothing from its link.
+                let may_ask = match (priority, source.standing(self.now)) {
+                    (Priority::Perishable, Standing::Ready | Standing::Late) => true,
+                    (_, Standing::Ready) => node == self.me || fits[priority as usize],
+                    _ => false,
+                };
+                let turn = (self.virtual_time[priority as usize], priority, id, node);
+                if may_ask && first.is_none_or(|first| turn < first) {
+                    first = Some(turn);
+                }
+            }
+            source.waiting.iter().any(|it| !it.is_empty())
+        });
+        first.map(|(_, priority, id, node)| (node, priority, id))
+    }
+
+    fn in_flight(&self) -> usize {
+        self.in_flight_bytes.iter().sum()
+    }
+
+    /// On a thin link one piece fills the window. A read may then exceed it by a little, or each of
+    /// its round trips would wait for a background piece to end, and then behind the next.
+    fn fits(&self, priority: Priority) -> bool {
+        let reads = [Priority::Urgent, Priority::Normal];
+        let read_bytes: usize = reads.iter().map(|it| self.in_flight_bytes[*it as usize]).sum();
+        self.in_flight() < self.window.bytes()
+            || reads.contains(&priority) && read_bytes < self.window.least_bytes()
+    }
+
+    /// Returns what the piece costs the link.
+    fn ask_piece(&mut self, id: u64, outbox: &mut Outbox) -> usize {
+        let (order, now) = (self.next_number(), self.now);
+        let transfer = self.active.get_mut(&id).expect("it is waiting");
+        let offset = transfer.unasked.pop_front().expect("it is waiting");
+        let (piece, is_last) = (transfer.piece(id, offset), transfer.unasked.is_empty());
+        let is_repeat = transfer.lost.contains(&offset);
+        let Request { node, priority, is_bulk, .. } = transfer.request;
+        let wire_bytes = if node == self.me { 0 } else { wire_bytes(piece.length) };
+        self.unasked_bytes[priority as usize] -= wire_bytes;
+        self.in_flight_bytes[priority as usize] += wire_bytes;
+        let demand_bytes = self.in_flight() + self.unasked_bytes.iter().sum::<usize>();
+        let asked = Asked {
+            order,
+            at: now,
+            wire_bytes,
+            priority,
+            is_bulk,
+            is_repeat,
+            was_window_limiting: demand_bytes >= self.window.bytes()
+                && 2 * self.in_flight() >= self.window.bytes(),
+            passed_at: None,
+        };
+        let source = self.source(node);
+        if is_last {
+            source.waiting[priority as usize].remove(&id);
+        }
+        if source.awaited.is_empty() {
+            (source.heard_at, source.is_late) = (now, false);
+        }
+        source.awaited.insert((id, offset), asked);
+        outbox.send(node, &Message::Get(piece));
+        wire_bytes
+    }
+
+    fn got(&mut self, id: u64, offset: u32, bytes: Bytes) {
+        let Some(transfer) = self.active.get_mut(&id) else { return };
+        transfer.pieces.insert(offset, bytes);
+        transfer.progressed = self.now;
+        if transfer.pieces.len() == transfer.piece_count() {
+            let pieces = std::mem::take(&mut transfer.pieces).into_values().collect();
+            self.end(id, Ok(pieces));
+        }
+    }
+
+    /// Lets all that have not begun go to another holder than this busy one.
+    fn divert(&mut self, node: NodeId, id: u64, offset: u32) {
+        self.queue(id, offset);
+        let waiting = self.sources[&node].waiting.iter().flatten().copied();
+        let may_leave =
+            |id: &u64| !self.has_begun(*id) || self.now >= self.active[id].progressed + STALL;
+        for id in Vec::from_iter(waiting.filter(may_leave)) {
+            self.end(id, Err(Miss::Busy));
+        }
+    }
+
+    fn end(&mut self, id: u64, result: Result<Vec<Bytes>, Miss>) {
+        if self.active.contains_key(&id) {
+            self.cancel(id);
+            self.ended.push_back((id, result));
+        }
+    }
+
+    fn review(&mut self, node: NodeId, earliest_answered: u64, outbox: &mut Outbox) {
+        let (now, timeout, delay) = (self.now, self.timeout, self.delay);
+        for ((id, offset), asked) in self.source(node).take_lost(timeout / 2, now) {
+            self.in_flight_bytes[asked.priority as usize] -= asked.wire_bytes;
+            let Some(transfer) = self.active.get_mut(&id) else { continue };
+            transfer.lost.push(offset);
+            match transfer.lost.iter().filter(|it| **it == offset).count() >= LOSSES {
+                true => self.end(id, Err(Miss::Unknown)),
+                false => self.queue(id, offset),
+            }
+        }
+        let source = self.source(node);
+        let Some(oldest) = source.oldest() else { return };
+        source.is_late = now >= oldest.at + source.base() + LATE_AFTER * timeout;
+        // Its answers may be behind earlier ones on this node's own link.
+        if earliest_answered < oldest.order {
+            source.heard_at = now;
+        }
+        let is_bulk = source.awaited.values().any(|it| it.is_bulk);
+        let patience = (SILENT_AFTER[usize::from(is_bulk)] * timeout).max(4 * delay);
+        if now >= source.heard_at + patience {
+            self.give_up(node);
+        } else if now >= source.heard_at.max(source.probed_at()) + timeout {
+            self.probe(node, outbox);
+        }
+    }
+
+    /// What waits for a silent holder fails unless a probe is answered in time. A holder that is up
+    /// is probed in any case, now and then, as nothing else would show that it has recovered.
+    fn review_silent(&mut self, node: NodeId, outbox: &mut Outbox) {
+        let (now, source) = (self.now, &self.sources[&node]);
+        let patience = SILENT_AFTER[0] * self.timeout;
+        let waiting = Vec::from_iter(source.waiting.iter().flatten().copied());
+        let gap = if waiting.is_empty() { patience } else { self.timeout };
+        if now >= source.probed_at() + gap && !(source.is_down && waiting.is_empty()) {
+            self.probe(node, outbox);
+        }
+        for id in waiting {
+            if now >= self.active[&id].progressed + patience {
+                self.end(id, Err(Miss::Unknown));
+            }
+        }
+    }
+
+    fn probe(&mut self, node: NodeId, outbox: &mut Outbox) {
+        let (transfer, now) = (self.next_number(), self.now);
+        let source = self.source(node);
+        source.probe(transfer, now);
+        if let Some(fragment) = source.fragment {
+            outbox.send(node, &Message::Get(Piece { transfer, fragment, offset: 0, length: 0 }));
+        }
+    }
+
+    /// Ends all the transfers from a holder that is down or silent.
+    fn give_up(&mut self, node: NodeId) {
+        let source = self.source(node);
+        source.is_silent = true;
+        let awaited = std::mem::take(&mut source.awaited);
+        let waiting = source.waiting.iter().flatten().copied();
+        let ids = BTreeSet::from_iter(waiting.chain(awaited.keys().map(|(id, _)| *id)));
+        awaited.values().for_each(|it| self.in_flight_bytes[it.priority as usize] -= it.wire_bytes);
+        ids.into_iter().for_each(|id| self.end(id, Err(Miss::Unknown)));
     }
 }

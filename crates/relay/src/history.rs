@@ -24,12 +24,33 @@ pub struct Order(pub(crate) Task);
 pub(crate) enum Task {
     Publish(Publication),
     Version(u32),
+    /// A gateway's read that is already pending is not made twice, and has one answer.
     Read(Box<(PreparedRead, ReadHint, Asker)>),
+    /// A gateway's read that is answered at once, from memory or not at all.
+    Peek {
+        gateway: u8,
+        group: GroupId,
+        from: u64,
+        prepared: Box<PreparedRead>,
+    },
+    /// Gives up a gateway's read. It is not answered, unless the answer is already on its way.
+    Withdraw {
+        gateway: u8,
+        group: GroupId,
+        from: u64,
+    },
 }
 
 pub(crate) enum Asker {
     Gateway { gateway: u8, group: GroupId, from: u64 },
     Device { caller: Caller, permit: RangePermit, about: About, read: RangeRead },
+}
+
+impl Asker {
+    fn page(&self) -> Option<(u8, GroupId, u64)> {
+        let Self::Gateway { gateway, group, from } = *self else { return None };
+        Some((gateway, group, from))
+    }
 }
 
 /// The room that a ranged read takes until it ends.
@@ -81,12 +102,15 @@ pub struct History {
     versions: Versions,
     started: Instant,
     askers: BTreeMap<Ticket, Asker>,
+    /// Those of the askers that are gateways.
+    pages: BTreeMap<(u8, GroupId, u64), Ticket>,
     outputs: VecDeque<Output>,
 }
 
 impl History {
     pub(crate) fn new(reader: Reader, versions: Versions, started: Instant) -> Self {
-        Self { reader, versions, started, askers: BTreeMap::new(), outputs: VecDeque::new() }
+        let (askers, pages, outputs) = Default::default();
+        Self { reader, versions, started, askers, pages, outputs }
     }
 
     /// Gives the time.
@@ -101,9 +125,18 @@ impl History {
             Input::Order(Order(Task::Version(it))) => self.versions = self.versions.following(it),
             Input::Order(Order(Task::Read(read))) => {
                 let (prepared, hint, asker) = *read;
-                match self.reader.read(prepared, hint) {
-                    Read::Ready(page) => self.answer(asker, Ok(page)),
-                    Read::Pending(ticket) => drop(self.askers.insert(ticket, asker)),
+                self.read(prepared, hint, asker);
+            }
+            Input::Order(Order(Task::Peek { gateway, group, from, prepared })) => {
+                let page = self.reader.peek(*prepared);
+                let content = page.map_or(Content::NotInMemory, |page| content(from, page));
+                let update = Update::Page(gateway, Page { group, from, content });
+                self.outputs.push_back(Output::Update(update));
+            }
+            Input::Order(Order(Task::Withdraw { gateway, group, from })) => {
+                if let Some(ticket) = self.pages.remove(&(gateway, group, from)) {
+                    self.askers.remove(&ticket);
+                    self.reader.withdraw(ticket);
                 }
             }
             Input::Datagram(from, bytes) => {
@@ -128,6 +161,7 @@ impl History {
                 ReaderOutput::Report(done) => Output::Report(Report(Finding::Archive(done.into()))),
                 ReaderOutput::Read(ticket, result) => {
                     let asker = self.askers.remove(&ticket).expect("each read is answered once");
+                    asker.page().and_then(|page| self.pages.remove(&page));
                     self.answer(asker, result);
                     continue;
                 }
@@ -145,6 +179,20 @@ impl History {
     /// Its figures, to be [added](hawser_archive::Stats::add_reader) to the archive's.
     pub fn stats(&self) -> hawser_archive::Stats {
         self.reader.stats()
+    }
+
+    fn read(&mut self, prepared: PreparedRead, hint: ReadHint, asker: Asker) {
+        match asker.page().and_then(|page| self.pages.get(&page)) {
+            Some(ticket) if hint.is_urgent => self.reader.hasten(*ticket),
+            Some(_) => {}
+            None => match self.reader.read(prepared, hint) {
+                Read::Ready(page) => self.answer(asker, Ok(page)),
+                Read::Pending(ticket) => {
+                    self.pages.extend(asker.page().map(|page| (page, ticket)));
+                    self.askers.insert(ticket, asker);
+                }
+            },
+        }
     }
 
     fn answer(&mut self, asker: Asker, result: Result<hawser_archive::Page, Unavailable>) {

@@ -6,6 +6,7 @@ use super::Archive;
 use crate::{
     model::ids::{ShardId, Stream},
     model::page::Read,
+    pace::LogDelay,
     read::prepared::PreparedRead,
     read::publication::Publication,
     read::walk::{Query, Span},
@@ -57,6 +58,12 @@ impl Archive {
         let prepared = PreparedRead::new(query, &self.context.shards[shard.index()]);
         self.context.stats.reads_ready += u64::from(prepared.is_unsealed());
         prepared
+    }
+
+    /// Says how the log is faring, about every tenth of a second. While its packets queue on this
+    /// node's link, the archive and its reader serve and fetch less.
+    pub fn set_log_delay(&mut self, delay: LogDelay) {
+        self.changes.pressure |= self.context.pace.pressure.set_delay(delay);
     }
 
     /// What the [`Reader`](crate::Reader) has yet to be told. Ask after every batch of calls.

@@ -253,12 +253,15 @@ impl SegmentCoordinator {
         self.placements.get(&piece.fragment.segment)?.supply(piece)
     }
 
-    /// Keeps a rebuilt fragment for a node that has others to pull first.
+    /// Goes on waiting for a node that is pulling this fragment, or has others to pull first.
     pub(crate) fn pulling(&mut self, node: NodeId, fragment: &Fragment, now: Duration) {
         if let Some(placement) = self.placements.get_mut(&fragment.segment)
             && placement.template() == fragment.at(0)
         {
             placement.note_progress(node, false, now);
+            if let Some(since) = placement.deposit_since() {
+                self.placements.values_mut().for_each(|it| it.note_deposit(node, since, now));
+            }
         }
     }
 

@@ -191,7 +191,7 @@ impl Placement {
         self.prospect().filter(|_| self.purpose == Purpose::Deposit).map(|it| it.since)
     }
 
-    /// A node has finished a deposit that began at `since`. Those that began no sooner were queued
+    /// A node has got further with a deposit that began at `since`. Those that began no sooner are queued
     /// behind it. Later ones do not count, so files that keep coming cannot put off a replan for ever.
     pub(crate) fn note_deposit(&mut self, node: NodeId, since: Duration, now: Duration) {
         if self.deposit_since() >= Some(since) && !self.held.contains_key(&node) {

@@ -22,7 +22,7 @@ const FRAMED_BLOCK: usize = BLOCK + 4;
 pub(crate) const BUCKET: u64 = 256;
 
 /// What a segment's bytes are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Content {
     pub length: u32,
     pub checksum: u32,
@@ -35,7 +35,7 @@ impl Content {
 }
 
 /// One row of one coding of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Fragment {
     pub segment: SegmentId,
     /// One for the first coding, and one more for each after it. Zero is a keeper's copy.

@@ -16,18 +16,23 @@ use crate::{
 /// The version of the datagrams that archives exchange.
 pub const VERSION: u8 = 9;
 
+/// What follows an [`Unreadable`](Message::Unreadable) from a node that is only busy. A reader that
+/// does not know of it takes the rest for what it says, and asks another node.
+pub(crate) const BUSY: &[u8] = &[1];
+
 /// The most segments that a [`Report`] names.
 pub(crate) const MAX_REPORTED: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Asks for some bytes of a fragment.
+    /// Asks for some bytes of a fragment, or for none as a probe.
     Get(Piece),
     /// Answers `Get`. The bytes follow.
     Got(Piece),
     /// Answers `Get`: the fragment is missing or damaged here.
     Absent(Piece),
-    /// Answers `Get`: the disk failed, so the fragment may or may not be good.
+    /// Answers `Get`: the node could not look, so the fragment may or may not be good. Either its
+    /// disk failed or, if [`BUSY`] follows, it has no room to serve just now.
     Unreadable(Piece),
     /// Asks a node to sync a fragment. If `supplied`, the node may `Get` it from the sender;
     /// otherwise it must compute it.

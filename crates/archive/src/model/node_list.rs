@@ -101,15 +101,18 @@ impl NodeList {
         self.get(id).is_some_and(|node| node.live)
     }
 
+    pub(crate) fn is_near(&self, me: NodeId, id: NodeId) -> bool {
+        self.get(me).zip(self.get(id)).is_some_and(|(me, node)| me.region == node.region)
+    }
+
     /// Lower for nodes that `me` would rather ask. None for one that is not listed.
     pub(crate) fn distance(&self, me: NodeId, id: NodeId) -> Option<u8> {
         let node = self.get(id)?;
-        let near = self.get(me).is_some_and(|me| me.region == node.region);
         Some(if id == me {
             0
         } else if !node.live {
             3
-        } else if near {
+        } else if self.is_near(me, id) {
             1
         } else {
             2

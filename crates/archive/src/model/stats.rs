@@ -86,10 +86,14 @@ pub struct Stats {
     pub reads_failed: u64,
     /// Counter: fetches answered by a keeper.
     pub fetches_kept: u64,
+    /// Counter: those of them that were answered by another region's.
+    pub fetches_kept_far: u64,
     /// Counter: fetches answered by fragments without decoding.
     pub fetches_direct: u64,
     /// Counter: fetches that had to be decoded.
     pub fetches_decoded: u64,
+    /// Counter: other nodes' requests for history that were refused, as this node was busy.
+    pub requests_refused: u64,
     /// Counter: segment bytes that this node fetched in order to keep them.
     pub refilled_bytes: u64,
     /// Counter: bytes that the reader sent to other nodes.
@@ -120,7 +124,9 @@ impl Stats {
         self.reads_failed += reader.reads_failed;
         self.reader_sent_bytes += reader.reader_sent_bytes;
         self.reader_wide_area_bytes += reader.reader_wide_area_bytes;
+        self.requests_refused += reader.requests_refused;
         self.fetches_kept += reader.fetches_kept;
+        self.fetches_kept_far += reader.fetches_kept_far;
         self.fetches_direct += reader.fetches_direct;
         self.fetches_decoded += reader.fetches_decoded;
     }

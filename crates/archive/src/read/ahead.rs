@@ -70,12 +70,11 @@ impl ReadAhead {
         bytes
     }
 
-    pub(crate) fn tick(&mut self, now: Duration) {
-        while let Some((&extent, (touched, _))) = self.runs.peek_lru()
-            && *touched + LIFETIME <= now
-        {
-            self.take(&extent);
-        }
+    /// Drops a run that has outlived its readers, if there is one.
+    pub(crate) fn expire(&mut self, now: Duration) -> Option<Extent> {
+        let (&extent, _) = self.runs.peek_lru().filter(|(_, (at, _))| *at + LIFETIME <= now)?;
+        self.take(&extent);
+        Some(extent)
     }
 }
 

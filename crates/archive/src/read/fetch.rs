@@ -1,12 +1,12 @@
 //! Getting an extent that is not in memory.
 //!
-//! A try asks the region's keepers; or the holders of the plain rows, and if one fails, as many others
-//! as decoding needs. Only bytes that match the extent's checksum leave here. Everyone who wants
-//! the same extent shares one fetch, and the bytes in flight are bounded. Fetches that must wait do so
-//! in two queues, which take turns, so that a Welcome is not behind everybody's month of messages.
+//! A try asks the keepers, and then [the fragments' holders](super::search). Only bytes that match
+//! the extent's checksum leave here. Everyone who wants the same extent shares one fetch. Fetches
+//! wait here until the [window](crate::transfer) has room, in queues that take turns, so that a
+//! Welcome is not behind everybody's month of messages.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -17,19 +17,23 @@ use crate::{
     job::Work,
     model::fragment::Fragment,
     model::gather::{Band, Gathered},
-    model::ids::{Extent, NodeId},
+    model::ids::Extent,
     read::keeper,
-    transfer::{Miss, Request},
+    read::search::{Holder, Search},
+    transfer::{Miss, Priority, Request},
 };
 
-/// Tries at the fragments before a fetch fails.
+/// Tries before a fetch fails.
 const TRIES: u32 = 4;
 
 /// The wait after the first failed try. It doubles.
 const BACKOFF: Duration = Duration::from_millis(250);
 
-/// The most fetches in flight, however small.
-const AT_ONCE: usize = 4096;
+/// The most fetches in flight, however small. With runs of 1 KiB, that is 100 MB/s over 150 ms.
+const AT_ONCE: usize = 16_384;
+
+/// A fetch that busy holders have refused this often pays more, though the window has other uses.
+const REFUSALS: u32 = 8;
 
 /// Copying and checking this much takes less time than handing it to a worker.
 const INLINE_BYTES: u32 = 64 << 10;
@@ -46,33 +50,54 @@ pub(crate) enum Failure {
 #[derive(Default)]
 pub(crate) struct Fetches {
     fetches: BTreeMap<Extent, Fetch>,
-    /// By [`Operation`], and which of them gave the last fetch.
-    queued: [VecDeque<Extent>; 3],
+    /// Those that have not begun, by [`Operation`] and then by arrival.
+    queued: [BTreeMap<u64, Extent>; 5],
+    arrivals: u64,
     turn: usize,
     admitted: usize,
     admitted_bytes: usize,
     /// Those, and the queued ones'.
     wanted_bytes: usize,
-    /// For each transfer: its fetch, band and position.
-    transfers: BTreeMap<u64, (Extent, usize, u16)>,
+    /// For each transfer: its fetch, band and holder.
+    transfers: BTreeMap<u64, (Extent, usize, Holder)>,
     resting: BTreeMap<Extent, Duration>,
     ended: VecDeque<(Extent, Result<Bytes, Failure>)>,
 }
 
-/// What a fetch is part of.
-#[derive(Clone, Copy)]
+/// What a fetch is part of, from the most pressing to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Operation {
-    /// A read that is urgent, or needs only a few.
+    /// A read that somebody is watching, or that a send waits for.
+    Urgent,
+    /// A read that needs only a few.
     Short,
     Long,
-    /// A rebuild or a refill. Those bound their own bytes, and take no room from reads.
+    /// A read that has yet to be made.
+    Ahead,
+    /// A rebuild or a refill. Those bound their own bytes, and begin at once.
     Background,
 }
 
-#[derive(Default)]
+impl Operation {
+    const TURNS: [Self; 4] = [Self::Urgent, Self::Short, Self::Urgent, Self::Long];
+
+    fn priority(self) -> Priority {
+        match self {
+            Self::Urgent => Priority::Urgent,
+            Self::Short | Self::Long | Self::Ahead => Priority::Normal,
+            Self::Background => Priority::Background,
+        }
+    }
+}
+
 struct Fetch {
-    background: bool,
-    asked_keepers: bool,
+    operation: Operation,
+    /// Its place in its queue, until it begins.
+    arrival: Option<u64>,
+    is_admitted: bool,
+    /// Whether a keeper has given bytes that were wrong.
+    shuns_keepers: bool,
+    refusals: u32,
     failures: u32,
     /// How many of those were [`Failure::Lost`].
     losses: u32,
@@ -83,27 +108,38 @@ struct Attempt {
     gathered: Gathered,
     /// One for each band.
     searches: Vec<Search>,
-}
-
-/// The hunt for one band's rows.
-struct Search {
-    /// Positions and their holders, best first.
-    untried: VecDeque<(u16, NodeId)>,
     transfers: Vec<u64>,
-    /// How many rows to have or await: the band's own at first, then enough to decode.
-    target: usize,
-    /// How many holders never answered, or could not look.
-    silent: usize,
 }
 
 impl Fetches {
-    /// Makes sure that [`Self::poll`] will give this extent.
+    /// Makes sure that [`Self::poll`] will give this extent, no later than such an operation's turn.
     pub(crate) fn want(&mut self, extent: Extent, operation: Operation) {
-        self.fetches.entry(extent).or_insert_with(|| {
-            self.queued[operation as usize].push_back(extent);
+        let fetch = self.fetches.entry(extent).or_insert_with(|| {
+            self.arrivals += 1;
+            self.queued[operation as usize].insert(self.arrivals, extent);
             self.wanted_bytes += extent.length as usize;
-            Fetch { background: matches!(operation, Operation::Background), ..Fetch::default() }
+            Fetch::new(operation, self.arrivals)
         });
+        if operation < fetch.operation {
+            if let Some(arrival) = fetch.arrival {
+                self.queued[fetch.operation as usize].remove(&arrival);
+                self.queued[operation as usize].insert(arrival, extent);
+            }
+            fetch.operation = operation;
+        }
+    }
+
+    /// Drops a fetch that nobody wants any more, unless its bytes have all come.
+    pub(crate) fn withdraw(&mut self, extent: &Extent, context: &mut Context) {
+        let Some(fetch) = self.fetches.get_mut(extent) else { return };
+        if let Some(arrival) = fetch.arrival {
+            self.queued[fetch.operation as usize].remove(&arrival);
+        } else if let Some(attempt) = fetch.attempt.take() {
+            self.cancel(&attempt, context);
+        } else if self.resting.remove(extent).is_none() {
+            return;
+        }
+        self.remove(extent);
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -120,37 +156,67 @@ impl Fetches {
         &mut self,
         context: &mut Context,
     ) -> Option<(Extent, Result<Bytes, Failure>)> {
-        while self.admitted_bytes < context.config.fetch_bytes.max(1)
-            && self.admitted < AT_ONCE
-            && let Some(extent) = self.dequeue()
-        {
-            self.admitted += 1;
-            self.admitted_bytes += extent.length as usize;
-            self.begin(extent, context);
-        }
-        while let Some(extent) = self.queued[Operation::Background as usize].pop_front() {
-            self.begin(extent, context);
+        while let Some(extent) = self.dequeue(context) {
+            let fetch = self.fetch(&extent);
+            (fetch.arrival, fetch.is_admitted) = (None, fetch.operation != Operation::Background);
+            if fetch.is_admitted {
+                self.admitted += 1;
+                self.admitted_bytes += extent.length as usize;
+            }
+            self.begin(extent, true, context);
         }
         let (extent, bytes) = self.ended.pop_front()?;
-        self.wanted_bytes -= extent.length as usize;
-        if self.fetches.remove(&extent).is_some_and(|it| !it.background) {
-            self.admitted -= 1;
-            self.admitted_bytes -= extent.length as usize;
-        }
+        self.remove(&extent);
         Some((extent, bytes))
     }
 
-    fn dequeue(&mut self) -> Option<Extent> {
-        (0..2).find_map(|_| {
-            self.turn ^= 1;
-            self.queued[self.turn].pop_front()
-        })
+    fn dequeue(&mut self, context: &Context) -> Option<Extent> {
+        let mut take = |operation: Operation| Some(self.queued[operation as usize].pop_first()?.1);
+        let has_room = |operation: &Operation| {
+            let most_bytes = context.config.fetch_bytes.max(1);
+            self.admitted_bytes < most_bytes
+                && self.admitted < AT_ONCE
+                && context.transfers.has_room(operation.priority())
+        };
+        let turns = std::iter::repeat_with(|| {
+            self.turn += 1;
+            Operation::TURNS[self.turn % Operation::TURNS.len()]
+        });
+        let operations = turns.take(Operation::TURNS.len()).chain([Operation::Ahead]);
+        operations.filter(has_room).chain([Operation::Background]).find_map(&mut take)
+    }
+
+    fn remove(&mut self, extent: &Extent) {
+        self.wanted_bytes -= extent.length as usize;
+        if self.fetches.remove(extent).is_some_and(|it| it.is_admitted) {
+            self.admitted -= 1;
+            self.admitted_bytes -= extent.length as usize;
+        }
     }
 
     pub(crate) fn tick(&mut self, context: &mut Context) {
         let now = context.now;
         let rested: Vec<_> = self.resting.extract_if(.., |_, until| *until <= now).collect();
-        rested.into_iter().for_each(|(extent, _)| self.begin(extent, context));
+        rested.into_iter().for_each(|(extent, _)| self.begin(extent, true, context));
+        if std::mem::take(&mut context.transfers.has_recovery) {
+            self.replan(context);
+        }
+    }
+
+    /// Begins again those that went to the fragments and are still waiting. Their keepers may only have
+    /// seemed to be down, because this node's own link was full.
+    fn replan(&mut self, context: &mut Context) {
+        let is_waiting = |it: &mut Attempt| {
+            !it.gathered.template.is_kept()
+                && it.gathered.bands.iter().all(|band| band.rows.is_empty())
+                && it.searches.iter().all(|search| search.silent == 0)
+                && !it.transfers.iter().any(|id| context.transfers.has_begun(*id))
+        };
+        let attempts = self.fetches.values_mut().filter_map(|it| it.attempt.take_if(is_waiting));
+        for attempt in Vec::from_iter(attempts) {
+            self.cancel(&attempt, context);
+            self.begin(attempt.gathered.extent, true, context);
+        }
     }
 
     pub(crate) fn transferred(
@@ -159,15 +225,22 @@ impl Fetches {
         pieces: Result<Vec<Bytes>, Miss>,
         context: &mut Context,
     ) {
-        let Some((extent, band, position)) = self.transfers.remove(&id) else { return };
-        let attempt = self.fetch(&extent).attempt.as_mut().expect("it has a transfer");
+        let Some((extent, band, holder)) = self.transfers.remove(&id) else { return };
+        let fetch = self.fetch(&extent);
+        let attempt = fetch.attempt.as_mut().expect("it has a transfer");
+        attempt.transfers.retain(|&other| other != id);
         let search = &mut attempt.searches[band];
-        search.transfers.retain(|&other| other != id);
+        search.awaited -= 1;
         match pieces {
-            Ok(pieces) => drop(attempt.gathered.bands[band].rows.insert(position, pieces)),
+            Ok(pieces) => {
+                let is_far = !context.node_list.is_near(context.me, holder.1);
+                context.stats.fetches_kept_far +=
+                    u64::from(is_far && attempt.gathered.template.is_kept());
+                attempt.gathered.bands[band].rows.insert(holder.0, pieces);
+            }
             Err(miss) => {
-                search.target = attempt.gathered.template.needed.into();
-                search.silent += usize::from(miss == Miss::Unknown);
+                fetch.refusals += u32::from(miss == Miss::Busy);
+                search.missed(holder, miss, may_pay_more(fetch.refusals, context));
             }
         }
         self.advance(extent, context);
@@ -183,15 +256,16 @@ impl Fetches {
             self.ended.push_back((extent, Ok(bytes)));
         } else {
             tracing::error!(?extent, "fetched bytes do not match their checksum");
+            self.fetch(&extent).shuns_keepers = true;
             self.fail(extent, Failure::Lost, context);
         }
     }
 
     fn fetch(&mut self, extent: &Extent) -> &mut Fetch {
-        self.fetches.get_mut(extent).expect("a fetch is removed only after it has ended")
+        self.fetches.get_mut(extent).expect("a fetch is removed only when nothing refers to it")
     }
 
-    fn begin(&mut self, extent: Extent, context: &mut Context) {
+    fn begin(&mut self, extent: Extent, asks_keepers: bool, context: &mut Context) {
         let segment = extent.segment;
         if context.is_expired(segment) {
             return self.ended.push_back((extent, Err(Failure::Unavailable)));
@@ -203,68 +277,62 @@ impl Fetches {
             return self.fail(extent, Failure::Unavailable, context);
         };
         let fetch = self.fetch(&extent);
-        let is_first = !std::mem::replace(&mut fetch.asked_keepers, true);
-        let keepers = if is_first { keeper::keepers_of(segment, context) } else { Vec::new() };
-        let template = match keepers.is_empty() {
-            true => manifest.template(segment),
-            false => Fragment::kept(segment, manifest.content),
+        let asks_keepers =
+            asks_keepers && !fetch.shuns_keepers && keeper::is_worth_keeping(segment, context);
+        let template = match asks_keepers {
+            true => Fragment::kept(segment, manifest.content),
+            false => manifest.template(segment),
         };
         let bands = Band::cover(&extent, &template);
-        let searches = if keepers.is_empty() {
-            let holders = Vec::from_iter(manifest.layout.holders(segment));
-            bands.iter().map(|it| Search::new(it, &template, &holders, context)).collect()
+        let searches = if asks_keepers {
+            vec![Search::among_keepers(segment, context)]
         } else {
-            vec![Search::among_keepers(keepers)]
+            let holders = Vec::from_iter(manifest.layout.holders(segment));
+            bands.iter().map(|it| Search::among_rows(it, &template, &holders, context)).collect()
         };
         let gathered = Gathered { extent, template, bands };
-        fetch.attempt = Some(Attempt { gathered, searches });
+        fetch.attempt = Some(Attempt { gathered, searches, transfers: Vec::new() });
         self.advance(extent, context);
     }
 
     /// Asks for what each band still needs, and ends the try if it has succeeded or cannot.
     fn advance(&mut self, extent: Extent, context: &mut Context) {
         let fetch = self.fetches.get_mut(&extent).expect("it has an attempt");
-        let Some(Attempt { gathered, searches }) = &mut fetch.attempt else { return };
+        let Some(Attempt { gathered, searches, transfers }) = &mut fetch.attempt else { return };
+        let (needed, priority) = (gathered.template.needed, fetch.operation.priority());
         let (mut complete, mut hopeless, mut failure) = (true, false, Failure::Unavailable);
         for (index, (band, search)) in gathered.bands.iter().zip(searches).enumerate() {
-            if band.is_complete(gathered.template.needed) {
+            if band.is_complete(needed) {
                 continue;
             }
-            while band.rows.len() + search.transfers.len() < search.target
-                && let Some((position, node)) = search.next_holder(context)
-            {
-                // A node that is down is not waited for as a full link is.
-                let background = fetch.background && context.node_list.is_live(node);
-                let request = Request {
-                    node,
-                    fragment: gathered.template.at(position),
-                    range: band.columns.clone(),
-                    bulk: background,
-                    background,
-                    time_limit: 2 + fetch.failures / 2,
-                };
-                let id = context.transfers.start(request, &mut context.outbox);
-                search.transfers.push(id);
-                self.transfers.insert(id, (extent, index, position));
+            while let Some(holder @ (position, node)) = search.next_holder(band, needed, context) {
+                let (fragment, range) = (gathered.template.at(position), band.columns.clone());
+                let is_bulk = priority == Priority::Background;
+                let id =
+                    context.transfers.start(Request { node, fragment, range, priority, is_bulk });
+                transfers.push(id);
+                self.transfers.insert(id, (extent, index, holder));
             }
             complete = false;
-            hopeless |= search.transfers.is_empty();
-            if search.transfers.is_empty()
-                && band.rows.len() + search.silent < gathered.template.needed.into()
-            {
+            hopeless |= search.awaited == 0;
+            if search.awaited == 0 && band.rows.len() + search.silent < needed.into() {
                 failure = Failure::Lost;
             }
         }
         if let Some(attempt) = fetch.attempt.take_if(|_| complete || hopeless) {
-            for id in attempt.searches.iter().flat_map(|search| &search.transfers) {
-                self.transfers.remove(id);
-                context.transfers.cancel(*id);
-            }
+            self.cancel(&attempt, context);
             match (complete, attempt.gathered.template.is_kept()) {
                 (true, _) => self.assemble(attempt.gathered, context),
-                (false, true) => self.begin(extent, context),
+                (false, true) => self.begin(extent, false, context),
                 (false, false) => self.fail(extent, failure, context),
             }
+        }
+    }
+
+    fn cancel(&mut self, attempt: &Attempt, context: &mut Context) {
+        for id in &attempt.transfers {
+            self.transfers.remove(id);
+            context.transfers.cancel(*id);
         }
     }
 
@@ -296,44 +364,25 @@ impl Fetches {
     }
 }
 
-impl Search {
-    /// Those that have been lost since the search began come last too, as each costs a timeout.
-    fn next_holder(&mut self, context: &Context) -> Option<(u16, NodeId)> {
-        let live = self.untried.iter().position(|(_, node)| context.node_list.is_live(*node));
-        self.untried.remove(live.unwrap_or(0))
-    }
-
-    fn among_keepers(keepers: Vec<NodeId>) -> Self {
-        let untried = keepers.into_iter().map(|node| (0, node)).collect();
-        Self { untried, transfers: Vec::new(), target: 1, silent: 0 }
-    }
-
-    /// The band's own rows if all their holders are up. Otherwise any rows, nearest first.
-    fn new(band: &Band, template: &Fragment, holders: &[(u16, NodeId)], context: &Context) -> Self {
-        let needed = usize::from(template.needed);
-        let mut ranked: Vec<_> = (holders.iter())
-            .filter_map(|&(position, node)| {
-                Some((context.node_list.distance(context.me, node)?, position, node))
-            })
-            .collect();
-        ranked.sort_unstable();
-        let is_up = |position| {
-            holders.iter().any(|&(held, node)| held == position && context.node_list.is_live(node))
-        };
-        let direct = needed > 1 && band.positions.clone().all(is_up);
-        // While a node is being replaced its rows have two holders, and the second is asked last.
-        let mut seen = BTreeSet::new();
-        let mut ranked: Vec<_> = (ranked.into_iter())
-            .map(|(_, position, node)| (!seen.insert(position), position, node))
-            .collect();
-        ranked.sort_by_key(|(second, position, _)| {
-            (*second, !(direct && band.positions.contains(position)))
-        });
+impl Fetch {
+    fn new(operation: Operation, arrival: u64) -> Self {
         Self {
-            untried: ranked.into_iter().map(|(_, position, node)| (position, node)).collect(),
-            transfers: Vec::new(),
-            target: if direct { band.positions.len() } else { needed },
-            silent: 0,
+            operation,
+            arrival: Some(arrival),
+            is_admitted: false,
+            shuns_keepers: false,
+            refusals: 0,
+            failures: 0,
+            losses: 0,
+            attempt: None,
         }
     }
+}
+
+/// Whether to go round a busy holder by a dearer way. That takes only room which would be idle, and
+/// none at all while many holders are slow, when it would make every read dearer.
+fn may_pay_more(refusals: u32, context: &Context) -> bool {
+    let Context { transfers, pace, .. } = context;
+    let has_spare_room = transfers.is_slack() && !pace.is_limited();
+    (has_spare_room || refusals >= REFUSALS) && !transfers.is_congested()
 }

@@ -26,14 +26,34 @@ use crate::{
 /// The disk is listed again this long after listing it or removing from it has failed.
 const RELIST_AFTER: Duration = Duration::from_secs(10);
 
-/// The nodes of this region that may have a copy of a segment, the likeliest first. The second
-/// has one if the first was down, or not yet listed, when the segment was stored.
-pub(crate) fn keepers_of(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+/// The live nodes of one node's region that may have a copy of a segment, the likeliest first. The
+/// second has one if the first was down, or not yet listed, when the segment was stored.
+fn keepers_near(node: NodeId, segment: SegmentId, context: &Context) -> Vec<NodeId> {
     if !is_worth_keeping(segment, context) {
         return Vec::new();
     }
-    let ranked = context.node_list.keepers(context.me, segment).into_iter();
+    let ranked = context.node_list.keepers(node, segment).into_iter();
     ranked.filter(|node| node.live).map(|node| node.id).take(2).collect()
+}
+
+/// This region's keepers of a segment.
+pub(crate) fn near_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+    keepers_near(context.me, segment, context)
+}
+
+/// The keeper of each other region, the nearest first. One that only stands in for a node that is
+/// down comes last, as it may have yet to be refilled.
+pub(crate) fn far_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+    let list = &context.node_list;
+    let mut regions = BTreeMap::from_iter(list.nodes().iter().map(|node| (node.region, node.id)));
+    regions.retain(|_, node| !list.is_near(context.me, *node));
+    let keeper = |node| {
+        let (rank, keeper) =
+            list.keepers(node, segment).into_iter().enumerate().find(|(_, it)| it.live)?;
+        Some((rank > 0, context.transfers.round_trip(keeper.id), keeper.id))
+    };
+    let ranked = BTreeSet::from_iter(regions.into_values().filter_map(keeper));
+    ranked.into_iter().map(|(.., keeper)| keeper).collect()
 }
 
 /// A segment whose fragments are whole needs no copy, and neither a blob nor an old one gets any.
@@ -99,7 +119,7 @@ impl RegionCache {
 
     /// Keeps a newly stored segment, if that falls to this node.
     pub(crate) fn offer(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
-        if keepers_of(segment, context).first() == Some(&context.me) {
+        if near_keepers(segment, context).first() == Some(&context.me) {
             self.write(segment, bytes, context);
         }
     }

@@ -8,13 +8,15 @@ use crate::{
     context::Context,
     model::ids::{SegmentId, ShardId},
     model::node_list::Node,
+    pace::Pressure,
     shard::Shard,
 };
 
-/// A change in the node list or in sealed history. It shares the catalogue's, the index's and the
+/// A change in the node list, the log's delay or sealed history. It shares the catalogue's, the index's and the
 /// segments' memory with the archive.
 pub struct Publication {
     nodes: Vec<Node>,
+    pressure: Pressure,
     shards: Vec<(ShardId, Shard)>,
     recent: BTreeMap<SegmentId, Bytes>,
 }
@@ -23,13 +25,14 @@ pub struct Publication {
 #[derive(Default)]
 pub(crate) struct Changes {
     pub nodes: bool,
+    pub pressure: bool,
     pub shards: BTreeSet<ShardId>,
     pub stored: Vec<SegmentId>,
 }
 
 impl Changes {
     pub(crate) fn publish(&mut self, context: &Context) -> Option<Publication> {
-        if !self.nodes && self.shards.is_empty() {
+        if !self.nodes && !self.pressure && self.shards.is_empty() {
             return None;
         }
         let Self { shards, stored, .. } = std::mem::take(self);
@@ -37,6 +40,7 @@ impl Changes {
         let recent = |id| Some((id, context.recent.peek(&id)?.clone()));
         Some(Publication {
             nodes: context.node_list.nodes().to_vec(),
+            pressure: context.pace.pressure,
             shards: shards.into_iter().map(sealed).collect(),
             recent: stored.into_iter().filter_map(recent).collect(),
         })
@@ -46,6 +50,7 @@ impl Changes {
 impl Publication {
     pub(crate) fn apply(self, context: &mut Context) {
         context.set_nodes(self.nodes);
+        context.pace.pressure = self.pressure;
         for (id, shard) in self.shards {
             context.shards[id.index()] = shard;
         }

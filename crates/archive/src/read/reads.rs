@@ -1,6 +1,6 @@
 //! Reads that wait for fetches, and the cache of what was fetched.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
@@ -44,6 +44,8 @@ struct Pending {
     hint: Option<ReadHint>,
     /// All that the read has used or been brought, so that no eviction can set it back.
     pinned: BTreeMap<Extent, Bytes>,
+    /// What it lacked when it began to wait, and how many of those have yet to end.
+    needs: Vec<Extent>,
     awaited: usize,
     failed: Vec<Extent>,
 }
@@ -68,8 +70,37 @@ impl Reads {
         self.ahead.bytes() > 0
     }
 
-    pub(crate) fn tick(&mut self, now: Duration) {
-        self.ahead.tick(now);
+    pub(crate) fn tick(&mut self, fetches: &mut Fetches, context: &mut Context) {
+        while let Some(extent) = self.ahead.expire(context.now) {
+            if !self.waiters.contains_key(&extent) {
+                fetches.withdraw(&extent, context);
+            }
+        }
+    }
+
+    pub(crate) fn withdraw(
+        &mut self,
+        ticket: Ticket,
+        fetches: &mut Fetches,
+        context: &mut Context,
+    ) {
+        for extent in self.pending.remove(&ticket).into_iter().flat_map(|read| read.needs) {
+            if let Some(tickets) = self.waiters.get_mut(&extent) {
+                tickets.retain(|it| *it != ticket);
+                if tickets.is_empty() {
+                    self.waiters.remove(&extent);
+                    self.ahead.take(&extent);
+                    fetches.withdraw(&extent, context);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn hasten(&mut self, ticket: Ticket, fetches: &mut Fetches) {
+        let Some(read) = self.pending.get_mut(&ticket) else { return };
+        read.hint.iter_mut().for_each(|hint| hint.is_urgent = true);
+        let awaited = read.needs.iter().filter(|extent| self.waiters.contains_key(extent));
+        awaited.for_each(|extent| fetches.want(*extent, Operation::Urgent));
     }
 
     pub(crate) fn pending_count(&self) -> u64 {
@@ -83,8 +114,7 @@ impl Reads {
         fetches: &mut Fetches,
         context: &mut Context,
     ) -> Read {
-        let mut read =
-            Pending { query, hint, pinned: BTreeMap::new(), awaited: 0, failed: Vec::new() };
+        let mut read = Pending::new(query, hint);
         match self.attempt(&mut read, fetches, context) {
             Ok(page) => {
                 context.stats.reads_ready += 1;
@@ -98,6 +128,12 @@ impl Reads {
                 Read::Pending(ticket)
             }
         }
+    }
+
+    pub(crate) fn peek(&mut self, query: Query, context: &mut Context) -> Option<Page> {
+        let page = self.walk(&mut Pending::new(query, None), context).ok()?;
+        context.stats.reads_ready += 1;
+        Some(page)
     }
 
     pub(crate) fn fetched(
@@ -146,13 +182,11 @@ impl Reads {
     ) -> Result<Page, Vec<Extent>> {
         if let Some(hint) = read.hint.filter(|_| read.failed.is_empty()) {
             let (needs, later) = self.gather(read, hint, context);
-            // These are asked for here, so as to come before the later ones.
-            needs.iter().for_each(|extent| fetches.want(*extent, read.operation(needs.len())));
             for extent in later {
                 if !(fetches.has_spare_room(context) && self.ahead.reserve(extent, context.now)) {
                     break;
                 }
-                fetches.want(extent, Operation::Long);
+                fetches.want(extent, Operation::Ahead);
             }
             self.cache.resize(self.limit_bytes - self.ahead.bytes());
             if !needs.is_empty() {
@@ -226,18 +260,26 @@ impl Reads {
     ) {
         read.awaited = needs.len();
         let operation = read.operation(needs.len());
-        self.pending.insert(ticket, read);
-        for extent in needs {
+        for &extent in &needs {
             self.waiters.entry(extent).or_default().push(ticket);
             fetches.want(extent, operation);
         }
+        self.pending.insert(ticket, Pending { needs, ..read });
     }
 }
 
 impl Pending {
+    fn new(query: Query, hint: Option<ReadHint>) -> Self {
+        let (pinned, needs, failed) = Default::default();
+        Self { query, hint, pinned, needs, awaited: 0, failed }
+    }
+
     fn operation(&self, fetches: usize) -> Operation {
-        let is_urgent = self.hint.is_some_and(|hint| hint.is_urgent);
-        if is_urgent || fetches <= FEW { Operation::Short } else { Operation::Long }
+        match self.hint {
+            Some(hint) if hint.is_urgent => Operation::Urgent,
+            _ if fetches <= FEW => Operation::Short,
+            _ => Operation::Long,
+        }
     }
 }
 

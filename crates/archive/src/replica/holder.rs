@@ -1,4 +1,4 @@
-//! This node as a holder: it syncs the fragments that a leader asks for, and serves ranges of them.
+//! This node as a holder: it syncs the fragments that a leader asks for.
 //!
 //! A fragment is computed from the segment in memory if possible, and pulled from the leader if
 //! not. `Held` is sent only after this process has synced the file.
@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
+use lru::LruCache;
 
 use crate::{
     context::Context,
@@ -15,7 +16,7 @@ use crate::{
     model::message::{Message, Piece},
     model::stamp::Stamp,
     output::{Fault, Output},
-    transfer::{Request, is_large},
+    transfer::{Priority, Request, is_large},
 };
 
 /// Each queue here is this long at most. A request beyond it is dropped, and comes again.
@@ -26,26 +27,32 @@ const MAX_QUEUED: usize = 4096;
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const MAX_UNWRITTEN_BYTES_FOR_REPAIR: usize = 16 << 20;
 
-/// Timeouts in a row before a pull is given up.
-const TIME_LIMIT: u32 = 3;
-const BULK_TIME_LIMIT: u32 = 2;
+/// The largest fragment that is asked for all at once. No part of a file is larger.
+const PERISHABLE_BYTES: usize = (1 << 20) + (64 << 10);
 
 /// A leader, and the stamp on its latest request.
 type Asker = (NodeId, Stamp);
 
-#[derive(Default)]
 pub(crate) struct Holder {
     /// Being pulled or written, with the leader to tell.
     busy: BTreeMap<Fragment, Option<Asker>>,
     pulls: BTreeMap<u64, Fragment>,
+    /// The latest that were pulled. A request that crossed its answer, or that a new placement
+    /// repeats, is answered from the disk. `true` while the disk is being asked.
+    pulled: LruCache<Fragment, bool>,
     /// Requests that came before the segment was built here, as most do: a leader applies first.
     early: BTreeMap<SegmentId, (Asker, Fragment)>,
-    serving: usize,
     /// The size of the fragments that have been given to the disk, and are not written yet.
     unwritten_bytes: usize,
 }
 
 impl Holder {
+    pub(crate) fn new() -> Self {
+        let (busy, pulls, early) = Default::default();
+        let pulled = LruCache::new(MAX_QUEUED.try_into().expect("it is not zero"));
+        Self { busy, pulls, pulled, early, unwritten_bytes: 0 }
+    }
+
     pub(crate) fn is_busy_with(&self, fragment: &Fragment) -> bool {
         self.busy.contains_key(fragment)
     }
@@ -73,6 +80,10 @@ impl Holder {
             if background && self.pulls.values().any(|it| *it == fragment) {
                 context.outbox.send(leader.0, &Message::Pulling(fragment));
             }
+        } else if let Some(is_confirming) = self.pulled.get_mut(&fragment).filter(|_| supplied) {
+            *is_confirming = true;
+            self.write(fragment, Source::Disk, context);
+            self.busy.insert(fragment, Some(leader));
         } else if supplied {
             let range = 0..fragment.width() as u32;
             let most = if is_repair { MAX_UNWRITTEN_BYTES_FOR_REPAIR } else { MAX_UNWRITTEN_BYTES };
@@ -81,10 +92,14 @@ impl Holder {
             }
             let is_deposit = !is_repair && fragment.generation == 1;
             // A leader may be storing any number of blobs, so even small ones can fill its link.
-            let bulk = is_deposit || is_large(&fragment);
-            let time_limit = if bulk { BULK_TIME_LIMIT } else { TIME_LIMIT };
-            let request = Request { node: leader.0, fragment, range, time_limit, bulk, background };
-            self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
+            let is_bulk = is_deposit || is_large(&fragment);
+            let priority = match is_repair {
+                false if fragment.width() <= PERISHABLE_BYTES => Priority::Perishable,
+                _ if background => Priority::Background,
+                _ => Priority::Normal,
+            };
+            let request = Request { node: leader.0, fragment, range, priority, is_bulk };
+            self.pulls.insert(context.transfers.start(request), fragment);
             self.busy.insert(fragment, Some(leader));
         } else if self.early.len() < MAX_QUEUED {
             self.early.insert(fragment.segment, (leader, fragment));
@@ -120,6 +135,15 @@ impl Holder {
         }
     }
 
+    /// Tells whoever supplies a fragment that a piece of it has come. If that node was asked for all
+    /// the pieces at once, it cannot otherwise tell a thin link from a node that is stuck.
+    pub(crate) fn report_progress(&self, leader: NodeId, piece: &Piece, context: &mut Context) {
+        let Piece { transfer, fragment, .. } = *piece;
+        if self.awaits(transfer) && piece.range().end < fragment.width() {
+            context.outbox.send(leader, &Message::Pulling(fragment));
+        }
+    }
+
     pub(crate) fn pulled(
         &mut self,
         transfer: u64,
@@ -128,7 +152,10 @@ impl Holder {
     ) {
         let Some(fragment) = self.pulls.remove(&transfer) else { return };
         match pieces {
-            Some(pieces) => self.write(fragment, Source::Pieces(pieces), context),
+            Some(pieces) => {
+                self.pulled.put(fragment, false);
+                self.write(fragment, Source::Pieces(pieces), context);
+            }
             None => drop(self.busy.remove(&fragment)),
         }
     }
@@ -141,30 +168,18 @@ impl Holder {
     ) {
         let leader = self.busy.remove(&fragment);
         self.unwritten_bytes -= leader.map_or(0, |_| fragment.width());
+        let was_confirming = self.pulled.peek_mut(&fragment).is_some_and(std::mem::take);
         if let Err(error) = result {
+            self.pulled.pop(&fragment);
             // Expiry may remove a bucket from under a write.
-            if !context.is_expired(fragment.segment) {
+            if !was_confirming && !context.is_expired(fragment.segment) {
                 context.outbox.push(Output::Fault(Fault::Disk(error)));
             }
             return;
         }
-        context.stats.fragments_written += 1;
+        context.stats.fragments_written += u64::from(!was_confirming);
         if let Some((leader, asked)) = leader.flatten() {
             context.outbox.send(leader, &Message::Held { fragment, asked });
-        }
-    }
-
-    pub(crate) fn serve(&mut self, to: NodeId, piece: Piece, context: &mut Context) {
-        if self.serving < MAX_QUEUED {
-            self.serving += 1;
-            context.outbox.run(Work::Serve { to, piece });
-        }
-    }
-
-    pub(crate) fn served(&mut self, to: NodeId, datagram: Option<Bytes>, context: &mut Context) {
-        self.serving -= 1;
-        if let Some(datagram) = datagram {
-            context.outbox.send_datagram(to, datagram);
         }
     }
 }

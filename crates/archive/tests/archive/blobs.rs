@@ -144,6 +144,47 @@ fn blobs_are_stored_over_links_whose_queues_outlast_a_timeout() {
     }
 }
 
+/// Bug YA3. On the second link, one blob takes longer than a placement may.
+#[test]
+fn a_burst_of_blobs_crosses_a_thin_link_once() {
+    for (blobs, bytes_per_s) in [(24, 750_000), (3, 60_000)] {
+        let mut world = World::new(3, 1, uncached(), 1);
+        let (leader, start) = (world.cluster.leaders[0].unwrap(), world.cluster.now);
+        let followers = world.cluster.nodes().into_iter().filter(|node| *node != leader);
+        world.cluster.links.extend(followers.map(|node| (node, (bytes_per_s, start))));
+        let sent_before = world.cluster.sent_bytes;
+        world.run_until("the blobs are stored", |world| {
+            let archive = world.cluster.archive(leader);
+            for name in 0..blobs {
+                let blob = Blob { name: [name; 32], time_ms: 1000, mark: 7 };
+                archive.put_blob(SHARD, blob, 1000, vec![name; 1 << 20].into());
+            }
+            (0..blobs).all(|name| archive.blobs(SHARD, [name; 32]).next().is_some())
+        });
+        let sent = (world.cluster.sent_bytes - sent_before) as f64 / f64::from(2 << 20);
+        assert!(sent < 1.1 * f64::from(blobs), "each follower was sent {sent:.1} MiB for {blobs}");
+        assert_eq!(world.total(|it| it.replans), 0);
+    }
+}
+
+/// Bug YA4.
+#[test]
+fn many_blobs_are_read_over_a_thin_link_and_cross_it_once() {
+    let (mut world, reader, names) = (World::new(9, 1, uncached(), 1), NodeId(0), 1..=24);
+    names.clone().for_each(|name| _ = put(&mut world, name, 1000));
+    [3, 6].into_iter().for_each(|node| world.crash(NodeId(node)));
+    world.cluster.run_for(seconds(5));
+    world.cluster.links.insert(reader, (200_000, world.cluster.now));
+    let began = world.cluster.now;
+    names.clone().for_each(|name| world.cluster.archive(reader).read_blob(SHARD, [name; 32]));
+    world.run_until("all are read", |world| world.cluster.process(reader).blobs_read.len() == 24);
+    let bytes: usize = names.clone().map(|name| content(name).len()).sum();
+    assert!((world.cluster.now - began).as_secs() <= bytes as u64 / 200_000);
+    for name in names {
+        assert_eq!(world.cluster.process(reader).blobs_read[&[name; 32]], Ok(content(name)));
+    }
+}
+
 #[test]
 fn either_of_two_disks_can_be_changed_as_soon_as_a_blob_is_stored() {
     let mut world = World::new(2, 1, uncached(), 1);

@@ -43,7 +43,7 @@ type Answer = ([Vec<u64>; 2], Result<Page, Unavailable>);
 
 pub(crate) struct Process {
     pub archive: Archive,
-    reader: Reader,
+    pub reader: Reader,
     /// What had been applied when each of the reader's pending reads was prepared.
     prepared: BTreeMap<Ticket, Vec<u64>>,
     /// For each shard, how many entries it has applied.

@@ -15,9 +15,11 @@ fn keeping(seed: u64) -> World {
     world
 }
 
-/// Reads and checks everything, and returns how many fetches no keeper could answer.
+/// Reads and checks everything, and returns how many fetches no keeper of the reader's region could answer.
 fn misses(world: &mut World) -> u64 {
-    let count = |world: &World| world.total(|it| it.fetches_direct + it.fetches_decoded);
+    let count = |world: &World| {
+        world.total(|it| it.fetches_kept_far + it.fetches_direct + it.fetches_decoded)
+    };
     let before = count(world);
     assert_eq!(world.read_everything(), Ok(()));
     count(world) - before
@@ -122,7 +124,7 @@ fn a_copy_that_was_asked_for_before_it_was_written_stays() {
         world.ask(&Question { node: NodeId(6), shard, stream, ask });
     }
     world.cluster.run_for(seconds(2));
-    assert!(world.total(|it| it.fetches_direct + it.fetches_decoded) > 0);
+    assert!(world.total(|it| it.fetches_kept_far + it.fetches_direct + it.fetches_decoded) > 0);
     world.cluster.release_jobs(NODE);
     world.cluster.run_for(seconds(25));
     let (written, refilled) = (kept(&world, NODE), world.total(|it| it.refilled_bytes));

@@ -4,6 +4,7 @@ mod blobs;
 mod changes;
 mod chaos;
 mod cluster;
+mod crowds;
 mod disk;
 mod expiry;
 mod formats;

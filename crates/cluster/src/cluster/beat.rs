@@ -212,6 +212,23 @@ impl Cluster {
         if delays.len() > 1 { delays[(delays.len() - 1) / 2] } else { Duration::ZERO }
     }
 
+    /// How long a round trip waits in the queues of this node's own link. That is the delay within its
+    /// region, or what the round trips to most peers share, less what a starved processor explains.
+    pub fn link_delay(&self) -> Duration {
+        let since = self.context.now.checked_sub(STALE_ECHO);
+        let heard = self.context.peers.values().filter(|peer| peer.was_heard_after(since));
+        let mut delays = Vec::from_iter(heard.filter_map(Peer::round_trip_queued));
+        delays.sort_unstable();
+        let shared = if delays.len() > 1 { delays[(delays.len() - 1) / 4] } else { Duration::ZERO };
+        shared.max(self.regional_delay()).saturating_sub(self.context.slowness.starvation() / 2)
+    }
+
+    /// The round trip to the farthest live peer, without queues.
+    pub fn farthest(&self) -> Duration {
+        let live = self.context.peers.values().filter(|peer| peer.live);
+        live.filter_map(Peer::base_round_trip).max().unwrap_or_default()
+    }
+
     /// The median of the latest round trips of node heartbeats, which wait behind this node's logs.
     pub fn round_trip(&self) -> Duration {
         self.round_trip

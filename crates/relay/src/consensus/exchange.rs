@@ -139,6 +139,8 @@ pub(super) struct Peers {
     pub(super) egress_delay: Duration,
     pub(super) regional_delay: Duration,
     pub(super) log_lag: Duration,
+    pub(super) link_delay: Duration,
+    pub(super) farthest: Duration,
 }
 
 pub(super) struct Member {
@@ -173,6 +175,8 @@ impl Peers {
             egress_delay: cluster.egress_delay(),
             regional_delay: cluster.regional_delay(),
             log_lag: cluster.log_lag(),
+            link_delay: cluster.link_delay(),
+            farthest: cluster.farthest(),
         }
     }
 }

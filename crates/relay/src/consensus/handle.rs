@@ -337,6 +337,16 @@ impl Handle {
         self.view.peers.members.get(&node)?.distance
     }
 
+    /// What the archive paces history by. A node that is in every quorum is never behind the commits,
+    /// so their own delay counts too.
+    pub fn log_delay(&self) -> hawser_archive::LogDelay {
+        hawser_archive::LogDelay {
+            farthest: self.view.peers.farthest,
+            link: self.view.peers.link_delay,
+            lateness: self.commit_delay().max(self.log_lag()),
+        }
+    }
+
     pub fn log_lag(&self) -> Duration {
         self.view.peers.log_lag
     }

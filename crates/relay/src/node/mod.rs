@@ -290,7 +290,7 @@ impl Node {
                 self.read_page(gateway, group, from, bytes, hint);
             }
             Command::Peek { gateway, group, from, bytes } => self.peek(gateway, group, from, bytes),
-            Command::Withdraw { .. } => {}
+            Command::Withdraw { gateway, group, from } => self.withdraw(gateway, group, from),
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
@@ -548,6 +548,7 @@ impl Node {
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
         self.batch_timer.adapt(self.cluster.commit_delay() + self.gateway_lag);
+        self.archive.set_log_delay(self.cluster.log_delay());
         for shard in 0..self.settings.layout.shards() {
             let state = &self.shards[usize::from(shard)];
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;

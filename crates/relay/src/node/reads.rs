@@ -70,22 +70,36 @@ impl Node {
         bytes: usize,
         hint: ReadHint,
     ) {
-        let shard = ShardId(self.settings.layout.group_shard(group));
-        let stream = archived(Stream::Records(group));
-        let mut prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, bytes);
-        if let Some(page) = prepared.take_unsealed() {
-            let page = link::Page { group, from, content: content(from, page) };
-            return self.updates.push_back(Update::Page(gateway, page));
+        if let Some(prepared) = self.prepare_page(gateway, group, from, bytes) {
+            self.reads.order(prepared, hint, Asker::Gateway { gateway, group, from });
         }
-        self.reads.order(prepared, hint, Asker::Gateway { gateway, group, from });
     }
 
     pub(super) fn peek(&mut self, gateway: u8, group: GroupId, from: u64, bytes: usize) {
+        if let Some(prepared) = self.prepare_page(gateway, group, from, bytes).map(Box::new) {
+            self.reads.orders.push_back(Order(Task::Peek { gateway, group, from, prepared }));
+        }
+    }
+
+    /// Answers a gateway if none of its page is sealed, and otherwise returns what is left to do.
+    fn prepare_page(
+        &mut self,
+        gateway: u8,
+        group: GroupId,
+        from: u64,
+        bytes: usize,
+    ) -> Option<PreparedRead> {
         let shard = ShardId(self.settings.layout.group_shard(group));
         let stream = archived(Stream::Records(group));
-        let page = self.archive.prepare_read(shard, stream, from..=u64::MAX, bytes).take_unsealed();
-        let content = page.map_or(link::Content::NotInMemory, |page| content(from, page));
-        self.updates.push_back(Update::Page(gateway, link::Page { group, from, content }));
+        let mut prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, bytes);
+        let Some(page) = prepared.take_unsealed() else { return Some(prepared) };
+        let page = link::Page { group, from, content: content(from, page) };
+        self.updates.push_back(Update::Page(gateway, page));
+        None
+    }
+
+    pub(super) fn withdraw(&mut self, gateway: u8, group: GroupId, from: u64) {
+        self.reads.orders.push_back(Order(Task::Withdraw { gateway, group, from }));
     }
 
     /// Devices read commits and their newest messages this way, so it goes ahead of backlogs.

@@ -132,7 +132,11 @@ impl Node {
                 arrival.stage = Stage::Hashing(part);
             }
             Stage::Hashing(_) => {}
-            Stage::Storing(_) => self.deposit(id),
+            // Were it forgotten while thin links carry it, its sender would have to upload it again.
+            Stage::Storing(_) => {
+                arrival.advanced = now;
+                self.deposit(id);
+            }
         }
         Ok((upload.size, 0))
     }

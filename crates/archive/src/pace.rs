@@ -1,0 +1,200 @@
+//! How much of this node's link history may have: what the log leaves over.
+//!
+//! There is no limit until the log's own packets queue. From then on the limit shrinks in proportion to
+//! any delay above a target, and grows while there is less, as in LEDBAT (RFC 6817). It applies to what
+//! the node serves, and separately to what it asks for.
+
+use std::time::Duration;
+
+/// The queueing delay to aim at. Live traffic keeps less, so it does not starve history.
+const TARGET: Duration = Duration::from_millis(80);
+/// While the log is late by the first of these, the target is the second. A short queue overflows
+/// before it reaches the usual one.
+const LATE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(15));
+/// With under this share of the target, the link is idle.
+const IDLE: f64 = 0.25;
+
+/// History always has this many bytes a second, and this share of the log's. A device cannot send until
+/// it has read its group, and the queue may be none of history's making.
+const FLOOR: (f64, f64) = (32_000.0, 0.125);
+/// A queue is standing once this many reviews in a row have found it.
+const STANDING: u32 = 3;
+/// The growth in a review that finds no delay.
+const GAIN: f64 = 0.05;
+/// The cut for a delay that has grown by a whole target since the last review. Without it the limit
+/// would swing, as in PIE (RFC 8033).
+const DAMPING: f64 = 0.1;
+/// The largest change in a review, but for the growth once so many in a row have found the link idle.
+const STEP: f64 = 0.15;
+const HASTE: (u32, f64) = (10, 0.2);
+/// A limit is lifted once it is this many times what is being used.
+const SLACK: f64 = 4.0;
+/// Time unused can be made up for this long, which is a little more than a tick.
+const BURST: Duration = Duration::from_millis(120);
+
+/// How the log is faring on this node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogDelay {
+    /// How long its packets wait in the queues of this node's own link.
+    pub link: Duration,
+    /// How much later entries are committed and applied than distance explains, whoever causes that.
+    pub lateness: Duration,
+    /// The round trip to the farthest node, without queues.
+    pub farthest: Duration,
+}
+
+/// What a [`Pace`] goes by.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Pressure {
+    /// The link's delay, as a multiple of the target.
+    delay: f64,
+    /// All the records that the log has brought.
+    pub log_bytes: u64,
+    pub farthest: Duration,
+}
+
+impl Pressure {
+    /// Returns whether that may change a limit or a window.
+    pub(crate) fn set_delay(&mut self, LogDelay { link, lateness, farthest }: LogDelay) -> bool {
+        let delay = link.div_duration_f64(if lateness >= LATE.0 { LATE.1 } else { TARGET });
+        let has_moved = farthest.abs_diff(self.farthest) > TARGET / 4;
+        if has_moved {
+            self.farthest = farthest;
+        }
+        std::mem::replace(&mut self.delay, delay).max(delay) > IDLE || has_moved
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Serving,
+    Asking,
+}
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub pressure: Pressure,
+    /// In bytes a second.
+    limit: Option<f64>,
+    /// By [`Direction`]: when the bytes so far are paid for, and those since the last review.
+    paid_at: [Duration; 2],
+    spent: [usize; 2],
+    /// When the last review was, and the log's bytes by then.
+    reviewed: (Duration, u64),
+    /// The recent rates of the busier direction, and of the log.
+    rate: f64,
+    log_rate: f64,
+    /// That of the last review.
+    delay: f64,
+    /// How many reviews in a row have found a queue, and an idle link.
+    queued: u32,
+    idle: u32,
+}
+
+impl Pace {
+    pub(crate) fn allows(&self, direction: Direction, now: Duration) -> bool {
+        self.limit.is_none() || self.paid_at[direction as usize] <= now
+    }
+
+    pub(crate) fn spend(&mut self, direction: Direction, bytes: usize, now: Duration) {
+        self.spent[direction as usize] += bytes;
+        let paid_at = &mut self.paid_at[direction as usize];
+        *paid_at = (*paid_at).max(now.saturating_sub(BURST)) + time_of(bytes, self.limit);
+    }
+
+    /// How long so many bytes take.
+    pub(crate) fn time_of(&self, bytes: usize) -> Duration {
+        time_of(bytes, self.limit)
+    }
+
+    pub(crate) fn is_limited(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Call it at each tick.
+    pub(crate) fn review(&mut self, now: Duration) {
+        let Pressure { delay, log_bytes, .. } = self.pressure;
+        let (then, log_bytes_then) = std::mem::replace(&mut self.reviewed, (now, log_bytes));
+        let seconds = now.saturating_sub(then).as_secs_f64().max(0.001);
+        let [served, asked] = std::mem::take(&mut self.spent);
+        let follow = |mean: &mut f64, bytes: f64, span_s: f64| {
+            *mean += (bytes / seconds - *mean) * (seconds / span_s).min(1.0);
+        };
+        follow(&mut self.rate, served.max(asked) as f64, 0.5);
+        follow(&mut self.log_rate, (log_bytes - log_bytes_then) as f64, 5.0);
+
+        let rise = delay - std::mem::replace(&mut self.delay, delay);
+        self.queued = if delay > 1.0 { self.queued.saturating_add(1) } else { 0 };
+        self.idle = if delay <= IDLE { self.idle.saturating_add(1) } else { 0 };
+        let floor = FLOOR.0.max(FLOOR.1 * self.log_rate);
+        let demand = self.rate.max(floor);
+        let from = match self.limit {
+            // To cut a limit that does not bind would change nothing.
+            limit if self.queued >= STANDING => limit.map_or(demand, |it| it.min(1.25 * demand)),
+            Some(limit) => limit,
+            None => return,
+        };
+        let change = (GAIN * (1.0 - delay) - DAMPING * rise).clamp(-STEP, STEP);
+        let change = if self.idle >= HASTE.0 { HASTE.1 } else { change };
+        let limit = floor.max(from * (1.0 + change));
+        self.limit = (limit < SLACK * demand).then_some(limit);
+    }
+}
+
+fn time_of(bytes: usize, limit: Option<f64>) -> Duration {
+    limit.map_or(Duration::ZERO, |limit| Duration::from_secs_f64(bytes as f64 / limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// Plays a link whose log takes half, while history wants all that it can get. The delay is heard of
+    /// two ticks late. Returns history's share of what is left, and the longest queue, once they have settled.
+    fn play(bytes_per_s: f64) -> (f64, Duration) {
+        let (mut pace, mut queued, mut delays) = (Pace::default(), 0.0, [Duration::ZERO; 2]);
+        let (mut served, mut longest) = (0.0, Duration::ZERO);
+        for tick in 1..=600 {
+            let (now, mut bytes) = (TICK * tick, 0.0);
+            while pace.allows(Direction::Serving, now) && bytes < bytes_per_s / 10.0 {
+                pace.spend(Direction::Serving, (bytes_per_s / 1000.0) as usize, now);
+                bytes += bytes_per_s / 1000.0;
+            }
+            queued = (queued + bytes - bytes_per_s / 20.0).max(0.0);
+            delays = [delays[1], Duration::from_secs_f64(queued / bytes_per_s)];
+            pace.pressure.log_bytes += (bytes_per_s / 20.0) as u64;
+            pace.pressure.set_delay(LogDelay { link: delays[0], ..LogDelay::default() });
+            pace.review(now);
+            if tick > 100 {
+                (served, longest) = (served + bytes, longest.max(delays[1]));
+            }
+        }
+        (served / (50.0 * bytes_per_s / 2.0), longest)
+    }
+
+    /// Bug XP3.
+    #[test]
+    fn history_gets_what_the_log_leaves_of_any_link() {
+        for bytes_per_s in [500e3, 2e6, 75e6, 1e9] {
+            let (share, queue) = play(bytes_per_s);
+            assert!(share > 0.85 && queue < 3 * TARGET, "{bytes_per_s}: {share}, {queue:?}");
+        }
+    }
+
+    #[test]
+    fn a_queue_that_history_cannot_cure_leaves_it_an_eighth_of_the_logs_bytes_until_it_has_gone() {
+        let mut pace = Pace::default();
+        let mut run = |ticks: std::ops::Range<u32>, link| {
+            for tick in ticks {
+                pace.pressure.log_bytes += 4_800_000;
+                pace.pressure.set_delay(LogDelay { link, ..LogDelay::default() });
+                pace.review(TICK * tick);
+            }
+            pace.limit.map(|it| (it / 1e6).round())
+        };
+        assert_eq!(run(1..300, 10 * TARGET), Some(6.0));
+        assert_eq!(run(300..320, Duration::ZERO), None);
+    }
+}

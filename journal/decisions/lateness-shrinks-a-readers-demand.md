@@ -1,0 +1,39 @@
+# Lateness shrinks a reader's demand
+
+## The problem
+
+When 19 of 40 relays were lost at the peak, the log fell from 151,000 records a second to 12,000. Three faults made a chain.
+Reads that were late were repeated in dearer ways ([XP1](../bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)), half of all reads missed their keeper ([XP2](../bugs/xp2-lost-keepers-multiply-every-read.md)), and the slowest voter spent its link on them ([XP3](../bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)).
+
+## The rules
+
+| Rule | Where |
+|---|---|
+| All transfers share one window, in bytes on the wire. It aims at 200 ms of queueing beyond each holder's least round trip | [`window.rs`](../../crates/archive/src/transfer/window.rs) |
+| A request is lost only if a much later one has been answered. An empty request serves as that probe. A silent holder is sent only probes | [`source.rs`](../../crates/archive/src/transfer/source.rs) |
+| Fetches choose their holders only when the window has room. Urgent reads go first, and reading ahead last. What nobody wants is withdrawn | [`fetch.rs`](../../crates/archive/src/read/fetch.rs) |
+| Keepers of every region come before any fragment. A dearer way is taken only if the holder is down or silent, lacks the bytes, or has refused while the reader has room to spare | [`search.rs`](../../crates/archive/src/read/search.rs) |
+| While heartbeats queue on a node's link for over 80 ms, or 15 ms if the log is late, it serves and asks for less. History keeps an eighth of the log's bytes | [`pace.rs`](../../crates/archive/src/pace.rs) |
+| Requests wait at the holder, and not on its link. One that would wait for 0.8 s is refused as busy | [`server.rs`](../../crates/archive/src/replica/server.rs) |
+
+The history thread and the node's thread each run this code, with a window of their own. So it also covers files, trees, Welcomes, repairs and refills. Snapshots and the log's own catching up [already had such a window](followers-fetch.md).
+
+No format changed. A probe is a `Get` of no bytes, and "busy" is `Unreadable` with one byte after it, which 0.2.0 ignores and so asks another node.
+
+## Attacks on the design, before it was built
+
+- **"A node whose log is late serves less" misses the node that matters.** With a bare majority the commit waits for the slowest voter, so that voter is never behind it. Every node sees late commits, and only one should yield. So the signal is the queue on the node's own link, and lateness only tightens the target.
+- **A window alone cannot protect a holder.** Twenty readers with one piece each already fill a thin link. The holder must keep the requests off it.
+- **"Busy" must not always mean "decode".** When all holders are busy, that would multiply every read by 16. It is taken up only with room that would be idle, or after eight refusals, and never while a quarter of the holders are slow.
+- **History must not yield to nothing.** A device cannot send until it has read its group, and a queue may be the log's own. Hence the floor, and a target above that of live writes.
+- **A message to withdraw a request was not needed.** At most one window is on its way, and a holder keeps nothing for over 0.8 s.
+
+## Wrong guesses
+
+- **An opening window of 1 MB, and then of 512 kB.** On the simulator's links of 400 kB/s the first burst held up heartbeats until nodes took each other for down. The fetches in flight went to decoding, which kept the links full for 25 s, and the crowd took 59 s.
+  It is now 128 kB, and a fetch that has yet to ask for anything begins again when a holder returns. With the next change, a crowd of three quarters the bytes took 17 s.
+- **That a holder's least round trip is its distance.** One that was first asked during the crowd had a least of 600 ms, and the window never shrank. It is now capped by the heartbeats' distance to the farthest node.
+- **That the delay within the region would do.** A region with two survivors has no median, so its nodes saw no queue. What most peers' round trips share now counts too.
+- **That a limit in proportion to the delay would settle.** In the model it swung, used 87% of the room and queued for 303 ms. With a term for the delay's growth it uses 97%, at 235 ms.
+- **That deposits of files belong under the window.** A leader keeps a new fragment only until enough nodes have theirs. Followers that asked late missed 60 of 360, and repairing those sent three times the stored bytes. They are asked for at once, as before.
+- **That any later answer shows a loss.** Requests that leave together may be answered in any order, and a thin link draws that out to seconds: 43 MiB were sent for 24. The later request must be later by a quarter of a second.
