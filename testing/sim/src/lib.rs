@@ -19,6 +19,7 @@ mod agenda;
 pub mod changes;
 mod check;
 mod coverage;
+mod crowd;
 mod dice;
 pub mod failover;
 mod faults;
@@ -38,6 +39,7 @@ mod violation;
 mod world;
 
 pub use coverage::Coverage;
+pub use crowd::{Crowd, CrowdReport};
 pub use overload::{Bottleneck, Report, Trial};
 pub use run::{Outcome, run};
 pub use shape::{Plant, Variant};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, Subcommand};
 use hawser_sim::changes::Churn;
 use hawser_sim::failover::Choices;
-use hawser_sim::{Totals, Trial, Variant, run, sweep};
+use hawser_sim::{Crowd, Totals, Trial, Variant, run, sweep};
 
 const PROGRESS: Duration = Duration::from_secs(10);
 
@@ -42,6 +42,8 @@ enum Command {
     },
     /// Offer a cluster more than it can carry, and print what it still gets done.
     Overload(Trial),
+    /// Have more phones return at once than the links can serve, and print how their backlogs go.
+    Crowd(Crowd),
     /// Time joins, removals, rotations and Lookups under steady traffic.
     Changes(Churn),
     /// Have relays fail under steady traffic, and hold every send to a time limit.
@@ -73,6 +75,11 @@ fn main() -> ExitCode {
             let report = trial.run();
             println!("{report}");
             report.lost == 0
+        }
+        Command::Crowd(crowd) => {
+            let report = crowd.run();
+            println!("{report}");
+            report.unread == 0
         }
         Command::Changes(churn) => {
             let timings = churn.run();

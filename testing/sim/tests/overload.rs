@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hawser_sim::{Bottleneck, Report, Trial};
+use hawser_sim::{Bottleneck, Crowd, CrowdReport, Report, Trial};
 
 fn run(bottleneck: Bottleneck, load: f64, seconds: u64, flooder: bool) -> Report {
     let report = Trial { bottleneck, load, seconds, flooder, seed: 1 }.run();
@@ -86,4 +86,38 @@ fn commits_that_are_late_whatever_the_load_do_not_shut_the_window() {
         assert!(report.wait.as_secs() < 2, "{bottleneck:?}: {report}");
         assert!(report.cleared.as_secs() < 7, "slow to clear, {bottleneck:?}: {report}");
     }
+}
+
+fn crowd(readers: usize, minority_lost: bool, thin_node: bool) -> CrowdReport {
+    let report = Crowd { readers, minority_lost, thin_node, seed: 1 }.run();
+    assert_eq!(report.unread, 0, "{report}");
+    assert!(report.mean_wait.as_secs() < 1 && report.longest_wait.as_secs() < 5, "{report}");
+    report
+}
+
+/// Bug XP1.
+#[test]
+fn a_larger_crowd_of_readers_is_served_as_fast() {
+    let reports = std::thread::scope(|scope| {
+        let runs = [60, 120, 240].map(|readers| scope.spawn(move || crowd(readers, false, false)));
+        runs.map(|run| run.join().unwrap())
+    });
+    let best = reports.iter().map(|it| it.goodput).fold(0.0, f64::max);
+    for report in &reports[1..] {
+        assert!(report.goodput > 0.85 * best && report.cost < 1.3, "{report}, against {best:.0}");
+    }
+}
+
+/// Bug XP2.
+#[test]
+fn a_lost_minority_makes_a_crowds_reads_little_dearer() {
+    let report = crowd(100, true, false);
+    assert!(report.cost < 2.0, "{report}");
+}
+
+/// Bug XP3.
+#[test]
+fn a_crowd_does_not_starve_the_log_on_a_thin_link_that_every_quorum_needs() {
+    let report = crowd(100, true, true);
+    assert!(report.cost < 2.5, "{report}");
 }
