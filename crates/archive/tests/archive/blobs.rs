@@ -171,7 +171,7 @@ fn a_burst_of_blobs_crosses_a_thin_link_once() {
 #[test]
 fn many_blobs_are_read_over_a_thin_link_and_cross_it_once() {
     let (mut world, reader, names) = (World::new(9, 1, uncached(), 1), NodeId(0), 1..=24);
-    names.clone().for_each(|name| _ = put(&mut world, name, 1000));
+    names.clone().for_each(|name| put(&mut world, name, 1000));
     [3, 6].into_iter().for_each(|node| world.crash(NodeId(node)));
     world.cluster.run_for(seconds(5));
     world.cluster.links.insert(reader, (200_000, world.cluster.now));
