@@ -18,6 +18,7 @@
 - Delayed messages come an epoch at a time. Two of them need not have all between them, so each is a span by itself, and neighbours merge.
 - A span counts only once the device has read the log past its end. Otherwise a stolen sibling could have every later message arrive as read.
 - `598afa08` repeats others' marks as its own, which would count them from the wrong seat. One that is no higher than a mark already known is ignored.
+- An old store's mark is its last *message*, and a reaction after that would be in no span. So the first span after an upgrade begins at that message.
 - Clearing a chat in the browser leaves no notice, and so has to break the span by itself.
 - A notification must not overtake the mark. So up to 64 pages are stepped over in the turn that saved them.
 - A program's `mark_read` is documented to start lifetimes. It starts those that it newly marks, and the one that it names.

@@ -50,6 +50,9 @@ struct Shared {
     bare: Option<(DeviceId, u64)>,
     /// What an earlier format last saw of the store's mute, until it has been compared with that.
     was_muted: Option<bool>,
+    /// The last message that an earlier format told of, until the first span has been made to begin there.
+    /// Otherwise a reaction just after it would be in no span, and would stop every sibling's mark.
+    was_told: Option<u64>,
     /// Whether the store's read mark may be behind the spans.
     is_behind: bool,
     is_untold: bool,
@@ -80,6 +83,7 @@ impl From<BTreeMap<GroupId, SharedV1>> for Marks {
             mark,
             reading: Reading::after(position),
             was_muted: Some(is_muted),
+            was_told: Some(mark.read),
             is_untold,
             ..Shared::default()
         };
@@ -307,6 +311,13 @@ impl Shared {
         group: GroupView,
         turn: &mut Turn,
     ) -> Result<bool, S::Error> {
+        if let Some(record) = self.was_told {
+            let told = store.messages(group.id(), &[record])?.pop().flatten();
+            if let Some(item) = told.filter(|it| it.position <= self.reading.position) {
+                self.reading = Reading::from_message(item.position, &Line::of_item(&item));
+            }
+            (self.was_told, turn.is_changed) = (None, true);
+        }
         let read = store.preferences(group.id())?.read;
         if read <= self.reading.position {
             return Ok(false);

@@ -141,6 +141,11 @@ impl Reading {
         Self { position, ..Self::default() }
     }
 
+    /// The same, if the line there is a message that has been read.
+    pub(super) fn from_message(position: Position, line: &Line) -> Self {
+        Self { position, seat: 0, open: place(line) }
+    }
+
     /// Some lines are gone unread.
     pub(super) fn interrupt(&mut self) {
         self.open = None;

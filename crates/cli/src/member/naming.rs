@@ -222,14 +222,13 @@ impl Which {
         if !self.names_conversation(group) {
             return Ok(());
         }
-        let rivals = move |me: &Device| {
-            let mut groups = me.groups_of(me.conversation(group));
-            groups
-                .retain(|id| *id != group && me.group(*id).is_some_and(|it| it.cursor() > number));
-            groups
-        };
-        for rival in session.client.inspect(rivals).await?.into_iter().rev() {
-            if is_for_good || session.client.message(rival, number).await?.is_some() {
+        let client = &session.client;
+        for rival in client.groups_with(group).await?.into_iter().filter(|it| *it != group) {
+            let has_reached =
+                move |me: &Device| me.group(rival).is_some_and(|it| it.cursor() > number);
+            if client.message(rival, number).await?.is_some()
+                || (is_for_good && client.inspect(has_reached).await?)
+            {
                 return Err(usage(format!(
                     "nothing was done: \"{}\" has begun again, and so have its messages' numbers. Use an \
                      id: {group} for #{number} since then, or {rival} for the earlier one",

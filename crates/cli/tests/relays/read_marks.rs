@@ -102,7 +102,9 @@ fn an_unmute_that_changes_nothing_here_wins_over_an_earlier_mute_elsewhere() {
     laptop.ok(&["status"]);
     ana.ok(&["mute", "Quay"]);
     ana.ok(&["status"]);
-    laptop.ok(&["unmute", "Quay"]);
+    fleet.signal(0, "STOP");
+    laptop.ok(&["unmute", &ana.id("Quay"), "--timeout=1ms"]);
+    fleet.signal(0, "CONT");
     eventually("the unmute", || {
         laptop.ok(&["status"]);
         (listed(&ana, "muted") == false).then_some(())
