@@ -26,3 +26,12 @@ Devices, links and invitations are taken to come from the lost cluster if they a
 The time is the latest of the backup's device lists, the operator's clock, and the file's date unless that is over ten minutes ahead of that clock. After a step, the log's time stands still until the clocks reach it, as it does when they are set back.
 
 A backup of a cluster whose time was far ahead can be restored only under clocks that are as far ahead.
+
+## Two million people
+
+The same file of 2,000,000 people and 100,000 groups was restored into three relays on one machine of 32 cores, by this code and by `598afa08` in turn. Other work held the machine at a load of 85 to 325, so only the CPU times compare.
+
+| | Wall time | The command's CPU | Each relay's CPU |
+|---|---|---|---|
+| This code, three runs | 92, 92 and 125 s | 25 to 27 s | 57 to 66 s |
+| `598afa08`, two runs | 71 and 140 s | 25 to 26 s | 61 to 64 s |

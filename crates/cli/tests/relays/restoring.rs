@@ -8,7 +8,7 @@ use hawser_relay::federation::load_authority;
 
 use crate::backups::{lose_and_restore, lose_everything};
 use crate::fleet::{Fleet, eventually};
-use crate::member::Member;
+use crate::member::{Member, text};
 
 fn pages(fleet: &Fleet, file: &str) -> Vec<BackupPage> {
     let authority = load_authority(fleet.dir.path(), &fleet.federation).unwrap();
@@ -90,7 +90,13 @@ fn a_restore_is_dated_after_its_backup_although_every_clock_is_behind() {
     // The operator's commands keep the true time, and everything else is at first an hour ahead.
     fleet.skip_to(1.0 / 24.0);
     let enrolled_after_ms = eventually("the time", || time_ms(&fleet).filter(|it| *it > ahead_ms));
-    Member::enrol(&fleet, "ana", 0);
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let (leaver, code) = (Member::at(&fleet, "ben-2"), fleet.invite(&["ben"]).to_code());
+    let left = text(&leaver.ok(&["enrol", &code])[0]["device"]).to_owned();
+    ana.ok(&["create", "Dock", "ben"]);
+    let old = ana.id("Dock");
+    [&ben, &leaver].iter().for_each(|it| drop(it.ok(&["accept", &old])));
+    leaver.ok(&["leave", &old]);
     fleet.admin(&["backup", "people"]);
 
     fleet.signal(0, "STOP");
@@ -102,6 +108,12 @@ fn a_restore_is_dated_after_its_backup_although_every_clock_is_behind() {
     eventually("the time", || time_ms(&fleet).filter(|it| *it > ahead_ms - 6 * 60_000));
     fleet.admin(&["restore", "people"]);
     assert!(time_ms(&fleet) > Some(enrolled_after_ms), "her phone would not count as the backup's");
+
+    fleet.skip_to(1.1 / 24.0);
+    ana.ok(&["restart", "Dock"]);
+    ben.ok(&["status"]);
+    [&ben, &ana].iter().for_each(|it| drop(it.ok(&["send", "Dock", "after"])));
+    assert!(!ana.ok(&["show", "Dock"])[0]["members"].to_string().contains(&left));
 }
 
 /// Bug XO13.
