@@ -180,6 +180,13 @@ pub const KEY_PACKAGE_LIFETIME_S: u64 = 730 * DAY_MS / 1000;
 
 /// The most one-time key packages in a Stock.
 pub const STOCK_PACKAGES: usize = 100;
+
+/// The highest number that a Stock may have at this time. Relays refuse a higher one, and devices do not
+/// believe it. Whatever is sent in a device's name, there is thus always a next number.
+pub fn last_batch(time_ms: u64) -> u64 {
+    time_ms.saturating_add(1 << 32)
+}
+
 /// A key package is used within this long of its Claim, or else another is claimed. Its owner
 /// relies on that in deciding when to erase the secret.
 pub const CLAIM_USE_MS: u64 = 60 * 60 * 1000;

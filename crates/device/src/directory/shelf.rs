@@ -16,7 +16,7 @@ use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime, SecretBytes};
 use hawser_protocol::Account;
 use hawser_protocol::limits::{
-    CLAIM_USE_MS, KEY_HISTORY_MS, KEY_PACKAGE_LIFETIME_S, STOCK_PACKAGES,
+    CLAIM_USE_MS, KEY_HISTORY_MS, KEY_PACKAGE_LIFETIME_S, STOCK_PACKAGES, last_batch,
 };
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{self, Reason, Refusal, Stock};
@@ -41,9 +41,6 @@ const RESTOCK_MS: u64 = 20 * DAY_MS;
 /// How long after any Welcome the honest one for its package may still be made. Besides the
 /// claimer's time, it allows for a relay that finishes an Addition, and for a node that is behind.
 const SPENT_MS: u64 = 2 * CLAIM_USE_MS;
-/// A relay can skip batch numbers for a device, so they are believed only up to this much more
-/// than its clock. That leaves room for ever, and a restored backup believes all that its original did.
-const BATCH_LEAD: u64 = 1 << 32;
 /// Hostile claims can force restocking, and a Welcome may be waiting for any secret. So with this
 /// many, no more one-time packages are made, and the device is added by its last resort.
 const KEPT: usize = 10 * STOCK_PACKAGES;
@@ -140,7 +137,7 @@ impl Shelf {
     }
 
     pub(crate) fn handle_shelf(&mut self, shelf: wire::Shelf, cx: &mut Context) {
-        if shelf.batch > self.ledger.batch.max(cx.now_ms.saturating_add(BATCH_LEAD)) {
+        if shelf.batch > self.ledger.batch.max(last_batch(cx.now_ms)) {
             return;
         }
         if let Some((stock, _)) = self.stock.take_if(|(stock, _)| stock.batch <= shelf.batch) {
@@ -314,7 +311,10 @@ impl Shelf {
         self.erase_old(KEY_HISTORY_MS, cx);
         self.is_stale = false;
         // A node that is behind shows an old batch, and the relay ignores a number that it has had.
-        self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
+        // It has had none that is too high by its clock, though this device's may have let one in.
+        let numbers = [self.stocked.batch, self.ledger.batch].into_iter();
+        self.ledger.batch =
+            numbers.filter(|it| *it < last_batch(cx.log_ms())).max().unwrap_or(0) + 1;
         if renew {
             // Until the relay confirms, its last resort is not to be relied on.
             self.ledger.renewed_ms = 0;

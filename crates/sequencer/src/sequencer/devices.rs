@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::{GROUP_MEMBERS, KEY_PACKAGE_BYTES, STOCK_PACKAGES};
+use hawser_protocol::limits::{GROUP_MEMBERS, KEY_PACKAGE_BYTES, STOCK_PACKAGES, last_batch};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
     Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready, Reason,
@@ -132,6 +132,10 @@ impl Sequencer {
         let largest = stock.one_time.iter().chain([&stock.last_resort]).map(Bytes::len).max();
         if stock.one_time.len() > STOCK_PACKAGES || largest > Some(KEY_PACKAGE_BYTES) {
             return Err(Reason::TooLarge.because("too many key packages, or too large a one"));
+        }
+        let shard = self.state.layout.device_shard(origin.device);
+        if stock.batch > last_batch(self.log_time_ms(shard)) {
+            return Err(Reason::Invalid.because("the batch's number is too high"));
         }
         let certificate = self.state.certificate(self.state.vouched(origin.device)?);
         self.check(origin, about, DeviceRequest::Stock(stock, certificate.into()));

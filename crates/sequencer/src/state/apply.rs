@@ -182,6 +182,9 @@ impl StateMachine {
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
                 let has_last_resort = !last_resort.is_empty();
                 let is_first = has_last_resort && device.last_resort.is_empty();
+                if version > format::V15 {
+                    device.forget_unlikely_batch(time_ms);
+                }
                 let numbers = device.stock(batch, one_time.len(), last_resort, time_ms, until_ms);
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use hawser_protocol::limits::last_batch;
 use hawser_protocol::wire::Shelf;
 use hawser_protocol::{AccountId, Ending};
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,13 @@ impl Device {
     /// The numbers of the one-time packages that can still be claimed.
     pub(crate) fn unclaimed(&self, time_ms: u64) -> Range<u64> {
         self.one_time.end - u64::from(self.shelf(time_ms).one_time)..self.one_time.end
+    }
+
+    /// Forgets a batch number that devices would not believe, as earlier releases took any.
+    pub(crate) fn forget_unlikely_batch(&mut self, time_ms: u64) {
+        if self.batch > last_batch(time_ms) {
+            self.batch = 0;
+        }
     }
 
     /// Replaces the shelf, and returns the new packages' numbers. A repeat returns none, as

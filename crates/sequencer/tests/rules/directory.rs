@@ -118,6 +118,43 @@ fn a_device_sponsors_its_owners_next_until_it_is_revoked() {
     assert_eq!(dock.refusal(third, dock.hello(third)), Some(Reason::Revoked));
 }
 
+/// Bug XG6.
+#[test]
+fn a_batch_that_no_device_would_believe_is_refused() {
+    let mut dock = Dock::open(2);
+    let last = hawser_protocol::limits::last_batch(dock.node.host.now.wall_ms);
+    let stock = |batch| Stock { batch, ..Stock::default() };
+    for batch in [u64::MAX, last + 1] {
+        assert_eq!(dock.refusal(1, stock(batch)), Some(Reason::Invalid));
+    }
+    assert_eq!(dock.refusal(1, stock(last)), None);
+    dock.node.host.now.wall_ms += 1;
+    assert!(
+        matches!(&dock.send(1, stock(last + 1))[..], [Kind::Shelf(it)] if it.batch == last + 1)
+    );
+}
+
+/// Bug XG6. Nodes of both releases must apply an entry of format 15 alike.
+#[test]
+fn such_a_batch_that_an_earlier_release_logged_is_forgotten_once_the_upgrade_is_finished() {
+    let mut dock = Dock::open(2);
+    let stock = |batch| Stock { batch, ..Stock::default() };
+    let newest = std::mem::replace(&mut dock.node.host.version, 15);
+    dock.node.host.stalled = true;
+    dock.send(1, stock(0x1234_5678));
+    let [sent, highest] = [0x1234_5678, u64::MAX].map(|it| postcard::to_stdvec(&it).unwrap());
+    let entry = dock.node.host.uncommitted.back_mut().unwrap();
+    let at = entry.windows(sent.len()).position(|it| it == sent).unwrap();
+    *entry = [&entry[..at], &highest, &entry[at + sent.len()..]].concat().into();
+    dock.node.host.stalled = false;
+    for (version, expected) in [(15, u64::MAX), (newest, 1)] {
+        dock.node.host.version = version;
+        assert!(
+            matches!(dock.send(1, stock(1)).pop(), Some(Kind::Shelf(it)) if it.batch == expected)
+        );
+    }
+}
+
 #[test]
 fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     let mut dock = Dock::open(2);
