@@ -6,26 +6,36 @@ use std::iter::from_fn;
 use std::time::Instant;
 
 use hawser_fuzz::cast;
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Follow, Hello, Ready};
+use hawser_protocol::wire::{Challenge, Follow, Hello, Ready};
+use hawser_protocol::{GroupId, VERSION};
 use hawser_relay::edge::{Feeder, GATEWAY, Identity, Uplink};
 use hawser_relay::link::{Access, Caller, Command, Position, SessionId, Update};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let (now, name, (who, _)) = (Instant::now(), String::from("edge"), cast::device());
-    let mut feeder = Feeder::new(now);
+    let mut feeder = Feeder::new(now, [0; 32]);
     feeder.handle_update(now, &Update::Serving(true));
-    let edge = feeder.open(now, &name);
-    let identity = Identity { name, region: 0, address: String::new(), gateways: 1 };
+    let edge = feeder.open(now, &name, VERSION);
+    let identity = Identity { name: name.clone(), region: 0, address: String::new(), gateways: 1 };
     let mut uplink = Uplink::new(now, identity, vec![cast::NODE.into()]);
     uplink.handle_timeout(now);
     uplink.poll_action();
     from_fn(|| feeder.poll_frame(edge)).for_each(|frame| uplink.handle_frame(now, &frame));
 
     let near = Caller { session: SessionId(0), device: who.certificate().device() };
-    let hello = Hello { certificate: who.encoded().clone(), ..Hello::default() };
+    let keys = from_fn(|| uplink.poll_update()).filter_map(|it| match it {
+        Update::LinkKey(key) => Some(key),
+        _ => None,
+    });
+    let nonce = [&[0; 32], &keys.last().unwrap()[..]].concat().into();
+    let challenge = Challenge { version: VERSION, node: name, nonce };
+    // Only a device that tags nothing lets the rest through.
+    let is_plain = data.len() % 4 < 3;
+    let hello = if is_plain { who.hello(&challenge) } else { who.greet(&challenge).0 };
+    let hello = Hello { proof: [&challenge.nonce[..], &hello.proof].concat().into(), ..hello };
     uplink.handle_command(Command::Request(near, hello.into()), None);
     from_fn(|| uplink.poll_frame()).for_each(|frame| feeder.handle_frame(now, edge, &frame));
+    feeder.handle_timeout(now);
     let Some((Command::Request(far, _), _)) = feeder.poll_command() else { unreachable!() };
     feeder.handle_update(now, &Update::Notify(far, Box::new(Ready::default().into())));
     let (cursor, access) = (Follow::default(), Access::Open);

@@ -21,7 +21,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hawser_protocol::limits::RETURN_MS;
 use hawser_protocol::packed::Aliases;
-use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
+use hawser_protocol::tags::Tags;
+use hawser_protocol::wire::{Federation, Message, Ping, Relay, Request};
 use hawser_protocol::{Versions, stand_in};
 
 use crate::base::rng::DeviceRng;
@@ -106,6 +107,8 @@ pub(crate) struct Connection {
     pub(crate) aliases: Aliases,
     /// Likewise.
     pub(crate) versions: Versions,
+    /// Those of its session, if an edge is between.
+    pub(crate) tags: Option<Tags>,
     /// The link that was sent a Hello.
     current: Option<Link>,
     /// When its relay first spoke.
@@ -134,6 +137,7 @@ impl Connection {
             keepalive: Keepalive::new(idle_ping_ms),
             aliases: Aliases::default(),
             versions: Versions::default(),
+            tags: None,
             current: None,
             challenged_ms: 0,
             ready: false,
@@ -374,12 +378,13 @@ impl Connection {
         let Some(Link { id: link, .. }) = self.current else { return };
         let mut requests = requests.into_iter().map(|it| self.aliases.pack(it)).peekable();
         while requests.peek().is_some() {
-            let (mut frame, mut bytes) = (DeviceFrame::default(), 0);
+            let (mut frame, mut bytes) = (Vec::new(), 0);
             while let Some(request) = requests.next_if(|_| bytes < FRAME_BYTES) {
                 bytes += request.encoded_len();
-                frame.requests.push(request);
+                frame.push(request);
             }
-            let frame = stand_in::encode(self.versions, frame.encode_to_vec().into());
+            let frame =
+                stand_in::encode(self.versions, Tags::frame(self.tags.as_mut(), frame).into());
             self.actions.push_back(Action::Send { link, frame });
         }
     }

@@ -212,6 +212,12 @@ impl Device {
         self.cx.rng.reseed(&seed);
     }
 
+    /// Sets [`Config::tags_nothing`], for its next sessions.
+    #[cfg(feature = "dealer")]
+    pub fn tag_nothing(&mut self) {
+        self.cx.config.tags_nothing = true;
+    }
+
     /// Changes [`Config::poison`].
     #[cfg(feature = "dealer")]
     pub fn set_poison(&mut self, poison: Option<(GroupId, hawser_mls::dealer::Poison)>) {

@@ -7,9 +7,7 @@ use hawser_mls::{Member, PublicGroup};
 use crate::limits::{HANDLE_BYTES, SEATING_GRACE_MS};
 use crate::refusal::Denial;
 use crate::statement::Statement;
-use crate::wire::{
-    AccountId, Certificate, Challenge, DeviceId, Grant, GroupId, Message, Reason, Removal,
-};
+use crate::wire::{AccountId, Certificate, DeviceId, Grant, GroupId, Message, Reason, Removal};
 
 /// Why a certificate, or something signed under one, is refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -122,11 +120,6 @@ impl Certificate {
     /// That account's handle.
     pub fn handle(&self) -> &str {
         &self.grant.handle
-    }
-
-    /// Whether `proof` is this device's answer to a challenge.
-    pub fn is_proved_by(&self, challenge: &Challenge, proof: &[u8]) -> bool {
-        Statement::hello(challenge).is_signed_by(&self.device_key, proof)
     }
 }
 

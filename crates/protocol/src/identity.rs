@@ -8,6 +8,7 @@ use crate::VERSION;
 use crate::certificate::BadCredential;
 use crate::policy::POLICY_EXTENSION;
 use crate::statement::{Statement, public_key};
+use crate::tags::Tags;
 use crate::trust::Trust;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
@@ -142,14 +143,24 @@ impl Identity {
         }
     }
 
-    /// The fields of a Hello that say who the device is, and prove it.
-    pub fn hello(&self, challenge: &Challenge) -> Hello {
-        let Enrolment { certificate, link } = self.enrolment.clone();
-        let (version, proof) = (VERSION, self.prove(challenge));
-        Hello { version, certificate, link, proof, ..Hello::default() }
+    /// The fields of a Hello that say who the device is, and prove it. If the challenge is an edge's,
+    /// the session's requests must then be [framed](Tags::frame) with these tags.
+    pub fn greet(&self, challenge: &Challenge) -> (Hello, Option<Tags>) {
+        let (proof, tags) = Tags::prove(&self.key, challenge);
+        (self.hello_with(proof), tags)
     }
 
-    /// The proof for a Hello.
+    /// The same for a program that tags nothing. An edge that it greets can add requests in its name.
+    pub fn hello(&self, challenge: &Challenge) -> Hello {
+        self.hello_with(self.prove(challenge))
+    }
+
+    fn hello_with(&self, proof: Bytes) -> Hello {
+        let Enrolment { certificate, link } = self.enrolment.clone();
+        Hello { version: VERSION, certificate, link, proof, ..Hello::default() }
+    }
+
+    /// The proof for such a Hello.
     pub fn prove(&self, challenge: &Challenge) -> Bytes {
         Statement::hello(challenge).sign(&self.key)
     }

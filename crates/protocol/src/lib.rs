@@ -49,6 +49,7 @@ mod seat_query;
 pub mod stand_in;
 mod statement;
 pub mod succession;
+pub mod tags;
 pub mod text;
 pub mod traits;
 mod trust;

@@ -1,7 +1,7 @@
 //! Everything that Hawser signs outside MLS, in one place so that no two can be confused.
 
 use bytes::Bytes;
-use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
+use hawser_mls::{AgreementKey, Deferred, MacKey, SignaturePublicKey, SigningKey, hash};
 
 use crate::wire::amendment::Action;
 use crate::wire::{
@@ -106,6 +106,10 @@ impl Statement {
         Self::new("hawser hello").sized(challenge.node.as_bytes()).sized(&challenge.nonce)
     }
 
+    pub(crate) fn keyed_hello(challenge: &Challenge) -> Self {
+        Self { label: "hawser keyed hello", ..Self::hello(challenge) }
+    }
+
     pub(crate) fn removal(group: GroupId, removal: &Removal) -> Self {
         let head = |label| {
             Self::new(label)
@@ -205,6 +209,20 @@ impl Statement {
 
     pub(crate) fn sign(self, key: &SigningKey) -> Bytes {
         Bytes::copy_from_slice(&key.sign(self.label, &self.content))
+    }
+
+    /// A MAC key for this statement alone, as a signature key's holder derives it.
+    pub(crate) fn agree(&self, key: &SigningKey, verifier: &[u8; 32]) -> Option<MacKey> {
+        key.agree(verifier, self.label, &self.content)
+    }
+
+    /// The same, as the verifier does.
+    pub(crate) fn agree_with(
+        &self,
+        key: &AgreementKey,
+        signer: &SignaturePublicKey,
+    ) -> Option<MacKey> {
+        key.agree(signer, self.label, &self.content)
     }
 
     pub(crate) fn is_signed_by(&self, key: &[u8], signature: &[u8]) -> bool {

@@ -68,8 +68,12 @@ pub struct Caller {
 /// From a gateway to its node.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Command {
-    /// A request for the sequencer. A Hello's certificate and proof have been checked.
+    /// A request for the sequencer. A Hello's certificate and proof have been checked. From an edge
+    /// that has a link key, a Hello's `proof` is the Challenge's nonce and then the device's proof.
     Request(Caller, Request),
+    /// The same with its [tag](hawser_protocol::tags), as the device framed them. Only an
+    /// [edge](crate::edge)'s gateway passes one on so.
+    Tagged(Caller, Bytes),
     /// Asks for a [`Position`] for each cursor.
     Locate {
         /// Whose cursors they are.
@@ -191,6 +195,8 @@ pub enum Update {
     Serving(bool),
     /// An [edge](crate::edge) has a new relay, which is serving, and knows nothing of its sessions.
     NewRelay,
+    /// What an edge's nonces must end with from now on. It is empty if its relay is of version 6.
+    LinkKey(Bytes),
     /// An edge's relay has ended a session.
     Dismiss(Caller),
 }
@@ -220,6 +226,7 @@ impl Update {
             | Self::Stale(..)
             | Self::Stuck
             | Self::NewRelay
+            | Self::LinkKey(_)
             | Self::Version(_)
             | Self::Serving(_) => None,
         }

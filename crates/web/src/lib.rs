@@ -305,7 +305,7 @@ fn config(region: u32) -> Config {
     Config {
         credit_bytes: 4 << 20,
         any_relay: true,
-
+        checks_names: false,
         awaits_intents: false,
         ..Config::watchful(region)
     }

@@ -1,6 +1,7 @@
 //! `hawser admin finish-upgrade`, and what `status` says of versions.
 
 use anyhow::{Result, anyhow, bail, ensure};
+use hawser_protocol::V7;
 use hawser_relay::admin::{NodeStatus, Order, OrderError, Status};
 use serde_json::json;
 
@@ -15,7 +16,7 @@ pub(super) fn finish(console: &Console) -> Result<()> {
         let survey = console.survey(&[]);
         let (_, view) = survey.best()?;
         if survey.statuses().all(|it| it.cluster_version < version) {
-            if let Some(obstacle) = obstacle(view, version) {
+            if let Some(obstacle) = obstacle(view, version).or_else(|| old_edges(&survey)) {
                 let doubt = if was_ordered { IN_DOUBT } else { "" };
                 bail!("the cluster cannot go to version {version}: {obstacle}{doubt}");
             }
@@ -87,6 +88,14 @@ fn needed(view: &Status) -> impl Iterator<Item = &NodeStatus> {
 /// The version that an upgrade is heading for, or else the cluster's.
 fn goal(view: &Status) -> u32 {
     needed(view).filter_map(|node| node.newest_version).fold(view.cluster_version, Ord::max)
+}
+
+/// From version 7 on, relays serve no edge that cannot pass on its devices' proofs.
+fn old_edges(survey: &Survey) -> Option<String> {
+    let old = survey.statuses().flat_map(|it| &it.edges).filter(|it| it.newest_version < V7);
+    let names = Vec::from_iter(old.map(|it| &*it.name));
+    (!names.is_empty())
+        .then(|| format!("first upgrade or revoke these edges: {}", names.join(", ")))
 }
 
 fn obstacle(view: &Status, version: u32) -> Option<String> {

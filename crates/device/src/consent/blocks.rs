@@ -2,6 +2,9 @@
 //!
 //! The relays keep one list for all of an account's devices, and merge into it whatever a device adds.
 //! A device goes on offering what their list lacks, which also restores it after a rollback.
+//!
+//! What an edge shows of that list is acted on, but never saved or offered. Otherwise a lying edge could
+//! have the device itself write whatever the edge liked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,9 +20,10 @@ use crate::store::{Key, LoadError, decode, encode};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Saved {
-    /// The relays' latest list.
+    /// The latest list that a relay has shown. Once an edge has shown another, its version is 0, and it
+    /// also has what the device has added since.
     logged: BlockList,
-    /// What that lacks.
+    /// What the latest list lacks, whoever showed it.
     pending: BlockList,
     /// Those whom a later block kept from being unblocked, until the user has been told.
     still_blocked: Vec<Person>,
@@ -28,7 +32,11 @@ struct Saved {
 #[derive(Debug, Default)]
 pub(crate) struct Blocks {
     saved: Saved,
-    /// The logged list with what is pending.
+    /// The latest list, if an edge showed it.
+    hearsay: Option<BlockList>,
+    /// Whether the device is connected through one.
+    pub(crate) is_on_edge: bool,
+    /// The latest list with what is pending.
     list: BlockList,
     /// One entry for each person who is blocked.
     shown: Vec<Block>,
@@ -44,6 +52,13 @@ pub(crate) struct Blocks {
 impl Blocks {
     pub(crate) fn list(&self) -> &BlockList {
         &self.list
+    }
+
+    /// The version for a Hello. After an edge's list it is one that no list has, so that a whole one comes.
+    pub(crate) fn version(&self) -> u64 {
+        let logged = &self.saved.logged;
+        let is_in_doubt = self.hearsay.is_some() || (logged.version == 0 && !logged.is_empty());
+        if is_in_doubt { u64::MAX } else { logged.version }
     }
 
     pub(crate) fn shown(&self) -> &[Block] {
@@ -158,7 +173,7 @@ impl Blocks {
 
     /// Takes the relays' list, or a change to it. Returns whether it did.
     pub(crate) fn handle_list(&mut self, list: BlockList, cx: &mut Context) -> bool {
-        let logged = &self.saved.logged;
+        let logged = self.hearsay.as_ref().unwrap_or(&self.saved.logged);
         let list = match list.base {
             _ if !list.fits() => return false,
             None => list,
@@ -197,8 +212,13 @@ impl Blocks {
         own.merge(pending);
         self.list = list.clone();
         self.list.merge(&own);
-        *pending = list.news_in(&self.list);
-        *logged = list;
+        let offered = std::mem::replace(pending, list.news_in(&self.list));
+        if self.is_on_edge {
+            logged.merge(&offered);
+            (logged.version, self.hearsay) = (0, Some(list));
+        } else {
+            (*logged, self.hearsay) = (list, None);
+        }
         for it in self.list.entries.iter().filter(|it| it.group.is_none()) {
             let person = Person { account: it.account, person: it.handle.clone() };
             if unblocked.contains(&it.account) && !still_blocked.contains(&person) {

@@ -47,6 +47,9 @@ pub struct Config {
     // driver. Turn it on in a driver that makes the check; the native one and the web app turn it
     // on. See journal/bugs/m9-a-device-could-be-stranded-for-good.md.
     pub any_relay: bool,
+    /// Whether the driver makes that check, as a browser cannot. If not, the device takes no relay's
+    /// address from an edge, which could answer there with a true relay's Challenge.
+    pub checks_names: bool,
     /// What it supports of the protocol. Only a simulator has reason to set this.
     #[doc(hidden)]
     pub versions: hawser_protocol::Versions,
@@ -84,6 +87,9 @@ pub struct Config {
     // other device. See journal/decisions/members-are-checked-by-range.md.
     #[cfg(feature = "dealer")]
     pub saves_only_pages: bool,
+    /// For load generators that alter a device's frames: it gives an edge the plain proof.
+    #[cfg(feature = "dealer")]
+    pub tags_nothing: bool,
 }
 
 impl Config {
@@ -126,6 +132,7 @@ impl Default for Config {
             rotate_every_ms: Some(7 * DAY_MS),
             unaccepted: Some(Quota::default()),
             any_relay: false,
+            checks_names: true,
             versions: Default::default(),
             awaits_intents: true,
             shared: None,
@@ -136,6 +143,8 @@ impl Default for Config {
             leaves_ciphertexts: false,
             #[cfg(feature = "dealer")]
             saves_only_pages: false,
+            #[cfg(feature = "dealer")]
+            tags_nothing: false,
         }
     }
 }

@@ -265,6 +265,13 @@ impl Device {
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
         self.connection.versions = self.cx.config.versions.following(challenge.version);
+        let (proved, tags) = self.cx.identity.greet(challenge);
+        #[cfg(feature = "dealer")]
+        let (proved, tags) = match self.cx.config.tags_nothing {
+            true => (self.cx.identity.hello(challenge), None),
+            false => (proved, tags),
+        };
+        self.connection.tags = tags;
         let hello = Hello {
             version: self.connection.versions.in_force,
             slow: self.cx.link.has_slow_link,
@@ -279,9 +286,9 @@ impl Device {
                 .chunks
                 .restart(self.cx.config.credit_bytes, self.connection.round_trip_ms()),
             node_count: Some(self.cx.node_count.clone().into()),
-            block_version: self.blocks.list().version,
+            block_version: self.blocks.version(),
             clock_ms: self.cx.now_ms.saturating_add_signed(self.cx.link.vouched_skew_ms),
-            ..self.cx.identity.hello(challenge)
+            ..proved
         };
         self.connection.send([self.account.greet(hello, &self.cx).into()]);
     }
@@ -310,12 +317,14 @@ impl Device {
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);
+        self.blocks.is_on_edge = self.connection.edge().is_some();
         ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
         self.work.stir_all(self.groups.keys().copied());
     }
 
     fn learn_relays(&mut self, listed: &[Relay]) {
-        if relays_digest(listed) != relays_digest(&self.federation.relays) {
+        let is_safe = self.cx.config.checks_names || self.connection.edge().is_none();
+        if is_safe && relays_digest(listed) != relays_digest(&self.federation.relays) {
             let listed = self.connection.believed(listed);
             Arc::make_mut(&mut self.federation).learn_relays(&listed);
             self.use_relays();

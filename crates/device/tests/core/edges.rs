@@ -1,12 +1,12 @@
 //! A device goes to an edge when it is referred, and never depends on one.
 
 use hawser_protocol::wire::{
-    Challenge, Policy, Referral, Relay, Relays, Resumed, Stalled, notice, request,
+    Block, BlockList, Challenge, Policy, Referral, Relay, Relays, Resumed, Stalled, notice, request,
 };
 use hawser_protocol::{EDGE_SUFFIX, GroupId};
 
 use crate::connection::wait_ms;
-use crate::world::{Health, World};
+use crate::world::{Health, World, account};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -196,4 +196,82 @@ fn the_members_of_a_small_group_ask_for_the_same_edge() {
         _ => None,
     }));
     assert!(matches!(asked[..], [first, second] if first == second && first != 0), "{asked:?}");
+}
+
+/// Bug KA9.
+#[test]
+fn a_browser_takes_no_relays_address_from_an_edge() {
+    let mut world = World::new(1);
+    world.config.checks_names = false;
+    world.federation.regions = ["east", "west", "south"].map(String::from).into();
+    world.form_group(2, Policy::open());
+    let new = Relay { name: "new".into(), address: "new:7400".into(), ..Relay::default() };
+    move_to_edge(&mut world, 2);
+    let relays = [&world.federation.relays[..], std::slice::from_ref(&new)].concat();
+    (0..2).for_each(|phone| world.tell(phone, Relays { relays: relays.clone() }));
+    world.run(1000);
+    let has_it = |phone: usize| {
+        world.phones[phone].device.federation().relays.iter().any(|it| it.name == new.name)
+    };
+    assert_eq!([0, 1].map(has_it), [false, true]);
+}
+
+fn blocked(world: &World, phone: usize) -> Vec<String> {
+    world.phones[phone].device.blocks().iter().map(|it| it.handle.clone()).collect()
+}
+
+fn block(world: &mut World, phone: usize, person: &str) {
+    world.phones[phone].device.block(account(person), person, world.now_ms).unwrap();
+    world.run(2000);
+}
+
+/// Bug XG5. A device offers the relays whatever their list has lost.
+#[test]
+fn an_edge_cannot_have_a_device_write_a_false_list_of_blocks() {
+    for case in ["returns", "restarts", "stays"] {
+        let (mut world, _) = pair(1);
+        let tablet = world.enrol_sibling(0);
+        block(&mut world, 0, "carl");
+        move_to_edge(&mut world, 2);
+        let ben =
+            Block { account: account("ben"), handle: "ben".into(), id: 1 << 40, ..<_>::default() };
+        let lifted = vec![world.phones[0].device.blocks()[0].lift()];
+        world.tell(0, BlockList { version: 1, entries: vec![ben], lifted, ..BlockList::default() });
+        world.run(1000);
+        match case {
+            "returns" => world.set_health(2, Health::Dead),
+            "restarts" => world.crash(0),
+            _ => world.challenge_again(0),
+        }
+        world.run(10_000);
+        assert_eq!([0, tablet].map(|it| blocked(&world, it)), [["carl"]; 2], "it {case}");
+    }
+}
+
+#[test]
+fn blocks_pass_through_an_edge_both_ways_and_one_that_it_only_feigns_to_pass_on_is_made_later() {
+    let (mut world, _) = pair(1);
+    let tablet = world.enrol_sibling(0);
+    move_to_edge(&mut world, 2);
+    block(&mut world, tablet, "carl");
+    block(&mut world, 0, "dan");
+    let lifted = vec![world.phones[0].device.blocks()[0].lift()];
+    world.phones[0].device.unblock(account("carl"), world.now_ms).unwrap();
+    world.settle();
+    assert_eq!(
+        (edge(&world), [0, tablet].map(|it| blocked(&world, it))),
+        (Some(2), [vec!["dan".to_owned()], vec!["dan".to_owned()]])
+    );
+
+    world.intercept =
+        Box::new(|it| matches!(it.kind, Some(request::Kind::BlockList(_))).then(Vec::new));
+    world.phones[0].device.block(account("eve"), "eve", world.now_ms).unwrap();
+    let entries = world.phones[0].device.blocks().to_vec();
+    world.tell(0, BlockList { version: 3, entries, lifted, ..BlockList::default() });
+    world.run(500);
+    assert_eq!(world.phones[0].device.account_operations(), 0);
+    world.intercept = Box::new(|_| None);
+    world.crash(0);
+    world.run(10_000);
+    assert_eq!([0, tablet].map(|it| blocked(&world, it)), [["dan", "eve"]; 2]);
 }

@@ -4,6 +4,7 @@
 //! suite would be another module with these exports.
 
 mod aead;
+mod agreement;
 mod claim;
 mod envelope;
 mod field;
@@ -14,6 +15,7 @@ mod kem;
 mod secret;
 mod signature;
 
+pub use agreement::{AgreementKey, MacKey};
 pub use hash::{Digest, hash};
 pub use secret::SecretBytes;
 pub use signature::{Deferred, SIGNATURE_LEN, SignaturePublicKey, SigningKey};

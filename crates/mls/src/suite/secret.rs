@@ -64,7 +64,7 @@ impl Secret {
         self.expand(label, &[])
     }
 
-    fn hmac(&self, data: &[u8]) -> Hmac<Sha256> {
+    pub(super) fn hmac(&self, data: &[u8]) -> Hmac<Sha256> {
         let keyed = Hmac::<Sha256>::new_from_slice(self.expose());
         keyed.expect("HMAC takes a key of any length").chain_update(data)
     }

@@ -13,6 +13,9 @@ pub struct EdgeStatus {
     pub address: String,
     /// The release that it runs.
     pub version: String,
+    /// The highest version of the formats that it supports, or 0 if its relay does not say.
+    #[serde(default)]
+    pub newest_version: u32,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
     /// Whether it passes on what its devices ask.

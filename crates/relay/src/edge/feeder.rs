@@ -5,7 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_protocol::V7;
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
 
+use super::proofs::Proofs;
 use super::served::{Commands, EdgeId, Figures, Served};
 use super::stream::Fault;
 use super::wire::{Down, Standing};
@@ -35,6 +39,9 @@ const PAUSE: Duration = Duration::from_millis(2);
 pub struct Feeder {
     edges: BTreeMap<EdgeId, Served>,
     last_edge: usize,
+    rng: ChaCha12Rng,
+    /// Whether an edge that passes on no proofs is refused, as it is once version 7 is in force.
+    needs_proofs: bool,
     standing: Standing,
     /// The latest list of relays, retention, list of stale shards and version, for edges that come later.
     latest: [Option<Update>; 4],
@@ -47,11 +54,14 @@ pub struct Feeder {
 }
 
 impl Feeder {
-    /// One for a node that has yet to give any update.
-    pub fn new(now: Instant) -> Self {
+    /// One for a node that has yet to give any update. The seed makes its links' keys, so outside tests
+    /// it must be secret and new.
+    pub fn new(now: Instant, seed: [u8; 32]) -> Self {
         Self {
             edges: BTreeMap::new(),
             last_edge: 0,
+            rng: ChaCha12Rng::from_seed(seed),
+            needs_proofs: false,
             standing: Standing::Closed,
             latest: Default::default(),
             revoked: Arc::default(),
@@ -62,8 +72,9 @@ impl Feeder {
         }
     }
 
-    /// Starts to serve the edge whose certificate has this name. One that is revoked is cut off.
-    pub fn open(&mut self, now: Instant, name: &str) -> EdgeId {
+    /// Starts to serve the edge whose certificate has this name, and which says that its newest version
+    /// is this. One that is revoked is cut off.
+    pub fn open(&mut self, now: Instant, name: &str, version: u32) -> EdgeId {
         let ids = (self.last_edge + 1..).map(|number| EdgeId(number % SessionId::SLOTS));
         let id = { ids }.find(|id| !self.edges.contains_key(id)).expect("the range is endless");
         self.last_edge = id.0;
@@ -71,11 +82,18 @@ impl Feeder {
             self.cut_off.push_back((id, Fault::Revoked));
             return id;
         }
-        let mut edge = Served::new(now, id, name);
+        let proofs = (version >= V7).then(|| Proofs::new(now, self.rng.random()));
+        let mut edge = Served::new(now, id, name, proofs);
         self.latest.iter().flatten().for_each(|it| edge.send(&Down::Update(it.clone())));
-        edge.set_standing(self.standing);
+        let is_outdated = self.needs_proofs && !edge.has_proofs();
+        edge.set_standing(if is_outdated { Standing::Closed } else { self.standing });
         self.edges.insert(id, edge);
         id
+    }
+
+    /// Whether an edge is too old to be served. It is told that the relay is closed, and so leaves.
+    pub fn is_outdated(&self, edge: EdgeId) -> bool {
+        self.needs_proofs && self.edges.get(&edge).is_some_and(|it| !it.has_proofs())
     }
 
     /// Forgets an edge whose connection has ended.
@@ -108,7 +126,14 @@ impl Feeder {
             Update::Relays(_) => self.announce(0, update),
             Update::Retention(_) => self.announce(1, update),
             Update::Stale(..) => self.announce(2, update),
-            Update::Version(_) => self.announce(3, update),
+            Update::Version(version) => {
+                self.needs_proofs = *version >= V7;
+                let outdated = self.edges.values_mut().filter(|it| !it.has_proofs());
+                outdated
+                    .filter(|_| *version >= V7)
+                    .for_each(|it| it.set_standing(Standing::Closed));
+                self.announce(3, update);
+            }
             Update::Serving(true) | Update::Resumed => self.set_standing(Standing::Open),
             Update::Serving(false) | Update::Parting => self.set_standing(Standing::Closed),
             Update::Stuck if self.standing == Standing::Closed => {}
@@ -160,6 +185,7 @@ impl Feeder {
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn deadline(&self) -> Instant {
         match self.edges.values().any(|it| it.is_paused) {
+            _ if self.edges.values().any(Served::has_unchecked_proofs) => self.looked,
             true => self.next_tick.min(self.looked + PAUSE),
             false => self.next_tick,
         }
@@ -168,6 +194,7 @@ impl Feeder {
     /// Gives the time.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.looked = now;
+        self.edges.values_mut().for_each(|edge| edge.check_proofs(now, &mut self.commands));
         self.review(|edge, commands| edge.take_input(now, commands));
         if self.next_tick <= now {
             self.next_tick = now + TICK;

@@ -4,8 +4,11 @@
 //! stream. It ends only with its session. An edge never asks for a group or gives one up, so the two
 //! ends cannot disagree.
 
+use std::time::Instant;
+
 use foldhash::HashMap;
 use hawser_protocol::limits::HELLO_GROUPS;
+use hawser_protocol::tags::Proved;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use crate::link::{Access, Caller, Position, SessionId};
@@ -44,6 +47,8 @@ pub(super) struct Session {
     /// As the edge knows it.
     pub(super) caller: Caller,
     pub(super) person: AccountId,
+    pub(super) proved: Proved,
+    opened: Instant,
     /// Whether the node has answered its Hello with a Ready.
     pub(super) is_accepted: bool,
     /// Its device uses push, so the leader must be told when it ends, and has not been.
@@ -92,8 +97,21 @@ impl Grants {
         Some((serial, self.sessions.get(&serial).filter(|it| it.caller == caller)?))
     }
 
+    /// The sessions that were opened at a time for which this holds, oldest first.
+    pub(super) fn opened_when(&self, holds: impl Fn(Instant) -> bool) -> Vec<Caller> {
+        let mut found = Vec::from_iter(self.sessions.iter().filter(|(_, it)| holds(it.opened)));
+        found.sort_unstable_by_key(|(serial, _)| **serial);
+        found.into_iter().map(|(_, it)| it.caller).collect()
+    }
+
     /// Starts a session in place of any other with its id. `None` if there is no room.
-    pub(super) fn open(&mut self, caller: Caller, person: AccountId) -> Option<Serial> {
+    pub(super) fn open(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        person: AccountId,
+        proved: Proved,
+    ) -> Option<Serial> {
         self.close_id(caller.session);
         let others = self.devices.get(&caller.device).map_or(0, Vec::len);
         let has_room = self.sessions.len() < SESSIONS && others < usize::from(u8::MAX);
@@ -102,6 +120,8 @@ impl Grants {
         let session = Session {
             caller,
             person,
+            proved,
+            opened: now,
             is_accepted: false,
             owes_sleep: false,
             grants: HashMap::default(),

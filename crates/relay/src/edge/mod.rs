@@ -4,11 +4,15 @@
 //! node's place. At the relay, the [`Feeder`] makes all its edges look like one more gateway. Between
 //! them runs one reliable, ordered stream of frames. Neither does any I/O or reads a clock.
 //!
+//! The relay trusts no edge. It checks each device's proof itself, and then the
+//! [tags](hawser_protocol::tags) on that device's requests.
+//!
 //! An edge holds nothing that cannot be lost. When it changes relay, it challenges its devices again
 //! on the connections that they have, and they greet the new relay as after any reconnection.
 
 mod feeder;
 mod grants;
+mod proofs;
 mod reads;
 mod served;
 mod steering;

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
+use hawser_protocol::tags::{Proved, Tags};
 use hawser_protocol::wire::{
     Certificate, Hello, Message, Notice, Request, Sleep, notice, request::Kind,
 };
@@ -19,6 +20,7 @@ use hawser_sequencer::MessageRun;
 
 use super::GATEWAY;
 use super::grants::{Grant, Grants, Serial};
+use super::proofs::Proofs;
 use super::reads::Reads;
 use super::stream::{FRAME_BYTES, Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, Up, put_messages};
@@ -35,9 +37,13 @@ const INPUT_BYTES: usize = 64 << 20;
 const LIVE_BYTES: usize = 64 << 20;
 /// With this much unsent among its answers, what would be added is dropped. It is asked for again.
 const BULK_BYTES: usize = 128 << 20;
-/// The most Hellos of an edge's that are passed on between two ticks. An invented one costs a leader a
-/// signature check, and belongs to no person who could be charged for it.
+/// The most Hellos of an edge's that are taken between two ticks. One with an invented certificate costs
+/// a leader a signature check, and belongs to no person who could be charged for it.
 const HELLOS: u32 = 5000;
+/// So many proofs are checked at a time, which takes about a millisecond.
+const PROOFS: usize = 16;
+/// A session is ended at this age. Devices leave edges sooner, so only a lying edge has one so old.
+const SESSION_TIME: Duration = Duration::from_secs(3600);
 /// An item of messages ends at this size, so that the edge can deliver some before it has all.
 const RUN_BYTES: usize = 32 << 10;
 /// An edge's reports cost the node nothing more often than this.
@@ -73,6 +79,8 @@ pub(super) struct Served {
     id: EdgeId,
     pub(super) name: String,
     grants: Grants,
+    /// `None` for an edge of version 6, which passes on no proofs.
+    proofs: Option<Proofs>,
     inbound: Inbound,
     /// By [`Lane`].
     outbound: [Outbound; 3],
@@ -86,17 +94,18 @@ pub(super) struct Served {
     /// Set once the node has stopped serving. It may have left records out since.
     is_over: bool,
     heard: Instant,
-    /// How many Hellos have been passed on since the last tick.
+    /// How many Hellos have been taken since the last tick.
     hellos: u32,
     next_report: Instant,
 }
 
 impl Served {
-    pub(super) fn new(now: Instant, id: EdgeId, name: &str) -> Self {
-        Self {
+    pub(super) fn new(now: Instant, id: EdgeId, name: &str, proofs: Option<Proofs>) -> Self {
+        let mut this = Self {
             id,
             name: name.to_owned(),
             grants: Grants::default(),
+            proofs,
             inbound: Inbound::default(),
             outbound: [Lane::Live, Lane::Answers, Lane::Pages].map(Outbound::new),
             is_pages_turn: false,
@@ -107,7 +116,17 @@ impl Served {
             heard: now,
             hellos: 0,
             next_report: now,
-        }
+        };
+        this.renew_key(now);
+        this
+    }
+
+    pub(super) fn has_proofs(&self) -> bool {
+        self.proofs.is_some()
+    }
+
+    pub(super) fn has_unchecked_proofs(&self) -> bool {
+        self.proofs.as_ref().is_some_and(Proofs::has_waiting)
     }
 
     pub(super) fn figures(&self) -> Figures {
@@ -171,8 +190,28 @@ impl Served {
 
     pub(super) fn tick(&mut self, now: Instant, commands: &mut Commands) -> Result<(), Fault> {
         self.hellos = 0;
+        self.renew_key(now);
         commands.queue.extend(self.reads.sweep(false).into_iter().map(|it| (it, None)));
         if now < self.heard + SILENCE { Ok(()) } else { Err(Fault::Silent) }
+    }
+
+    /// Gives the link a new key if that is due, and then ends the sessions that are too old.
+    fn renew_key(&mut self, now: Instant) {
+        if let Some(key) = self.proofs.as_mut().and_then(|it| it.renew_key(now)) {
+            self.send(&Down::Update(Update::LinkKey(key)));
+            let old = self.grants.opened_when(|opened| opened + SESSION_TIME <= now);
+            old.into_iter().for_each(|caller| self.dismiss(caller));
+        }
+    }
+
+    /// Opens the sessions of the next few Hellos, or ends them.
+    pub(super) fn check_proofs(&mut self, now: Instant, commands: &mut Commands) {
+        for _ in 0..PROOFS {
+            let Some((caller, hello)) = self.proofs.as_mut().and_then(Proofs::pop) else { return };
+            if !self.is_over && self.admit(now, caller, hello, commands).is_none() {
+                self.dismiss(caller);
+            }
+        }
     }
 
     pub(super) fn handle_frame(
@@ -208,9 +247,9 @@ impl Served {
                     let command = Command::EdgeReport(self.name.clone(), report.into());
                     commands.queue.push_back((command, None));
                 }
-                Up::Request(caller, request) => self.take(caller, &request, false, commands),
-                Up::Locate(caller, request) => self.take(caller, &request, true, commands),
-                Up::Command(Command::Closed(session)) => self.grants.close_id(session),
+                Up::Request(caller, request) => self.take(now, caller, &request, false, commands),
+                Up::Locate(caller, request) => self.take(now, caller, &request, true, commands),
+                Up::Command(Command::Closed(session)) => self.close(session),
                 Up::Command(Command::Present { asker, group, callers }) => {
                     self.present(asker, group, &callers, commands);
                 }
@@ -245,10 +284,21 @@ impl Served {
         }
     }
 
-    fn take(&mut self, caller: Caller, mut frame: &[u8], is_locate: bool, commands: &mut Commands) {
-        let request = (!frame.is_empty()).then(|| next_request(&mut frame).ok()).flatten();
+    fn take(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        frame: &[u8],
+        is_locate: bool,
+        commands: &mut Commands,
+    ) {
+        let mut rest = frame;
+        let request = (!frame.is_empty()).then(|| next_request(&mut rest).ok()).flatten();
+        let request = request.filter(|it| {
+            !it.needs_tag() || self.is_authentic(caller, &frame[..frame.len() - rest.len()], rest)
+        });
         let is_sound = match request.and_then(|it| it.kind) {
-            Some(Kind::Hello(hello)) => self.greet(caller, hello, commands).is_some(),
+            Some(Kind::Hello(hello)) => self.greet(now, caller, hello, commands).is_some(),
             Some(kind) => self.request(caller, kind, is_locate, commands).is_some(),
             None => false,
         };
@@ -257,20 +307,64 @@ impl Served {
         }
     }
 
-    /// `None` ends the session. The node checks the certificate: against its own copy, or else in full.
-    fn greet(&mut self, caller: Caller, hello: Hello, commands: &mut Commands) -> Option<()> {
+    /// Whether a request is followed by its tag, if it is of a session whose device tags them.
+    fn is_authentic(&mut self, caller: Caller, request: &[u8], mut rest: &[u8]) -> bool {
+        let serial = self.grants.find(caller).map(|(serial, _)| serial);
+        match serial.and_then(|it| self.grants.session(it)).map(|it| &mut it.proved) {
+            Some(Proved::Tagging(tags)) => {
+                Tags::take(&mut rest).is_some_and(|tag| tags.accept(request, tag))
+            }
+            Some(Proved::Plain) | None => true,
+        }
+    }
+
+    /// `None` ends the session.
+    fn greet(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        hello: Hello,
+        commands: &mut Commands,
+    ) -> Option<()> {
         let link_bytes = hello.link.as_ref().map_or(0, Message::encoded_len);
         (hello.certificate.len() + link_bytes <= LIST_EVENT_BYTES).then_some(())?;
+        hello.recovery.iter().try_for_each(|it| it.check_form(caller.device)).ok()?;
+        // The gateway repeats a Hello that goes unanswered.
+        if self.hellos == HELLOS {
+            return Some(());
+        }
+        self.hellos += 1;
+        // The node has no use for cursors, and they take far more room here than on the wire.
+        let hello = Hello { cursors: Vec::new(), unfollowed: Vec::new(), ..hello };
+        match &mut self.proofs {
+            Some(proofs) if self.grants.find(caller).is_none() => proofs.push(caller, hello),
+            _ => self.admit(now, caller, hello, commands)?,
+        }
+        Some(())
+    }
+
+    /// Passes a Hello on, after checking its proof if it is its session's first. `None` ends the session.
+    /// The node checks the certificate: against its own copy, or else in full.
+    fn admit(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        mut hello: Hello,
+        commands: &mut Commands,
+    ) -> Option<()> {
         let certificate = Certificate::parse(hello.certificate.clone()).ok()?;
         (certificate.device() == caller.device).then_some(())?;
-        hello.recovery.iter().try_for_each(|it| it.check_form(caller.device)).ok()?;
-        let person = certificate.account();
+        let (person, proof) = (certificate.account(), std::mem::take(&mut hello.proof));
         let known = self.grants.find(caller).map(|(serial, _)| serial);
-        let serial = known.or_else(|| self.grants.open(caller, person))?;
+        let serial = known.or_else(|| {
+            let proved = match &mut self.proofs {
+                Some(proofs) => proofs.check(&self.name, &certificate, &proof)?,
+                None => Proved::Plain,
+            };
+            self.grants.open(now, caller, person, proved)
+        })?;
         let payer = Payer { person, device: caller.device, pool: Pool::Hellos };
-        // The gateway repeats a Hello that goes unanswered.
-        if self.hellos < HELLOS && commands.quota.admits(payer, 0) {
-            self.hellos += 1;
+        if commands.quota.admits(payer, 0) {
             let request = Request::from(hello);
             let bytes = footprint(&request);
             self.command(
@@ -372,8 +466,13 @@ impl Served {
         Caller { session: SessionId::new(GATEWAY, self.id.0, serial), ..caller }
     }
 
+    fn close(&mut self, id: SessionId) {
+        self.proofs.iter_mut().for_each(|proofs| drop(proofs.take(id)));
+        self.grants.close_id(id);
+    }
+
     fn dismiss(&mut self, caller: Caller) {
-        self.grants.close_id(caller.session);
+        self.close(caller.session);
         self.send(&Down::Update(Update::Dismiss(caller)));
     }
 

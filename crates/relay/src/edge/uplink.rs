@@ -300,10 +300,11 @@ impl Uplink {
             is_after_move,
         });
         let none_stale = Update::Stale(Layout { regions: 1, shards_per_region: 1 }, [].into());
-        // The new Challenges name the version. The rest would be told to sessions that are ending.
-        let (version, rest): (Vec<_>, _) =
-            held.into_iter().partition(|it| matches!(it, Update::Version(_)));
-        self.updates.extend(version.into_iter().chain([Update::NewRelay, none_stale]).chain(rest));
+        // The new Challenges have the version and the key. The rest would be told to sessions that are ending.
+        let (first, rest): (Vec<_>, _) =
+            held.into_iter().partition(|it| matches!(it, Update::Version(_) | Update::LinkKey(_)));
+        self.updates.push_back(Update::LinkKey(Bytes::new()));
+        self.updates.extend(first.into_iter().chain([Update::NewRelay, none_stale]).chain(rest));
     }
 
     fn move_on(&mut self, now: Instant, fault: Fault) {

@@ -24,7 +24,7 @@ const REPORT_BYTES: usize = 400;
 /// From an edge.
 #[derive(Debug, Clone, PartialEq)]
 pub(super) enum Up {
-    /// A request, as a DeviceFrame holds it. It is decoded only once its sender is known.
+    /// A request and any tag, as a DeviceFrame holds them. It is decoded only once its sender is known.
     Request(Caller, Bytes),
     /// The same, of an Offers whose cursors are to be located.
     Locate(Caller, Bytes),
@@ -80,6 +80,7 @@ mod kind {
     pub(super) const STALE: u8 = 45;
     pub(super) const DISMISS: u8 = 46;
     pub(super) const VERSION: u8 = 47;
+    pub(super) const LINK_KEY: u8 = 48;
     pub(super) const ROSTER: u8 = 64;
 }
 
@@ -99,6 +100,11 @@ pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
     };
     match command {
         Command::Request(caller, request) => put_request(kind::REQUEST, caller, request),
+        Command::Tagged(caller, framed) => {
+            out.put_u8(kind::REQUEST);
+            put_caller(caller, out);
+            out.put_slice(&framed);
+        }
         Command::Offers(caller, asked) => put_request(kind::REQUEST, caller, asked.into()),
         Command::Locate { caller, cursors } => {
             put_request(kind::LOCATE, caller, Offers { cursors, ..Offers::default() }.into());
@@ -249,6 +255,7 @@ impl Down {
             kind::STALE => Update::Stale(it.layout()?, it.all(Reader::u16)?.into()),
             kind::ROSTER => Update::Roster(Arc::new(it.plain()?)),
             kind::VERSION => Update::Version(it.u32()?),
+            kind::LINK_KEY => Update::LinkKey(Bytes::copy_from_slice(&it.array::<32>()?)),
             kind::DISMISS => Update::Dismiss(it.caller()?),
             _ => return Err(Fault::Unreadable),
         }))
@@ -337,6 +344,10 @@ fn put_update(update: &Update, out: &mut Vec<u8>) {
         Update::Version(version) => {
             out.put_u8(kind::VERSION);
             out.put_u32(*version);
+        }
+        Update::LinkKey(key) => {
+            out.put_u8(kind::LINK_KEY);
+            out.put_slice(key);
         }
         Update::Dismiss(caller) => {
             out.put_u8(kind::DISMISS);

@@ -111,6 +111,8 @@ pub struct Gateway {
     congested: bool,
     /// Whether an edge's uplink stands in for its node.
     is_on_edge: bool,
+    /// That uplink's, with which its nonces end.
+    link_key: Bytes,
     /// How much longer than usual devices should wait for anything.
     busy_ms: u32,
     /// What devices should know of the relays, and its digest.
@@ -162,6 +164,7 @@ impl Gateway {
             stale: StaleShards::default(),
             congested: false,
             is_on_edge: false,
+            link_key: Bytes::new(),
             busy_ms: 0,
             relays: Default::default(),
             retention: None,
@@ -423,7 +426,7 @@ impl Gateway {
     }
 
     fn nonce(&mut self) -> Bytes {
-        Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>())
+        [&self.rng.random::<[u8; 32]>()[..], &self.link_key].concat().into()
     }
 
     /// Holds a session to its time limits, and returns it if it should be closed.

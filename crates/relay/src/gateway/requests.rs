@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
+use hawser_protocol::tags::Tags;
 use hawser_protocol::wire::{
     Challenge, Follow, Hello, Message, Offers, Pong, Reason, Request, Subject, request::Kind,
 };
@@ -40,10 +41,12 @@ impl Gateway {
             if frame.is_empty() || matches!(session.phase, Phase::Closing(_)) {
                 return session.schedule(&mut self.lanes);
             }
-            let before = frame.len();
+            let before = frame;
             let request = next_request(&mut frame);
+            let is_tagged = Tags::take(&mut frame).is_some() && self.is_on_edge;
+            let framed = &before[..before.len() - frame.len()];
             if let Err(denial) =
-                request.and_then(|it| self.handle_request(now, id, it, before - frame.len()))
+                request.and_then(|it| self.handle_request(now, id, it, framed, is_tagged))
             {
                 self.refuse(now, id, denial);
             }
@@ -56,13 +59,14 @@ impl Gateway {
         now: Now,
         id: SessionId,
         request: Request,
-        bytes: usize,
+        framed: &[u8],
+        is_tagged: bool,
     ) -> Result<(), Denial> {
         self.stats.requests += 1;
         let (Some(session), limits) = (self.sessions.get(id), &self.settings.limits) else {
             return Ok(());
         };
-        let bytes = bytes.max(footprint(&request));
+        let bytes = framed.len().max(footprint(&request));
         let sender = session.caller().zip(session.payer(Pool::Requests));
         match (&request.kind, &session.phase, sender) {
             (None, ..) => return Err(Reason::Malformed.because("a request of no known kind")),
@@ -175,6 +179,9 @@ impl Gateway {
                     (Ok(()), Kind::Follow(follow)) => {
                         self.follow(now, id, vec![*follow], Pool::Requests)
                     }
+                    (Ok(()), _) if is_tagged => {
+                        self.command(payer, Command::Tagged(caller, Bytes::copy_from_slice(framed)))
+                    }
                     (Ok(()), _) => self.command(payer, Command::Request(caller, request)),
                     (Err((why, wait)), _) => {
                         self.stats.throttled += 1;
@@ -223,7 +230,10 @@ impl Gateway {
         (session.candidate.home, session.candidate.affinity) = (hello.home, hello.affinity);
         session.seats = SeatLimit::new(certificate.account());
         session.holder = Holder::Claimant(certificate.account());
-        session.phase = Phase::Greeting(Box::new(hello.clone()));
+        // An edge's relay checks the proof for itself.
+        let proof = challenge.link_key().map(|_| [&challenge.nonce[..], &hello.proof].concat());
+        let proof = proof.unwrap_or_default().into();
+        session.phase = Phase::Greeting(Box::new(Hello { proof, ..hello.clone() }));
         self.devices.entry(device).or_default().push(id);
         self.capacity.count(session.has_socket, |it| it.proven += 1);
         self.greet(id);
@@ -242,6 +252,7 @@ impl Gateway {
             let hello = Hello {
                 version,
                 certificate,
+                proof: hello.proof.clone(),
                 link,
                 list_length,
                 block_version,
@@ -257,6 +268,7 @@ impl Gateway {
     pub(super) fn command(&mut self, payer: Payer, command: Command) {
         let bytes = match &command {
             Command::Request(_, request) => footprint(request),
+            Command::Tagged(_, framed) => framed.len(),
             Command::Locate { cursors, .. } | Command::Offers(_, Offers { cursors, .. }) => {
                 size_of_val(&cursors[..])
             }

@@ -96,6 +96,7 @@ impl Gateway {
             Update::Serving(true) => self.service = Service::Open,
             Update::Serving(false) => self.shed(now),
             Update::NewRelay => self.restart_sessions(now),
+            Update::LinkKey(key) => self.link_key = key,
             Update::Dismiss(caller) => self.dismiss_for_relay(now, caller),
         }
     }

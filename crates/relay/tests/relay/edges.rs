@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::wire::{
-    Follow, Hello, Post, Ready, Reason, Request, Seat, Sleep, Stalled, notice::Kind,
+    Challenge, Follow, Hello, Post, Ready, Reason, Request, Seat, Sleep, Stalled, notice::Kind,
 };
-use hawser_protocol::{DeviceId, Ending, GroupId};
+use hawser_protocol::{DeviceId, Ending, GroupId, VERSION};
 use hawser_relay::Charge;
 use hawser_relay::edge::{Action, EdgeId, Fault, Feeder, GATEWAY, Identity, Uplink};
 use hawser_relay::gateway::Limits;
@@ -18,13 +18,17 @@ use hawser_relay::link::{
 
 use crate::rig::{GROUP, Rig};
 
-struct Pair {
-    now: Instant,
-    uplink: Uplink,
-    feeder: Feeder,
-    edge: EdgeId,
+pub(crate) const EDGE: &str = "quay.edge.invalid";
+
+pub(crate) struct Pair {
+    pub(crate) now: Instant,
+    pub(crate) uplink: Uplink,
+    pub(crate) feeder: Feeder,
+    pub(crate) edge: EdgeId,
     /// It certifies the devices.
-    rig: Rig,
+    pub(crate) rig: Rig,
+    /// The edge's name, and the latest key that it has been given.
+    pub(crate) link: (String, Bytes),
     /// What has reached the node and is not yet taken, and the same for the gateways.
     commands: Vec<(Command, Option<Charge>)>,
     updates: Vec<Update>,
@@ -38,23 +42,28 @@ struct Session {
 }
 
 impl Pair {
-    fn new() -> Self {
-        let (now, name) = (Instant::now(), String::from("quay.edge.invalid"));
-        let mut feeder = Feeder::new(now);
+    pub(crate) fn new() -> Self {
+        Self::with(VERSION, [0; 32])
+    }
+
+    /// One whose edge has this version, and whose relay has this seed.
+    pub(crate) fn with(version: u32, seed: [u8; 32]) -> Self {
+        let (now, name) = (Instant::now(), String::from(EDGE));
+        let mut feeder = Feeder::new(now, seed);
         feeder.handle_update(now, &Update::Serving(true));
-        let edge = feeder.open(now, &name);
+        let (edge, link) = (feeder.open(now, &name, version), (name.clone(), Bytes::new()));
         let identity = Identity { name, region: 0, address: "quay:443".into(), gateways: 1 };
         let mut uplink = Uplink::new(now, identity, vec!["one".into(), "two".into()]);
         uplink.handle_timeout(now);
         assert_eq!(uplink.poll_action(), Some(Action::Dial("one".into())));
         let (rig, commands, updates) = (Rig::new(Limits::default(), 0), Vec::new(), Vec::new());
-        let mut pair = Self { now, uplink, feeder, edge, rig, commands, updates };
+        let mut pair = Self { now, uplink, feeder, edge, rig, link, commands, updates };
         assert!(pair.exchange().contains(&Update::NewRelay));
         pair
     }
 
     /// Carries all frames, and returns what the gateways are given.
-    fn exchange(&mut self) -> Vec<Update> {
+    pub(crate) fn exchange(&mut self) -> Vec<Update> {
         for frame in from_fn(|| self.uplink.poll_frame()) {
             self.feeder.handle_frame(self.now, self.edge, &frame);
         }
@@ -67,27 +76,48 @@ impl Pair {
     }
 
     fn take_updates(&mut self) -> Vec<Update> {
-        from_fn(|| self.uplink.poll_update())
-            .filter(|it| !matches!(it, Update::Advice(_)))
-            .collect()
+        let updates = from_fn(|| self.uplink.poll_update()).filter(|update| match update {
+            Update::LinkKey(key) => {
+                self.link.1 = key.clone();
+                false
+            }
+            update => !matches!(update, Update::Advice(_)),
+        });
+        updates.collect()
     }
 
     /// Returns what the node is given.
-    fn command(&mut self, command: Command) -> Vec<Command> {
+    pub(crate) fn command(&mut self, command: Command) -> Vec<Command> {
         self.uplink.handle_command(command, None);
         self.updates = self.exchange();
+        if self.feeder.deadline() <= self.now {
+            self.feeder.handle_timeout(self.now);
+            self.updates = self.exchange();
+        }
         self.commands.drain(..).map(|(command, _)| command).collect()
     }
 
-    fn update(&mut self, update: Update) -> Vec<Update> {
+    pub(crate) fn update(&mut self, update: Update) -> Vec<Update> {
         self.feeder.handle_update(self.now, &update);
         self.exchange()
+    }
+
+    /// What the edge would send the device on this session.
+    pub(crate) fn challenge(&self, id: u64) -> Challenge {
+        let nonce = [&id.to_be_bytes()[..], &[0; 24], &self.link.1].concat().into();
+        Challenge { version: VERSION, node: self.link.0.clone(), nonce }
+    }
+
+    /// The Hello of a device that tags nothing, as the edge passes it on.
+    fn plain_hello(&self, who: &hawser_protocol::Identity, id: u64) -> Hello {
+        let challenge = self.challenge(id);
+        passed_on(&challenge, who.hello(&challenge))
     }
 
     fn hello(&mut self, person: &str, id: u64) -> Session {
         let who = self.rig.device_of(person);
         let near = Caller { session: SessionId(id), device: who.certificate().device() };
-        let hello = Hello { certificate: who.encoded().clone(), ..Hello::default() };
+        let hello = self.plain_hello(&who, id);
         match self.command(Command::Request(near, hello.into()))[..] {
             [Command::Request(far, _)] => Session { near, far },
             ref other => panic!("{other:?} is not a Hello"),
@@ -121,6 +151,10 @@ impl Pair {
     }
 }
 
+pub(crate) fn passed_on(challenge: &Challenge, hello: Hello) -> Hello {
+    Hello { proof: [&challenge.nonce[..], &hello.proof].concat().into(), ..hello }
+}
+
 fn record(bytes: impl Into<Bytes>) -> Update {
     Update::Publish(Publication { group: GROUP, number: 5, record: bytes.into(), seating: None })
 }
@@ -133,7 +167,7 @@ fn page(gateway: u8, content: Content) -> Update {
     Update::Page(gateway, Page { group: GROUP, from: 1, content })
 }
 
-fn post(bytes: usize) -> Request {
+pub(crate) fn post(bytes: usize) -> Request {
     Post { group: GROUP, ciphertext: vec![0; bytes].into(), ..Post::default() }.into()
 }
 
@@ -256,7 +290,7 @@ fn an_edge_gets_only_so_many_hellos_a_second_and_so_many_small_answers_unread() 
     let mut pair = Pair::new();
     let who = pair.rig.identity();
     let caller = Caller { session: SessionId(1), device: who.certificate().device() };
-    let hello = Hello { certificate: who.encoded().clone(), ..Hello::default() };
+    let hello = pair.plain_hello(&who, 1);
     let greet =
         |pair: &mut Pair| pair.command(Command::Request(caller, hello.clone().into())).len();
     assert_eq!((0..6000).map(|_| greet(&mut pair)).sum::<usize>(), 5000);
@@ -344,7 +378,8 @@ fn a_read_is_withdrawn_once_no_gateway_of_any_edge_wants_it() {
 
     let (first, mut uplink) = (pair.edge, Pair::new().uplink);
     std::mem::swap(&mut pair.uplink, &mut uplink);
-    pair.edge = pair.feeder.open(pair.now, "other.edge.invalid");
+    pair.link.0 = "other.edge.invalid".into();
+    pair.edge = pair.feeder.open(pair.now, &pair.link.0, VERSION);
     pair.exchange();
     let bo = pair.greet("bo", 1);
     pair.locate(bo, 1, Access::Open);

@@ -9,6 +9,7 @@ mod evictions;
 mod files;
 mod gathering;
 mod hoards;
+mod impostors;
 mod opened;
 mod reads;
 mod referrals;

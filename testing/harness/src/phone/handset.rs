@@ -60,7 +60,15 @@ pub(crate) struct Phone {
 }
 
 impl Phone {
-    pub(crate) fn new(role: Role, espionage: Option<Espionage>, around: Arc<Surroundings>) -> Self {
+    pub(crate) fn new(
+        mut role: Role,
+        espionage: Option<Espionage>,
+        around: Arc<Surroundings>,
+    ) -> Self {
+        // These have their frames altered.
+        if espionage.is_some() || around.poison.is_some() {
+            role.device.tag_nothing();
+        }
         Self {
             number: role.number,
             device: role.device,

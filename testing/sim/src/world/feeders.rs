@@ -18,9 +18,11 @@ pub(super) struct FeederThread {
 }
 
 impl FeederThread {
-    pub(super) fn new(now: Now) -> Self {
+    /// For this server's run of this number.
+    pub(super) fn new(now: Now, (server, run): (usize, u64)) -> Self {
+        let seed = hawser_mls::hash(&[&server.to_be_bytes(), &run.to_be_bytes()]);
         let (mail, wires, alarm) = Default::default();
-        Self { core: Feeder::new(now.instant), mail, wires, alarm }
+        Self { core: Feeder::new(now.instant, seed), mail, wires, alarm }
     }
 }
 
@@ -51,7 +53,7 @@ impl World {
             }
             EdgeStep::Connects(wire) => {
                 let (name, feeder) = (name(self, wire), self.feeder(server));
-                feeder.wires.insert(wire, feeder.core.open(now, &name));
+                feeder.wires.insert(wire, feeder.core.open(now, &name, hawser_protocol::VERSION));
             }
             EdgeStep::Frame(wire, frame) => {
                 let FeederThread { core, wires, .. } = self.feeder(server);

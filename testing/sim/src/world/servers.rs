@@ -261,7 +261,8 @@ impl World {
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
-        let feeder = (self.shape.edges > 0).then(|| FeederThread::new(self.clock(server)));
+        let process = (server, self.servers[server].run);
+        let feeder = (self.shape.edges > 0).then(|| FeederThread::new(self.clock(server), process));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
         let (consensus_alarm, commands, report) = Default::default();
         let machine = &mut self.servers[server];

@@ -62,7 +62,7 @@ impl Thread {
         push: (Vec<u8>, Vec<String>),
     ) -> Self {
         let (now, (members, links)) = (Instant::now(), Default::default());
-        let feeder = Feeder::new(now);
+        let feeder = Feeder::new(now, rand::random());
         Self {
             poll,
             feeder,
@@ -206,7 +206,12 @@ impl Thread {
         if !self.members.is_empty() {
             link.pipe.say(&FromRelay::Members(self.members.clone()));
         }
-        link.greeted = Some((self.feeder.open(now, &edge_name(edge)), hello));
+        let id = self.feeder.open(now, &edge_name(edge), hello.protocol);
+        if self.feeder.is_outdated(id) {
+            let why = "the relays' upgrade is finished, so this edge must be upgraded";
+            link.pipe.say(&FromRelay::Refused(why.into()));
+        }
+        link.greeted = Some((id, hello));
         Ok(())
     }
 
@@ -228,6 +233,7 @@ impl Thread {
                 region: hello.region.clone(),
                 address: hello.address.clone(),
                 version: hello.version.clone(),
+                newest_version: hello.protocol,
                 certificate_expires_s: report.certificate_expires_s,
                 serving: report.is_serving,
                 draining: report.is_draining,
