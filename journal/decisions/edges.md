@@ -56,10 +56,11 @@ is cut off or paused is only late, like a slow link.
 
 ## What a captured edge can do
 
-It can pose as any device whose certificate it has, and so read ciphertext, as a captured relay can. It holds
+As first built, it could pose as any device whose certificate it had. That was taken to give it only ciphertext, and
+[gave it far more](../bugs/xg5-an-edges-key-acted-as-any-device.md), so relays now [check proofs and tags](devices-tag-requests-through-edges.md). It holds
 no directory key and no vote. The feeder gives sessions ids of its own, decodes requests with the gateway's
 bounded decoder, and charges each to its person. With 32 MiB of one edge's commands waiting, its input waits too,
-and at 64 MiB of that it is cut off. It gets 10,000 Hellos a second, as the feeder does not check their signatures. An unsound request ends only its session, or one device could have an
+and at 64 MiB of that it is cut off. It gets 10,000 Hellos a second. An unsound request ends only its session, or one device could have an
 edge cut off.
 
 ## Large things
