@@ -260,6 +260,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](decisions/the-backlog-waits-on-the-phones.md)
 - [Sealing yields to a surge, on threads of lower priority](decisions/sealing-yields-to-a-surge.md)
 - [A stalled node keeps its devices](decisions/a-stalled-node-keeps-its-devices.md)
+- [A device tags each request that it sends through an edge](decisions/devices-tag-requests-through-edges.md)
 
 ### Proof and measurement
 
@@ -401,6 +402,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
 - [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md) (not reached)
 - [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
+- [XF5: Unread messages do not follow a link](bugs/xf5-unread-messages-do-not-follow-a-link.md)
 
 ### Fixed
 
@@ -1250,3 +1252,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YB2: A restart left keys, readers and numbers behind](bugs/yb2-a-restart-left-keys-readers-and-numbers-behind.md)
 - [YB5: A restart undid a later unmute](bugs/yb5-a-restart-undid-a-later-unmute.md)
 - [XO5: `restart` exited with 0, and did not name whom it could not add](bugs/xo5-restart-did-not-name-whom-it-could-not-add.md)
+- [KA9: A captured edge could pose as a browser, by taking another's name](bugs/ka9-a-browser-cannot-check-an-edges-name.md)
+- [XG5: An edge's key acted as any device](bugs/xg5-an-edges-key-acted-as-any-device.md)
+- [XG6: One Stock stalled a device for good](bugs/xg6-one-stock-stalled-a-device-for-good.md)
