@@ -1,5 +1,7 @@
 //! The node list. While nodes join or leave there are two lists, the present and the next.
 
+use std::collections::BTreeMap;
+
 use crate::{
     model::format,
     model::ids::{NodeId, SegmentId},
@@ -117,6 +119,10 @@ impl NodeList {
         } else {
             2
         })
+    }
+
+    pub(crate) fn one_of_each_region(&self) -> impl Iterator<Item = NodeId> {
+        BTreeMap::from_iter(self.nodes.iter().map(|node| (node.region, node.id))).into_values()
     }
 
     /// The nodes of the region of `me`, ranked as keepers of a segment by rendezvous hashing.

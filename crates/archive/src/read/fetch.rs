@@ -18,8 +18,8 @@ use crate::{
     model::fragment::Fragment,
     model::gather::{Band, Gathered},
     model::ids::Extent,
-    read::keeper,
-    read::search::{Holder, Search},
+    read::keeper::{self, Horizon},
+    read::search::{Holder, Search, has_plain_rows},
     transfer::{Miss, Priority, Request},
 };
 
@@ -60,6 +60,7 @@ pub(crate) struct Fetches {
     wanted_bytes: usize,
     /// For each transfer: its fetch, band and holder.
     transfers: BTreeMap<u64, (Extent, usize, Holder)>,
+    horizon: Horizon,
     resting: BTreeMap<Extent, Duration>,
     ended: VecDeque<(Extent, Result<Bytes, Failure>)>,
 }
@@ -276,6 +277,11 @@ impl Fetches {
         else {
             return self.fail(extent, Failure::Unavailable, context);
         };
+        let holders = || Vec::from_iter(manifest.layout.holders(segment));
+        let is_better_from_rows = self.horizon.excludes(segment, context) && {
+            let (bands, holders) = (Band::cover(&extent, &manifest.template(segment)), holders());
+            bands.iter().all(|band| has_plain_rows(band, &holders, context))
+        };
         let fetch = self.fetch(&extent);
         let asks_keepers =
             asks_keepers && !fetch.shuns_keepers && keeper::is_worth_keeping(segment, context);
@@ -285,9 +291,9 @@ impl Fetches {
         };
         let bands = Band::cover(&extent, &template);
         let searches = if asks_keepers {
-            vec![Search::among_keepers(segment, context)]
+            vec![Search::among_keepers(segment, !is_better_from_rows, context)]
         } else {
-            let holders = Vec::from_iter(manifest.layout.holders(segment));
+            let holders = holders();
             bands.iter().map(|it| Search::among_rows(it, &template, &holders, context)).collect()
         };
         let gathered = Gathered { extent, template, bands };
@@ -319,11 +325,17 @@ impl Fetches {
                 failure = Failure::Lost;
             }
         }
+        let refusals = fetch.refusals;
         if let Some(attempt) = fetch.attempt.take_if(|_| complete || hopeless) {
             self.cancel(&attempt, context);
             match (complete, attempt.gathered.template.is_kept()) {
                 (true, _) => self.assemble(attempt.gathered, context),
-                (false, true) => self.begin(extent, false, context),
+                (false, true) => {
+                    if failure == Failure::Lost && refusals == 0 {
+                        self.horizon.note_unkept(extent.segment, context);
+                    }
+                    self.begin(extent, false, context);
+                }
                 (false, false) => self.fail(extent, failure, context),
             }
         }

@@ -45,15 +45,44 @@ pub(crate) fn near_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId>
 /// down comes last, as it may have yet to be refilled.
 pub(crate) fn far_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId> {
     let list = &context.node_list;
-    let mut regions = BTreeMap::from_iter(list.nodes().iter().map(|node| (node.region, node.id)));
-    regions.retain(|_, node| !list.is_near(context.me, *node));
+    let regions = list.one_of_each_region().filter(|node| !list.is_near(context.me, *node));
     let keeper = |node| {
         let (rank, keeper) =
             list.keepers(node, segment).into_iter().enumerate().find(|(_, it)| it.live)?;
         Some((rank > 0, context.transfers.round_trip(keeper.id), keeper.id))
     };
-    let ranked = BTreeSet::from_iter(regions.into_values().filter_map(keeper));
+    let ranked = BTreeSet::from_iter(regions.filter_map(keeper));
     ranked.into_iter().map(|(.., keeper)| keeper).collect()
+}
+
+/// How far back the keepers' copies go, if their disks are too small for all the hours.
+///
+/// They all drop their oldest first. So if no region has one segment, it is not worth crossing the wide
+/// area to ask for an older one whose plain rows are at hand, and cost the same.
+#[derive(Default)]
+pub(crate) struct Horizon {
+    /// The time of the latest segment that no keeper had, and until when that is believed.
+    time_ms: u64,
+    until: Duration,
+}
+
+impl Horizon {
+    const LIFETIME: Duration = Duration::from_secs(10);
+
+    /// Every keeper has said that it lacks this segment. One that stands in may just not be refilled.
+    pub(crate) fn note_unkept(&mut self, segment: SegmentId, context: &Context) {
+        if context.node_list.keepers(context.me, segment).first().is_some_and(|it| it.live)
+            && !self.excludes(segment, context)
+            && let Some(time_ms) = context.catalog(segment.shard).time_ms(segment.number)
+        {
+            *self = Self { time_ms, until: context.now + Self::LIFETIME };
+        }
+    }
+
+    pub(crate) fn excludes(&self, segment: SegmentId, context: &Context) -> bool {
+        context.now < self.until
+            && context.catalog(segment.shard).time_ms(segment.number) <= Some(self.time_ms)
+    }
 }
 
 /// A segment whose fragments are whole needs no copy, and neither a blob nor an old one gets any.

@@ -3,6 +3,9 @@
 //! A *pass* goes through the latest hours' segments, newest first, a few at each tick. It fetches
 //! one at a time, at half the rate of repairs. A node stands in for another only once that is
 //! presumed lost, so a restart causes no traffic between regions.
+//!
+//! After a loss, a first pass takes only the *orphans*, whose keepers in all regions are lost. Reads of
+//! those must often be decoded, while the rest only cross the wide area.
 
 use std::{collections::BinaryHeap, time::Duration};
 
@@ -31,6 +34,7 @@ pub(crate) struct Refill {
     next_pass: Duration,
     /// The nodes that were listed and not presumed lost when the pass began.
     candidates: Vec<NodeId>,
+    takes_only_orphans: bool,
     fetching: Option<Extent>,
 }
 
@@ -42,6 +46,7 @@ impl Refill {
             passed_bytes: 0,
             next_pass: Duration::ZERO,
             candidates: Vec::new(),
+            takes_only_orphans: false,
             fetching: None,
         }
     }
@@ -56,7 +61,10 @@ impl Refill {
         let nodes = context.node_list.nodes().iter().map(|node| node.id);
         let candidates = Vec::from_iter(nodes.filter(|id| !context.is_presumed_lost(*id)));
         if candidates != self.candidates {
+            self.takes_only_orphans = candidates.len() < context.node_list.nodes().len();
             self.candidates = candidates;
+            self.restart();
+        } else if self.ahead.is_empty() && std::mem::take(&mut self.takes_only_orphans) {
             self.restart();
         }
         if self.ahead.is_empty() && self.next_pass <= context.now {
@@ -114,7 +122,8 @@ impl Refill {
             }
             // One that this node has yet to build will be offered to the cache.
             let is_built = segment.number < context.shards[segment.shard.index()].first_unbuilt();
-            if is_built && !cache.has(segment) {
+            let is_due = || !self.takes_only_orphans || self.is_orphan(segment, context);
+            if is_built && !cache.has(segment) && is_due() {
                 self.limiter.spend(extent.length.into(), context.now);
                 self.fetching = Some(extent);
                 fetches.want(extent, Operation::Background);
@@ -126,6 +135,11 @@ impl Refill {
         let mut ranked = context.node_list.keepers(context.me, segment).into_iter().map(|it| it.id);
         is_worth_keeping(segment, context)
             && ranked.find(|id| self.candidates.contains(id)) == Some(context.me)
+    }
+
+    fn is_orphan(&self, segment: SegmentId, context: &Context) -> bool {
+        let first = |node| context.node_list.keepers(node, segment)[0].id;
+        context.node_list.one_of_each_region().all(|node| !self.candidates.contains(&first(node)))
     }
 
     fn queue_predecessor(&mut self, SegmentId { shard, number }: SegmentId, context: &Context) {

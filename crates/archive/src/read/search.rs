@@ -37,10 +37,10 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub(super) fn among_keepers(segment: SegmentId, context: &Context) -> Self {
+    pub(super) fn among_keepers(segment: SegmentId, goes_far: bool, context: &Context) -> Self {
         let untried =
             keeper::near_keepers(segment, context).into_iter().map(|it| (0, it)).collect();
-        Self { way: Way::Keepers(Some(segment)), untried, awaited: 0, silent: 0 }
+        Self { way: Way::Keepers(goes_far.then_some(segment)), untried, awaited: 0, silent: 0 }
     }
 
     /// The band's own rows if all their holders answer. Otherwise any rows, nearest first.
@@ -112,7 +112,7 @@ impl Search {
 }
 
 /// Whether each of the band's own rows has a holder that answers.
-fn has_plain_rows(band: &Band, holders: &[Holder], context: &Context) -> bool {
+pub(super) fn has_plain_rows(band: &Band, holders: &[Holder], context: &Context) -> bool {
     let answers = |node| context.transfers.standing(node) < Standing::Silent;
     let is_held = |position| holders.iter().any(|&(held, node)| held == position && answers(node));
     band.positions.clone().all(is_held)

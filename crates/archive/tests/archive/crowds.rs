@@ -132,3 +132,30 @@ fn a_read_that_is_hastened_passes_those_that_came_before_it() {
     assert!(world.collect(&question(9), tickets[9]).is_some());
     assert!(world.collect(&question(8), tickets[8]).is_none());
 }
+
+/// Bug XP2.
+#[test]
+fn segments_that_have_lost_every_keeper_are_refilled_first() {
+    let mut world = stored(Config { repair_bytes_per_s: 20_000, ..keeping() }, 7);
+    (8..15).for_each(|node| world.crash(NodeId(node)));
+    world.cluster.run_for(seconds(1));
+    read_all(&mut world);
+    let orphaned = from_fragments(&mut world);
+    // Each node refills a segment every seven seconds, and has about seven to do.
+    world.cluster.run_for(seconds(72));
+    read_all(&mut world);
+    assert!(orphaned > 0 && from_fragments(&mut world) == orphaned);
+    assert!(world.total(|it| it.fetches_kept_far) > 0);
+}
+
+#[test]
+fn history_that_no_keeper_has_room_for_is_not_sought_in_other_regions_again_and_again() {
+    let mut world = stored(Config { keeper_bytes: 1, ..uncached() }, 8);
+    let newest =
+        Question { ask: Ask::From { number: SEGMENTS as u64 - 1, max_bytes: 1 }, ..question(0) };
+    world.answer(&newest).unwrap();
+    let (began, read) =
+        (world.cluster.now, Ask::From { number: SEGMENTS as u64 - 2, max_bytes: 1 });
+    world.answer(&Question { ask: read, ..newest }).unwrap();
+    assert!(world.cluster.now - began <= Duration::from_millis(200), "one trip across the ocean");
+}
