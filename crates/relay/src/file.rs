@@ -1,20 +1,10 @@
-//! Reading the files that an operator edits, with errors that say which and where, and keeping
-//! the folders that are made for them.
+//! Reading the files that an operator edits, with errors that say which and where.
 
 use std::fmt::Display;
-use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-
-/// How syncing fails for a folder that is another user's, or on a file system that is never written.
-const FOREIGN: [ErrorKind; 4] = [
-    ErrorKind::PermissionDenied,
-    ErrorKind::InvalidInput,
-    ErrorKind::ReadOnlyFilesystem,
-    ErrorKind::Unsupported,
-];
 
 /// Why a file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -41,16 +31,4 @@ pub(crate) fn read(path: &Path) -> Result<String, FileError> {
 
 pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
     toml::from_str(text).map_err(|error| FileError::invalid(path, error))
-}
-
-/// Syncs every folder above this one, so that it outlasts a loss of power. An earlier run may have
-/// made any of them and been killed.
-pub(crate) fn sync_above(folder: &Path) -> io::Result<()> {
-    for above in std::path::absolute(folder)?.ancestors().skip(1) {
-        match File::open(above).and_then(|it| it.sync_all()) {
-            Err(error) if FOREIGN.contains(&error.kind()) => {}
-            synced => synced?,
-        }
-    }
-    Ok(())
 }

@@ -3,9 +3,11 @@
 //! It is written on starting, so it must never change again, or no node could be rolled back. Later
 //! releases go by the cluster's [version](hawser_protocol::Versions) alone.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
+
+use hawser_disk::{PUBLIC, sync_folder};
 
 /// Of `node/shard_snapshot.rs`, which wraps the sequencer's and the archive's snapshots.
 pub(crate) const SNAPSHOT_VERSION: u8 = 3;
@@ -48,14 +50,10 @@ pub(crate) fn check(data_dir: &Path) -> io::Result<()> {
 pub(crate) fn record(data_dir: &Path) -> io::Result<()> {
     let ours = describe(STORED);
     if recorded(data_dir)?.as_ref() != Some(&ours) {
-        let draft = data_dir.join(FILE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(with_checksum(&ours).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, data_dir.join(FILE))?;
+        hawser_disk::replace(&data_dir.join(FILE), with_checksum(&ours).as_bytes(), PUBLIC)?;
     }
     // An earlier run may have been killed just after the rename.
-    File::open(data_dir)?.sync_all()
+    sync_folder(data_dir)
 }
 
 /// Whether a release later than 0.1.0 has started on a directory.

@@ -3,10 +3,11 @@
 //! An empty disk cannot tell a new federation from one whose disks have been lost. So `hawser init`
 //! puts a file in each node's folder, and the relay deletes it as soon as it is part of a cluster.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use hawser_disk::sync_folder;
 use rustix::fs::{Access, access};
 
 /// The permit's file name.
@@ -39,7 +40,7 @@ impl Permit {
     /// Deletes the permit, if there is one.
     pub(crate) fn spend(&self) {
         for folder in self.folders() {
-            match fs::remove_file(folder.join(FILE)).and_then(|()| File::open(folder)?.sync_all()) {
+            match fs::remove_file(folder.join(FILE)).and_then(|()| sync_folder(folder)) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     tracing::error!(%error, folder = %folder.display(), "delete `{FILE}` by hand");
                 }

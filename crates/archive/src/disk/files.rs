@@ -16,6 +16,7 @@ use std::{
     },
 };
 
+use hawser_disk::{Draft, PUBLIC, sync_folder};
 use rustix::fs::{Access, access};
 
 use super::{Disk, Durability, space::DiskSpace};
@@ -41,7 +42,7 @@ impl FileDisk {
     pub fn open(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         fs::create_dir_all(&root)?;
-        root.parent().map_or(Ok(()), sync_directory)?;
+        root.parent().map_or(Ok(()), sync_folder)?;
         let (former_roots, next_incoming, durable) = Default::default();
         let disk = Self { root, reserve_bytes: None, former_roots, next_incoming, durable };
         let is_marked = is_marked(&disk.root)?;
@@ -102,7 +103,7 @@ impl FileDisk {
         let parent = directory.parent().expect("it is below the root");
         self.make_durable(parent)?;
         fs::create_dir_all(directory)?;
-        sync_directory(parent)?;
+        sync_folder(parent)?;
         self.durable().insert(directory.to_owned());
         Ok(())
     }
@@ -114,30 +115,23 @@ impl FileDisk {
         content: &[u8],
         durability: Durability,
     ) -> io::Result<()> {
-        let links = |twin: PathBuf| {
-            fs::read(&twin).is_ok_and(|it| it == content) && fs::hard_link(twin, incoming).is_ok()
+        let link = |twin: PathBuf| {
+            fs::read(&twin).ok().filter(|it| it == content)?;
+            Draft::linked_at(incoming, &twin).ok()
         };
-        let mut twins = self.former_roots.iter().map(|root| root.join(path));
+        let twins = self.former_roots.iter().map(|root| root.join(path));
         let path = &self.root.join(path);
-        let is_linked = durability != Durability::Scratch && twins.any(links);
-        let file = match is_linked {
-            true => File::open(incoming)?,
-            false => {
-                File::create(incoming).and_then(|mut it| it.write_all(content).map(|()| it))?
+        let draft = match twins.filter(|_| durability != Durability::Scratch).find_map(link) {
+            Some(linked) => linked,
+            None => {
+                Draft::at(incoming, PUBLIC).and_then(|mut it| it.write_all(content).map(|()| it))?
             }
         };
         if durability == Durability::Scratch {
-            return fs::rename(incoming, path);
+            return draft.rename_unsynced(path);
         }
-        file.sync_all()?;
-        let directory = path.parent().expect("it is below the root");
-        self.make_durable(directory)?;
-        fs::rename(incoming, path)?;
-        if is_linked {
-            // Renaming one link to a file over another leaves both.
-            unless_missing(fs::remove_file(incoming))?;
-        }
-        sync_directory(directory)
+        self.make_durable(path.parent().expect("it is below the root"))?;
+        draft.replace(path)
     }
 }
 
@@ -145,10 +139,7 @@ impl Disk for FileDisk {
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
         let serial = self.next_incoming.fetch_add(1, Ordering::Relaxed);
         let incoming = self.root.join(format!("incoming/{serial}"));
-        self.write_through(&incoming, path, content, durability).inspect_err(|_| {
-            // The first error is the one to report, and the next start removes what is left.
-            let _ = fs::remove_file(&incoming);
-        })
+        self.write_through(&incoming, path, content, durability)
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
@@ -156,7 +147,7 @@ impl Disk for FileDisk {
         let path = self.root.join(path);
         let directory = path.parent().expect("it is below the root");
         self.make_durable(directory)?;
-        sync_directory(directory)
+        sync_folder(directory)
     }
 
     fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
@@ -177,7 +168,7 @@ impl Disk for FileDisk {
         // An earlier process may have been killed between naming a file and syncing the name.
         let directory = self.root.join(directory);
         if !listing.is_empty() && !self.durable().contains(&directory) {
-            unless_missing(sync_directory(&directory))?;
+            unless_missing(sync_folder(&directory))?;
             self.make_durable(&directory)?;
         }
         Ok(listing)
@@ -237,10 +228,6 @@ fn is_marked(root: &Path) -> io::Result<bool> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
     }
     Ok(version.is_some())
-}
-
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }
 
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {

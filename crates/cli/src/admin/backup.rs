@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hawser_disk::Draft;
 use hawser_protocol::wire::restore_step::Stage;
 use hawser_protocol::wire::{BackupPage, ListEntry, Message, RestoreStep};
 use hawser_relay::admin::backup_file::{BadBackup, Reader, Summary, Writer};
@@ -16,7 +17,6 @@ use hawser_relay::federation::{Member, load_authority};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tempfile::NamedTempFile;
 
 use super::accounts::date;
 use super::console::{Console, Survey, member};
@@ -45,8 +45,7 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
     // After a loss, a nightly job would otherwise replace the last good backup with an empty one.
     ensure!(!path.exists(), usage(format!("{shown} exists already; choose another name")));
     let named = from.map(|name| member(federation, name)).transpose()?;
-    let folder = std::path::absolute(path)?.with_file_name(".");
-    let draft = NamedTempFile::new_in(&folder).with_context(|| format!("cannot write {shown}"))?;
+    let draft = Draft::beside(path).with_context(|| format!("cannot write {shown}"))?;
     let file = Mutex::new(Writer::new(draft, &authority, own_ms())?);
 
     let first = console.survey(&[]);
@@ -81,9 +80,7 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
     .context("no backup was made")?;
 
     let (draft, summary) = file.into_inner().expect("no thread panics").finish()?;
-    draft.as_file().sync_all()?;
-    draft.persist_noclobber(path)?;
-    File::open(folder)?.sync_all()?;
+    draft.create(path).with_context(|| format!("cannot write {shown}"))?;
     progress.finish_and_clear();
     let (object, contents) = describe(&summary);
     console.say(object, format!("Saved in {shown}. {contents}"))

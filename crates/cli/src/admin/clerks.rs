@@ -1,6 +1,5 @@
 //! `hawser admin appoint-clerk` and `revoke-clerk`.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,7 +9,6 @@ use hawser_protocol::{Clerk, handle};
 use hawser_relay::admin::Order;
 use hawser_relay::federation::{Directory, load_authority};
 use serde_json::json;
-use tempfile::NamedTempFile;
 
 use super::accounts::{Accounts, date};
 use super::console::Console;
@@ -56,12 +54,10 @@ pub(super) fn appoint(directory: &Directory, args: &Args, json: bool) -> Result<
     );
     let (id, folder) = (hex::encode(&clerk.delegation().key), directory.path.join(FOLDER));
     std::fs::create_dir_all(&folder)?;
+    hawser_disk::sync_above(&folder)?;
     // The id comes first, so that no key exists which cannot be revoked.
     for (path, text) in [(&id_file, &id), (&key_file, &clerk.to_code())] {
-        let mut file = NamedTempFile::new_in(&folder)?;
-        writeln!(file, "{text}")?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
+        hawser_disk::create(path, format!("{text}\n").as_bytes())?;
     }
     let whom = if prefix.is_empty() {
         "everybody".into()

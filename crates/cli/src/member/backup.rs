@@ -8,7 +8,6 @@ use anyhow::{Context, Result};
 use hawser_client::backup::FILE_BYTES;
 use serde_json::json;
 
-use super::files::write_new;
 use super::naming::Which;
 use super::options::backup_passphrase;
 use super::session::Session;
@@ -87,7 +86,7 @@ fn check_free(file: &std::path::Path) -> Result<()> {
 
 fn save(file: PathBuf, bytes: &[u8], messages: usize, session: &Session) -> Result<()> {
     let path = file.display().to_string();
-    write_new(&file, bytes).with_context(|| format!("cannot save to {path}"))?;
+    hawser_disk::create(&file, bytes).with_context(|| format!("cannot save to {path}"))?;
     let text = format!("Saved {} in {path}", count(messages, "message"));
     session.say(json!({ "path": path, "messages": messages }), text)
 }

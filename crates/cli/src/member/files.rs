@@ -1,7 +1,7 @@
 //! Sending files, and saving those that others sent.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -12,7 +12,6 @@ use hawser_protocol::GroupId;
 use hawser_protocol::limits::FILE_BYTES;
 use hawser_protocol::wire::Text;
 use serde_json::json;
-use tempfile::NamedTempFile;
 
 use super::naming::Which;
 use super::send::Manner;
@@ -86,7 +85,7 @@ pub(super) async fn save(Save { which, number, to }: Save, session: &Session) ->
     let path = if to.is_dir() {
         write_in(&to, &file.safe_name(), &bytes)
     } else {
-        write_new(&to, &bytes).map(|()| to.clone())
+        hawser_disk::create(&to, &bytes).map(|()| to.clone())
     };
     let path = path.with_context(|| format!("cannot save to {}", to.display()))?;
     client.mark_opened(group, position).await?;
@@ -142,21 +141,10 @@ fn write_in(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<PathBuf> {
     let (stem, extension) = name.split_at(name.rfind('.').unwrap_or(name.len()));
     let (mut path, mut number) = (folder.join(name), 1);
     loop {
-        match write_new(&path, bytes) {
+        match hawser_disk::create(&path, bytes) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
             result => return result.map(|()| path),
         }
         path = folder.join(format!("{stem}-{number}{extension}"));
     }
-}
-
-/// Follows no link, replaces nothing, and gives the name only to a whole file.
-pub(super) fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    if path.symlink_metadata().is_ok() {
-        return Err(io::ErrorKind::AlreadyExists.into());
-    }
-    let mut draft = NamedTempFile::with_prefix_in("hawser-partial-", path.with_file_name(""))?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    Ok(draft.persist_noclobber(path).map(drop)?)
 }

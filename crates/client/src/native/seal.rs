@@ -3,8 +3,8 @@
 //! Each value is sealed under a key of its own, made from the master key and a random [`Seed`].
 //! Destroying the seed therefore destroys the value, wherever copies of it linger.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -19,13 +19,6 @@ use super::Error;
 const MEMORY_KIB: u32 = 64 << 10;
 const PASSES: u32 = 3;
 const LANES: u32 = 4;
-/// How syncing fails for a folder that is another user's, or on a file system that is never written.
-const FOREIGN: [ErrorKind; 4] = [
-    ErrorKind::PermissionDenied,
-    ErrorKind::InvalidInput,
-    ErrorKind::ReadOnlyFilesystem,
-    ErrorKind::Unsupported,
-];
 
 pub(super) type Seed = [u8; 32];
 
@@ -107,19 +100,10 @@ fn stretch(words: &str, salt: &Seed) -> Result<Seal, Error> {
 fn write_key(path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     create_private_dir(folder)?;
-    let draft = path.with_added_extension(u64::from_le_bytes(random()).to_string());
-    let mut options = File::options();
-    #[cfg(unix)]
-    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    let mut file = options.write(true).create_new(true).open(&draft)?;
-    file.write_all(&Zeroizing::new(random::<32>())[..])?;
-    file.sync_all()?;
-    // Unlike renaming, linking never replaces a key that another process has just made.
-    let linked = fs::hard_link(&draft, path);
-    fs::remove_file(&draft)?;
-    match linked {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => File::open(folder)?.sync_all(),
+    match hawser_disk::create(path, &Zeroizing::new(random::<32>())[..]) {
+        // Another process has just made one, and may not have synced its name.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => hawser_disk::sync_above(path),
+        written => written,
     }
 }
 
@@ -129,14 +113,7 @@ pub(super) fn create_private_dir(path: &Path) -> io::Result<()> {
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
     builder.recursive(true).create(path)?;
-    // An earlier run may have made any of them and been killed.
-    for folder in std::path::absolute(path)?.ancestors().skip(1) {
-        match File::open(folder).and_then(|folder| folder.sync_all()) {
-            Err(error) if FOREIGN.contains(&error.kind()) => {}
-            synced => synced?,
-        }
-    }
-    Ok(())
+    hawser_disk::sync_above(path)
 }
 
 pub(super) fn random<const N: usize>() -> [u8; N] {

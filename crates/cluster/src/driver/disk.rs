@@ -22,7 +22,7 @@ use std::{fs, io};
 use super::engine::{Engine, EngineWriter, failed};
 use super::generation::Generation;
 use super::restart_marker::RestartMarkerFile;
-use super::snapshots::{SnapshotFiles, sync_dir};
+use super::snapshots::SnapshotFiles;
 use super::space::RetryingFiles;
 use super::version_marker::VersionMarker;
 use super::{identity, parallel};
@@ -76,7 +76,7 @@ pub(super) fn recover(
         let (mut store, mut recovered) = open(&log, config).inspect_err(forget)?;
         [log.as_path(), dir]
             .into_iter()
-            .try_for_each(sync_dir)
+            .try_for_each(hawser_disk::sync_folder)
             .map_err(failed)
             .inspect_err(forget)?;
         let renewed = found.on_opening(store.writer.stamps);
@@ -125,7 +125,9 @@ pub(super) fn set_aside(dir: &Path, derived: &Path) -> io::Result<PathBuf> {
     // After a crash between these, the log is found to have diverged again.
     for from in [derived, &dir.join("log")] {
         fs::rename(from, place.join(from.file_name().unwrap_or_default()))?;
-        [&place, from.parent().unwrap_or(dir)].into_iter().try_for_each(sync_dir)?;
+        [&place, from.parent().unwrap_or(dir)]
+            .into_iter()
+            .try_for_each(hawser_disk::sync_folder)?;
     }
     Ok(place)
 }

@@ -1,12 +1,11 @@
 //! Whose log a directory holds. This is a plain file, so that it can be read while the node runs,
 //! and before the engine is let loose on files that may be another's.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use super::engine::failed;
-use super::snapshots::sync_dir;
 use crate::config::Config;
 use crate::storage::DiskError;
 
@@ -50,13 +49,9 @@ pub(super) fn claim(dir: &Path, config: &Config) -> Result<(), DiskError> {
         return Ok(());
     }
     let write = || {
-        let draft = dir.join(FILE).with_extension("new");
         fs::create_dir_all(dir)?;
-        let mut file = File::create(&draft)?;
-        file.write_all(with_checksum(&describe(config, FORMAT)).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, dir.join(FILE))?;
-        sync_dir(dir)
+        let text = with_checksum(&describe(config, FORMAT));
+        hawser_disk::replace(&dir.join(FILE), text.as_bytes(), hawser_disk::PUBLIC)
     };
     write().map_err(failed)
 }

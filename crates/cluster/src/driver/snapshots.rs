@@ -1,10 +1,11 @@
 //! Snapshots, one to a file: `SHARD-INDEX`, holding the bytes and then a checksum of name and bytes.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use hawser_disk::{Draft, PUBLIC};
 
 use super::engine::failed;
 use super::space;
@@ -31,24 +32,18 @@ impl SnapshotFiles {
         }
         let (name, draft) = (name(shard, index), self.0.join("draft"));
         let save = || {
-            let mut file = File::create(&draft)?;
+            let mut file = Draft::at(&draft, PUBLIC)?;
             for chunk in data.chunks(SYNC_BYTES) {
                 file.write_all(chunk)?;
                 if chunk.len() == SYNC_BYTES {
-                    file.sync_data()?;
+                    file.sync_part()?;
                 }
             }
             file.write_all(&checksum(&name, data))?;
-            file.sync_all()?;
-            fs::rename(&draft, self.0.join(&name))?;
-            sync_dir(&self.0)
+            file.replace(&self.0.join(&name))
         };
         match save() {
-            Err(error) if space::is_full(&error) => {
-                // There may be no draft, and the next attempt replaces any that is left.
-                let _ = fs::remove_file(&draft);
-                Ok(false)
-            }
+            Err(error) if space::is_full(&error) => Ok(false),
             outcome => outcome.map(|()| true).map_err(failed),
         }
     }
@@ -79,10 +74,6 @@ impl SnapshotFiles {
         }
         Ok(())
     }
-}
-
-pub(super) fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }
 
 fn name(shard: ShardId, index: u64) -> String {

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use super::engine::failed;
-use super::snapshots::sync_dir;
 use crate::cluster::check_reads;
 use crate::storage::DiskError;
 use crate::version::FIRST_VERSION;
@@ -46,7 +45,7 @@ impl VersionMarker {
         }
         tracing::info!(version, "the cluster's version has risen");
         let file = File::create(self.dir.join(format!("{PREFIX}{version}")));
-        match file.and_then(|_| sync_dir(&self.dir)) {
+        match file.and_then(|_| hawser_disk::sync_folder(&self.dir)) {
             Ok(()) => self.version = version,
             Err(error) => {
                 tracing::warn!(%error, version, "cannot mark the disk with the cluster's version");

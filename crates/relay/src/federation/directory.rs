@@ -1,9 +1,9 @@
 //! The operator's copy of a federation, in which nodes are certified and the list is kept.
 
 use hawser_mls::SigningKey;
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -336,17 +336,11 @@ pub(super) fn write_pair(
 
 /// Makes or replaces a file, all at once. Commands share the draft's name, so hold the [`lock`].
 pub(crate) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
-    let (folder, draft) = (path.parent().unwrap_or(path), path.with_added_extension("new"));
+    let folder = path.parent().unwrap_or(path);
     let attempt = || {
         DirBuilder::new().recursive(true).mode(0o755).create(folder)?;
-        file::sync_above(folder)?;
-        // One left by an interrupted run could have another mode.
-        drop(fs::remove_file(&draft));
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        File::open(folder)?.sync_all()
+        hawser_disk::sync_above(folder)?;
+        hawser_disk::replace(path, text.as_bytes(), mode)
     };
     attempt().map_err(|error| DirectoryError::Write(path.into(), error))
 }

@@ -129,7 +129,7 @@ impl Relay {
         driver.also_dial(config.learned_nodes().load().iter().map(Into::into));
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
-            .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
+            .and_then(|disk| hawser_disk::sync_above(data_dir).map(|()| disk))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         if let Some(bytes) = config.reserve_bytes() {
             disk.set_reserve(bytes);

@@ -94,3 +94,31 @@ fn each_module_opens_with_its_contract_is_short_and_is_named_for_one_idea() {
         Some(format!("{} {fault}", path.display()))
     }));
 }
+
+/// Bugs XU4, XU5 and XU11 were each a gap in a copy of that routine.
+#[test]
+fn only_the_disk_crate_writes_a_whole_file() {
+    const STEPS: [&str; 6] = [
+        "sync_all(",
+        "fs::rename(",
+        "hard_link(",
+        ".persist(",
+        "persist_noclobber(",
+        "NamedTempFile",
+    ];
+    // The log's engine writes its own files. These sync them, and set a damaged log aside.
+    const OTHER_USES: [(&str, &str); 2] = [
+        ("crates/cluster/src/driver/engine.rs", "sync_all("),
+        ("crates/cluster/src/driver/disk.rs", "fs::rename("),
+    ];
+    let mut faults = Vec::new();
+    for path in files("crates", "rs").iter().filter(|it| !it.starts_with("crates/disk")) {
+        let (name, code) = (path.to_string_lossy(), read(path));
+        if name.contains("/src/") && !name.contains("/tests") {
+            let code = code.split("#[cfg(test)]\nmod tests {").next().unwrap();
+            let is_copy = |step: &&str| code.contains(step) && !OTHER_USES.contains(&(&name, step));
+            faults.extend(STEPS.into_iter().filter(is_copy).map(|it| format!("{name} has `{it}`")));
+        }
+    }
+    assert_none(faults);
+}

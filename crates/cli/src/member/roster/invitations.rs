@@ -7,9 +7,9 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use hawser_disk::Draft;
 use hawser_protocol::text::fold_handle;
 use hawser_protocol::wire::Invitation;
-use tempfile::NamedTempFile;
 
 use crate::admin::date;
 use crate::exit::usage;
@@ -28,7 +28,7 @@ pub(super) struct InvitationFile {
     /// The heading of a column that somebody has added, and that saving would erase.
     added_column: Option<String>,
     /// The file's folder, which is locked against another run.
-    folder: File,
+    _folder: File,
 }
 
 impl InvitationFile {
@@ -58,7 +58,14 @@ impl InvitationFile {
         }
         let is_changed = app.is_some() && !invitations.is_empty();
         let app = app.or_else(|| linked_app(&text)).map(Into::into);
-        Ok(Self { path, invitations, app, is_changed, added_column: added_column(&text), folder })
+        Ok(Self {
+            path,
+            invitations,
+            app,
+            is_changed,
+            added_column: added_column(&text),
+            _folder: folder,
+        })
     }
 
     pub(super) fn get(&self, person: &str) -> Option<&Invitation> {
@@ -102,11 +109,9 @@ impl InvitationFile {
             text += "\r\n";
         }
         let write = || -> Result<()> {
-            let mut file = NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
-            file.write_all(text.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&self.path)?;
-            Ok(self.folder.sync_all()?)
+            let mut draft = Draft::beside(&self.path)?;
+            draft.write_all(text.as_bytes())?;
+            Ok(draft.replace(&self.path)?)
         };
         write().with_context(|| format!("cannot write {}", self.path.display()))
     }
