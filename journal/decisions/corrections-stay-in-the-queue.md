@@ -13,6 +13,8 @@ The options were weighed by reading the code.
 `Device::revise_message` swaps the payload of a message that has never been encrypted, and can pause it. The web app saves each change into the queue, with a note of the pause in the same transaction.
 So half a correction outlasts a reload, is never sent, and is shown with the failure if the message fails.
 
+New words [wait for the removals](../bugs/yc1-a-correction-reached-the-person-just-removed.md) that were asked for before they were typed.
+
 A revised message gets a new tag. A restored copy of the device may have sent the old words, and its record must not be taken for the new ones.
 
 **Cost.** Later messages and additions in that group wait for a correction that is left open, and the messages say so. Leaving the group or erasing the device fails it, as they would otherwise wait for ever.

@@ -104,6 +104,9 @@ impl Device {
     ///
     /// While `is_paused`, it waits, as does all that must follow it. That is not saved, so a driver
     /// says it again after loading the device.
+    ///
+    /// New words, and the end of a pause, count as written now. The message then waits for every removal
+    /// that has been asked for, and fails if one does.
     pub fn revise_message(
         &mut self,
         group: GroupId,
@@ -115,7 +118,7 @@ impl Device {
         check_length(payload.len(), PAYLOAD_BYTES)?;
         let payload = self.disambiguate(group, payload);
         self.command(group, now_ms, |group, cx| {
-            Ok(group.revise(id, payload.clone(), is_paused, cx).then_some(payload))
+            Ok(group.revise(id, payload.clone(), is_paused, cx)?.then_some(payload))
         })
     }
 

@@ -50,6 +50,7 @@ mod requests;
 mod reseats;
 mod restores;
 mod retention;
+mod revisions;
 mod rfc9420;
 mod roll;
 mod roll_limits;

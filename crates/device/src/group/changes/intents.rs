@@ -30,7 +30,7 @@ use super::pending_removals::PendingRemovals;
 use super::targets::Entrants;
 use crate::base::absence::add_failure_of;
 use crate::base::event::{GroupEvent, MessageId};
-use crate::base::intent::{Hold, IntentId, Outcome};
+use crate::base::intent::{IntentId, Outcome};
 use crate::context::Scope;
 use crate::store::Part;
 use crate::trust::roster::Roster;
@@ -173,14 +173,19 @@ impl Intents {
         self.begun().filter_map(Pending::entrants)
     }
 
-    /// The earliest addition or removal that has not ended. Later messages wait for it.
-    pub(in crate::group) fn first_hold(&self) -> Option<(IntentId, Hold)> {
-        let mut holds = self.pending.iter().filter_map(|intent| Some((intent.id, intent.hold()?)));
-        holds.find(|(id, hold)| *id > self.suspended || *hold != Hold::Addition)
+    /// The earliest removal that has not ended. Later messages wait for it.
+    pub(in crate::group) fn first_removal(&self) -> Option<IntentId> {
+        self.pending.iter().find(|it| matches!(it.aim, IntentKind::Remove(_))).map(|it| it.id)
+    }
+
+    /// The same of the additions that are not put off, with the last message that it waits for.
+    pub(in crate::group) fn first_addition(&self) -> Option<(IntentId, MessageId)> {
+        let holds = |it: &&Pending| it.entrants().is_some() && it.id > self.suspended;
+        self.pending.iter().find(holds).map(|it| (it.id, it.after))
     }
 
     pub(in crate::group) fn has_removal(&self) -> bool {
-        self.pending.iter().any(|intent| matches!(intent.aim, IntentKind::Remove(_)))
+        self.first_removal().is_some()
     }
 
     pub(in crate::group) fn has_leave(&self) -> bool {
@@ -443,14 +448,6 @@ impl Pending {
 
     fn entrants(&self) -> Option<&Entrants> {
         if let IntentKind::Add(entrants) = &self.aim { Some(entrants) } else { None }
-    }
-
-    fn hold(&self) -> Option<Hold> {
-        match self.aim {
-            IntentKind::Add(_) => Some(Hold::Addition),
-            IntentKind::Remove(_) => Some(Hold::Removal),
-            IntentKind::Leave | IntentKind::Rotate | IntentKind::Policy(_) => None,
-        }
     }
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {

@@ -80,8 +80,11 @@ impl Group {
         payload: Bytes,
         is_paused: bool,
         cx: &mut Scope,
-    ) -> bool {
-        self.outbox.revise(id, payload, is_paused, cx)
+    ) -> Result<bool, CommandError> {
+        if self.intents.is_failure_untold() && self.outbox.is_writing(id, &payload, is_paused) {
+            return Err(CommandError::RemovalFailed);
+        }
+        Ok(self.outbox.revise(id, payload, is_paused, self.intents.last_id(), cx))
     }
 
     pub(crate) fn date_changes(&mut self, cx: &mut Scope) {
@@ -268,7 +271,8 @@ impl Group {
             may_be_copy: member.is_some_and(|it| it.metadata.copied),
             has_revoked_member: self.awaits_revocation(),
             has_departing_member: !self.removals.departing().is_empty(),
-            first_change: self.intents.first_hold(),
+            first_removal: self.intents.first_removal(),
+            first_addition: self.intents.first_addition(),
             is_checking_members: self.checks.awaits_attestation(),
             is_seating: self.seating.is_under_way(),
             lacks_peer: self.roster().is_some_and(|it| it.lacks_peer()),

@@ -12,7 +12,8 @@ use hawser_mls::Padding;
 use hawser_protocol::Denial;
 use hawser_protocol::wire::Reason;
 
-use crate::base::intent::{Hold, IntentId};
+use crate::base::event::MessageId;
+use crate::base::intent::IntentId;
 use crate::base::rng::DeviceRng;
 use crate::base::wait::Wait;
 
@@ -35,8 +36,10 @@ pub(in crate::group) struct SendFacts {
     pub(in crate::group) has_revoked_member: bool,
     /// The log says that a member is to be removed.
     pub(in crate::group) has_departing_member: bool,
-    /// The earliest of the user's additions and removals that has not ended.
-    pub(in crate::group) first_change: Option<(IntentId, Hold)>,
+    /// The earliest of the user's removals that has not ended.
+    pub(in crate::group) first_removal: Option<IntentId>,
+    /// The same of the additions, with the last message that it waits for.
+    pub(in crate::group) first_addition: Option<(IntentId, MessageId)>,
     pub(in crate::group) is_checking_members: bool,
     /// Devices that are due a seat have yet to be given one.
     pub(in crate::group) is_seating: bool,
@@ -80,7 +83,8 @@ pub(in crate::group) enum Class {
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(in crate::group) struct UserMessage {
-    /// The last intent that was asked for before it.
+    pub(in crate::group) id: MessageId,
+    /// The last intent that was asked for before it was written, or last revised.
     pub(in crate::group) after: IntentId,
     pub(in crate::group) is_being_edited: bool,
     pub(in crate::group) awaits_file: bool,
@@ -126,23 +130,28 @@ pub(in crate::group) fn permit(facts: &SendFacts, class: Class) -> Result<SendPe
     if unready.is_none() && needs_right && facts.right == Right::None {
         return Err(Blocked::Never(Forbidden::Posting));
     }
-    let change = facts.first_change.filter(|(intent, _)| user.is_none_or(|it| *intent <= it.after));
+    let follows = |intent: IntentId| user.is_none_or(|it| intent <= it.after);
+    // A message that has been revised may be one that the addition is waiting for.
+    let awaits_addition =
+        |(intent, awaited)| follows(intent) && user.is_none_or(|it| it.id > awaited);
     let members = first_of([
         (facts.has_revoked_member, Wait::Revocation),
-        (facts.has_departing_member, Wait::Removal),
+        (facts.has_departing_member || facts.first_removal.is_some_and(follows), Wait::Removal),
+        (facts.first_addition.is_some_and(awaits_addition), Wait::Addition),
         (facts.awaits_seat, Wait::Seat),
         (user.is_some() && facts.lacks_peer, Wait::Peer),
         (facts.is_checking_members, Wait::MemberCheck),
         (needs_right && facts.is_seating, Wait::Seating),
         (needs_right && facts.may_lose_right, Wait::Succession),
     ]);
-    let members = members.into_iter().chain(change.map(|(_, hold)| hold.into()));
     let own = first_of([
         (user.is_some_and(|it| it.is_being_edited), Wait::Editing),
         (needs_right && facts.right == Right::Undecided, Wait::Succession),
         (user.is_some_and(|it| it.awaits_file), Wait::Upload),
     ]);
-    if let Some(wait) = members.filter(|_| is_confidential).chain(unready).chain(own).min() {
+    if let Some(wait) =
+        members.filter(|_| is_confidential).into_iter().chain(unready).chain(own).min()
+    {
         return Err(Blocked::Wait(wait));
     }
     if user.is_some_and(|it| it.needs_admin) && facts.right < Right::Moderate {

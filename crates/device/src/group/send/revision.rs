@@ -7,24 +7,40 @@ use hawser_protocol::wire::{Payload, Reason};
 use super::content::{Change, Content};
 use super::outbox::{Outbox, PendingMessage};
 use crate::base::event::{MessageId, Received};
+use crate::base::intent::IntentId;
 use crate::context::Scope;
 use crate::store::Part;
 
 impl Outbox {
-    /// See [`Device::revise_message`](crate::Device::revise_message).
+    /// Whether a revision would write in the group: it has new words, or lets a paused message go.
+    pub(in crate::group) fn is_writing(
+        &self,
+        id: MessageId,
+        payload: &Bytes,
+        is_paused: bool,
+    ) -> bool {
+        self.pending(id).is_some_and(|it| !has_payload(it, payload) || (it.is_paused && !is_paused))
+    }
+
+    /// See [`Device::revise_message`](crate::Device::revise_message). `last_intent` is the newest.
     pub(in crate::group) fn revise(
         &mut self,
         id: MessageId,
         payload: Bytes,
         is_paused: bool,
+        last_intent: IntentId,
         cx: &mut Scope,
     ) -> bool {
         let is_open = self.is_unposted(id) && self.means_to_send(id);
+        let is_writing = self.is_writing(id, &payload, is_paused);
         let pending = self.pending_messages.iter_mut().find(|it| it.id == id);
         let Some(pending) = pending.filter(|_| is_open) else { return false };
-        if !matches!(&pending.content, Content::Payload(it) if *it == payload) {
+        if !has_payload(pending, &payload) {
             // Another copy of the device may have sent the old words, which must not pass for these.
             (pending.content, pending.tag) = (Content::Payload(payload), cx.device.rng.number());
+        }
+        if is_writing {
+            pending.after = last_intent;
             cx.touch(Part::PendingMessage(id));
         }
         pending.is_paused = is_paused;
@@ -80,6 +96,10 @@ impl Outbox {
         }
         names
     }
+}
+
+fn has_payload(pending: &PendingMessage, payload: &Bytes) -> bool {
+    matches!(&pending.content, Content::Payload(it) if it == payload)
 }
 
 /// Has an edit or a reaction say when it was made.

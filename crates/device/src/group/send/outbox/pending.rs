@@ -30,7 +30,8 @@ pub(in crate::group) type Fingerprint = [u8; 16];
 pub(in crate::group) struct PendingMessage {
     pub(in crate::group) id: MessageId,
     pub(in crate::group) content: Content,
-    /// It waits for the additions and removals among the intents up to this one.
+    /// It waits for the removals among the intents up to this one, and for the additions among them
+    /// that do not wait for it.
     pub(in crate::group) after: IntentId,
     /// Random, and on each of its ciphertexts, so that any copy of the device knows it in the log.
     /// A blank in its place bears the complement.
@@ -71,6 +72,7 @@ impl PendingMessage {
                 Class::Label { is_queued: true }
             }
             _ => Class::User(UserMessage {
+                id: self.id,
                 after: self.after,
                 is_being_edited: self.is_paused && !is_withdrawn,
                 awaits_file: matches!(file, Clearance::NotYet) && !is_withdrawn,

@@ -3,7 +3,7 @@
 use super::*;
 
 const PLAIN: UserMessage =
-    UserMessage { after: 5, is_being_edited: false, awaits_file: false, needs_admin: false };
+    UserMessage { id: 3, after: 5, is_being_edited: false, awaits_file: false, needs_admin: false };
 /// The columns of [`RULES`].
 const CLASSES: [Class; 7] = [
     Class::User(PLAIN),
@@ -18,13 +18,14 @@ const CLASSES: [Class; 7] = [
 type Rule = (fn(&mut SendFacts), Wait, &'static str);
 
 /// Each fact, the reason that it gives, and an `x` for each class that it stops.
-const RULES: [Rule; 18] = [
+const RULES: [Rule; 19] = [
     (|it| it.has_revoked_member = true, Wait::Revocation, "xxx...."),
     (|it| it.has_departing_member = true, Wait::Removal, "xxx...."),
-    (|it| it.first_change = Some((5, Hold::Removal)), Wait::Removal, "xxx...."),
-    (|it| it.first_change = Some((6, Hold::Removal)), Wait::Removal, ".xx...."),
-    (|it| it.first_change = Some((5, Hold::Addition)), Wait::Addition, "xxx...."),
-    (|it| it.first_change = Some((6, Hold::Addition)), Wait::Addition, ".xx...."),
+    (|it| it.first_removal = Some(5), Wait::Removal, "xxx...."),
+    (|it| it.first_removal = Some(6), Wait::Removal, ".xx...."),
+    (|it| it.first_addition = Some((5, 2)), Wait::Addition, "xxx...."),
+    (|it| it.first_addition = Some((5, 3)), Wait::Addition, ".xx...."),
+    (|it| it.first_addition = Some((6, 3)), Wait::Addition, ".xx...."),
     (|it| it.is_unconfirmed = true, Wait::Unconfirmed, "xxxxxxx"),
     (|it| it.is_rolled_back = true, Wait::RolledBack, "xxxxxxx"),
     (|it| it.is_paused = true, Wait::Paused, "xxxxxxx"),
@@ -62,10 +63,14 @@ fn each_reason_stops_exactly_its_classes() {
 
 #[test]
 fn no_reason_cancels_another_and_the_first_is_given() {
-    let is_change = |rule| facts(&[rule]).first_change.is_some();
+    let changes = |rule| {
+        let facts = facts(&[rule]);
+        [facts.first_removal.is_some(), facts.first_addition.is_some()]
+    };
     for (column, class) in CLASSES.into_iter().enumerate() {
         for (one, other) in RULES.iter().flat_map(|one| RULES.iter().map(move |it| (one, it))) {
-            if !(is_change(one) && is_change(other)) {
+            // One would overwrite the other.
+            if changes(one) == [false; 2] || changes(one) != changes(other) {
                 let first = reason(one, column).into_iter().chain(reason(other, column)).min();
                 let facts = facts(&[one, other]);
                 assert_eq!(permit(&facts, class).err(), first.map(Blocked::Wait), "{facts:?}");
