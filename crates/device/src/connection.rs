@@ -339,6 +339,14 @@ impl Connection {
         }
     }
 
+    /// Gives up the current link in any case, and dials at once.
+    pub(crate) fn redial(&mut self, rng: &mut DeviceRng, now_ms: u64) {
+        if let Some(link) = &self.current {
+            self.abandon(link.id, 0, rng, now_ms);
+            self.hurry(now_ms);
+        }
+    }
+
     /// Dials another relay for the sake of one group, and keeps this link until that one answers.
     pub(crate) fn try_elsewhere(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         let free = self.stall.is_none() && self.search.is_none() && self.dials.is_empty();

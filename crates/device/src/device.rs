@@ -319,9 +319,15 @@ impl Device {
         self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
     }
 
+    /// A connected device judges by the relays' time, and only a greeting tells that. So a leap of its
+    /// own clock ends the connection.
     fn set_time(&mut self, now_ms: u64) {
-        self.cx.skew.note_time(self.cx.now_ms, now_ms);
+        let has_leapt = self.cx.skew.note_time(self.cx.now_ms, now_ms);
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
+        if has_leapt && self.cx.connected {
+            self.connection.redial(&mut self.cx.rng, now_ms);
+            self.notice_disconnection();
+        }
     }
 
     /// Forgets the requests that have waited too long, so that they are sent again.

@@ -33,10 +33,15 @@ impl Skew {
         self.trusted_ms
     }
 
-    /// The driver has given the time.
-    pub(crate) fn note_time(&mut self, previous_ms: u64, now_ms: u64) {
-        self.is_known &= now_ms <= previous_ms.saturating_add(LEAP_MS);
+    /// The driver has given the time. Returns whether it has leapt, which may be a suspension or a
+    /// clock that was set. The clock is then trusted no more than that of a device that has just been loaded.
+    pub(crate) fn note_time(&mut self, previous_ms: u64, now_ms: u64) -> bool {
+        let has_leapt = now_ms > previous_ms.saturating_add(LEAP_MS);
+        if has_leapt {
+            *self = Self { ms: self.ms, ..Self::default() };
+        }
         self.trusted_ms = self.trusted_ms.min(now_ms.saturating_add(GREETING_MS));
+        has_leapt
     }
 
     /// A relay has.

@@ -100,3 +100,26 @@ fn a_device_that_slept_on_its_ready_raises_no_alarm_at_an_expiry_and_commits_it(
     assert_eq!(alarm, None);
     assert_eq!(world.view(0, group).member_count(), 1);
 }
+
+/// Bug YC6.
+#[test]
+fn a_leap_of_a_connected_devices_clock_erases_no_key_package_that_the_relays_hand_out() {
+    let (mut world, group) = World::with_group(1);
+    let cleo = world.enrol("cleo");
+    world.settle();
+    world.phones[cleo].ahead_ms = 100 * crate::world::DAY_MS;
+    world.run(5000);
+    let skew_ms =
+        world.phones[cleo].device.clock_skew_ms(world.now_ms + world.phones[cleo].ahead_ms);
+    world.go_offline(cleo);
+    world.phones[cleo].ahead_ms = 0;
+    world.crash(cleo);
+    world.grant(0, group, Intent::AddPeople(vec!["cleo".into()]));
+    world.send(0, group, "first");
+    world.settle();
+    world.go_offline(0);
+    world.go_online(cleo);
+    world.run(20_000);
+    assert_eq!(world.phones[cleo].heard(group), ["first"]);
+    assert!(skew_ms.is_some(), "it has not asked for the time again");
+}

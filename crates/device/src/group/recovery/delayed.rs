@@ -385,7 +385,8 @@ impl Delayed {
                     gone.extend(self.remove(record, cx));
                 }
             }
-            let first = self.held.keys().next().copied().filter(|_| self.left_ms(cx) == Some(0));
+            let has_expired = cx.device.skew.is_known() && self.left_ms(cx) == Some(0);
+            let first = self.held.keys().next().copied().filter(|_| has_expired);
             // A run is paged in first.
             let record =
                 first.or_else(|| self.surplus(cx)).filter(|it| !self.pages.runs.contains(it));
