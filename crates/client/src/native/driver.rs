@@ -5,6 +5,9 @@
 //!
 //! A backlog's transactions are long. So after each, a caller's calls are served one after another,
 //! for up to as long again, and do not wait for a transaction apiece.
+//!
+//! A database that is locked or full fails the calls of that moment. The device in memory may then be
+//! ahead of its store, so it is dropped, and loaded again for the next command or after a back-off.
 
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -26,6 +29,9 @@ const GLANCE: Duration = Duration::from_millis(50);
 const URGENT_GLANCE: Duration = Duration::from_millis(2);
 /// How long to wait for the device while the process that has it gives no sign of life.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// The first back-off after a transient fault, and the longest.
+const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
+const LAST_BACK_OFF: Duration = Duration::from_secs(8);
 
 /// Work for the device, or the reason why it cannot be had.
 pub(super) type Command = Box<dyn FnOnce(Result<(&mut DeviceSession, &Store), Error>) + Send>;
@@ -58,6 +64,8 @@ struct Driver {
     /// Commands that wait for the device, and since when.
     waiting: Vec<Command>,
     waiting_since: Instant,
+    /// When the last transient fault was, and its back-off.
+    fault: Option<(Instant, Duration)>,
     program: Program,
     awaits_intents: bool,
     runtime: Handle,
@@ -106,6 +114,7 @@ impl Driver {
             lease: Lease::default(),
             waiting,
             waiting_since,
+            fault: None,
             program,
             awaits_intents,
             runtime,
@@ -123,12 +132,20 @@ impl Driver {
         let mut calls_until: Option<Instant> = None;
         loop {
             let began = Instant::now();
-            self.turn(&mut state, calls_until.is_none())?;
+            let is_backing_off = self.fault.is_some_and(|(at, back_off)| at.elapsed() < back_off);
+            if !(is_backing_off && state.failure.is_some() && self.waiting.is_empty()) {
+                state.failure.take_if(|it| it.is_transient());
+                match self
+                    .turn(&mut state, calls_until.is_none())
+                    .and_then(|()| self.look(&mut state))
+                {
+                    Err(error) if error.is_transient() => self.back_off(error, &mut state)?,
+                    outcome => outcome?,
+                }
+            }
             if calls_until.is_none() && state.running && !state.backlogs.is_empty() {
                 calls_until = Some(Instant::now() + began.elapsed());
             }
-            state.newest = self.store.newest()?;
-            state.partial_backlogs = catch_up::backlogs(&self.store)?;
             watch.send_if_modified(|shown| {
                 let changed = shown.differs_from(&state);
                 shown.clone_from(&state);
@@ -156,6 +173,25 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Notes how far the timeline has got, whichever process writes it.
+    fn look(&self, state: &mut State) -> Result<(), Error> {
+        state.newest = self.store.newest()?;
+        state.partial_backlogs = catch_up::backlogs(&self.store)?;
+        Ok(())
+    }
+
+    fn back_off(&mut self, error: Error, state: &mut State) -> Result<(), Error> {
+        let recent = self.fault.filter(|(at, _)| at.elapsed() < 2 * LAST_BACK_OFF);
+        let back_off = recent.map_or(FIRST_BACK_OFF, |(_, last)| LAST_BACK_OFF.min(2 * last));
+        self.fault = Some((Instant::now(), back_off));
+        self.session.take().into_iter().for_each(|session| session.fail(&error));
+        self.waiting.drain(..).for_each(|command| command(Err(error.clone())));
+        state.hand_over(false);
+        state.transient_faults += 1;
+        state.failure.get_or_insert(error);
+        self.lock.give_up()
     }
 
     fn turn(&mut self, state: &mut State, listens: bool) -> Result<(), Error> {

@@ -58,7 +58,8 @@ pub enum Error {
     /// The database is not what this version wrote.
     #[error(transparent)]
     Load(#[from] LoadError),
-    /// The database failed. The client has stopped, and what it had saved is safe.
+    /// The database failed, and what it had saved is safe. If it was locked or full, later calls work
+    /// once it is not. Otherwise the client has stopped.
     #[error("the device's database failed")]
     Database(#[source] Arc<rusqlite::Error>),
     /// A file could not be used.
@@ -70,6 +71,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the store is only locked by another process, or has no room.
+    pub(super) fn is_transient(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        use rusqlite::ErrorCode::{DatabaseBusy, DiskFull};
+        match self {
+            Self::Database(it) => matches!(it.sqlite_error_code(), Some(DatabaseBusy | DiskFull)),
+            Self::File(_, it) => matches!(it.kind(), StorageFull | QuotaExceeded),
+            _ => false,
+        }
+    }
+
     pub(super) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::File(path.into(), error.into())
     }

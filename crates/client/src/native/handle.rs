@@ -78,15 +78,22 @@ impl Handle {
         read: impl FnOnce(&Store) -> Result<Option<T>, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
         let mut state = self.state.clone();
+        // One from before this call may be over.
+        let known_faults = state.borrow().transient_faults;
+        let is_failing = move |it: &State| {
+            let is_news =
+                |error: &Error| !error.is_transient() || it.transient_faults > known_faults;
+            it.failure.as_ref().is_some_and(is_news)
+        };
         loop {
-            let State { newest, partial_backlogs, failure, .. } = state.borrow_and_update().clone();
+            let before = state.borrow_and_update().clone();
             if let Some(found) = self.read(read).await? {
                 return Ok(found);
             }
-            failure.map_or(Ok(()), Err)?;
+            before.failure.clone().filter(|_| is_failing(&before)).map_or(Ok(()), Err)?;
             let has_changed = |it: &State| {
-                (it.newest, it.partial_backlogs) != (newest, partial_backlogs)
-                    || it.failure.is_some()
+                (it.newest, it.partial_backlogs) != (before.newest, before.partial_backlogs)
+                    || is_failing(it)
             };
             // If the driver has stopped, the next read says why.
             drop(state.wait_for(has_changed).await);

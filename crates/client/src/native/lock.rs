@@ -46,6 +46,13 @@ impl Lock {
         self.device.with(File::unlock).map_err(Error::file(&self.dir))
     }
 
+    /// Neither holds the device nor asks for it.
+    pub(super) fn give_up(&mut self) -> Result<(), Error> {
+        self.asking = false;
+        self.wanted.with(File::unlock).map_err(Error::file(&self.dir))?;
+        self.release()
+    }
+
     /// Whether another process is waiting. Looking takes a shared lock, so it is not asking.
     pub(super) fn is_wanted(&self) -> Result<bool, Error> {
         let free = self.got(self.wanted.with(File::try_lock_shared))?;

@@ -48,8 +48,11 @@ pub struct State {
     pub clock_skew_ms: Option<i64>,
     /// The relays' time, which goes on from their greeting however the wall clock is set.
     pub(super) relay_clock: Option<BootClock>,
-    /// Why nothing more will come from the relays, if nothing will.
+    /// Why nothing more will come from the relays, if nothing will. A database that is locked or full
+    /// is here only until it is tried again.
     pub failure: Option<Error>,
+    /// How often it has been found so.
+    pub(super) transient_faults: u64,
 }
 
 impl State {
@@ -79,6 +82,7 @@ impl State {
             clock_skew_ms,
             relay_clock,
             failure,
+            transient_faults: self.transient_faults,
             ..<_>::default()
         };
     }
@@ -86,6 +90,7 @@ impl State {
     pub(super) fn differs_from(&self, other: &Self) -> bool {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
+            || self.transient_faults != other.transient_faults
             || (&self.dial_failures, &self.waits) != (&other.dial_failures, &other.waits)
             || (&self.transfers, self.relays_full) != (&other.transfers, other.relays_full)
             || (&self.troubled, self.partial_backlogs) != (&other.troubled, other.partial_backlogs)

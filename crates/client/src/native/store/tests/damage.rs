@@ -9,7 +9,7 @@ use super::*;
 
 /// A store with a device, and with three blocks of messages in the first group. Their first and last
 /// disappear, and the first has been shown.
-fn scene() -> (TempDir, Store) {
+pub(super) fn scene() -> (TempDir, Store) {
     let ((dir, mut store), mut rng) = (new_store(), ChaCha8Rng::seed_from_u64(1));
     let authority = Authority::new(SigningKey::generate(&mut rng));
     let federation = Federation { authority_key: authority.public_key(), ..<_>::default() };
