@@ -15,6 +15,7 @@ mod display_names;
 pub mod earlier;
 pub mod history;
 mod history_limit;
+pub mod passphrase;
 pub mod people_list;
 pub mod preferences;
 pub mod recorder;

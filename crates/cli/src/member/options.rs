@@ -83,7 +83,10 @@ pub(super) fn backup_passphrase(new: bool) -> Result<String> {
 fn secret_words(variable: &str, question: &str, new: bool) -> Result<String> {
     let words = match env::var(variable) {
         Ok(words) => words,
-        Err(_) => {
+        Err(env::VarError::NotUnicode(_)) => {
+            return Err(usage(format!("{variable} is not in UTF-8")));
+        }
+        Err(env::VarError::NotPresent) => {
             let words = prompt(question)?;
             if new && words != prompt("The same again: ")? {
                 return Err(usage("those were not the same"));

@@ -170,7 +170,9 @@ fn enrolling_says_what_is_wrong_and_can_be_tried_again() {
         thief.command(args).env("HAWSER_PASSPHRASE", words).output().unwrap().status.code()
     };
     let link = format!("https://chat.example/#{other}");
-    assert_eq!(status(&["enrol", &link, "--passphrase"], "bollard"), Some(0));
+    // Bug XU2.
+    assert_eq!(status(&["enrol", &link, "--passphrase"], "bol\tlard"), Some(2));
+    assert_eq!(status(&["enrol", &link, "--passphrase"], "bollard\r"), Some(0));
     assert_eq!(status(&["status"], "capstan"), Some(6));
     assert_eq!(status(&["status"], "bollard"), Some(0));
     assert_eq!(

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
-use hawser_device::LoadError;
+use hawser_chat::passphrase::{self, spell};
+use hawser_device::{CommandError, LoadError};
+use hawser_protocol::wire::Reason;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -28,7 +30,7 @@ pub enum Secret {
     /// A file of random bytes, which enrolling makes if need be. Keep it apart from the device's
     /// directory, and out of the same backups. One file can serve many devices.
     KeyFile(PathBuf),
-    /// A passphrase, normalised to NFKC and stretched with Argon2id. Its case matters.
+    /// A [passphrase](hawser_chat::passphrase), which is stretched with Argon2id. Its case matters.
     Passphrase(Zeroizing<String>),
 }
 
@@ -57,7 +59,12 @@ impl Secret {
                 let salt = hmac::Key::new(hmac::HMAC_SHA256, salt);
                 Ok(Seal(hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&salt, &key).as_ref())))
             }
-            Self::Passphrase(words) => stretch(&spell(words.nfkc()), salt),
+            Self::Passphrase(words) => {
+                let invalid = |why: passphrase::BadPassphrase| {
+                    CommandError::from(Reason::Invalid.because(why.to_string()))
+                };
+                stretch(&passphrase::choose(words).map_err(invalid)?, salt)
+            }
         }
     }
 
@@ -68,8 +75,8 @@ impl Secret {
         let Self::Passphrase(words) = self else {
             return Some(self.derive(salt)?).filter(fits).ok_or(Error::WrongSecret);
         };
-        let forms =
-            [spell(words.nfkc()), spell(words.chars()), spell(words.nfc()), spell(words.nfd())];
+        let mut forms = passphrase::forms(words);
+        forms.extend([spell(words.chars()), spell(words.nfc()), spell(words.nfd())]);
         for (_, form) in forms.iter().enumerate().filter(|(at, it)| !forms[..*at].contains(it)) {
             let seal = stretch(form, salt)?;
             if fits(&seal) {
@@ -78,14 +85,6 @@ impl Secret {
         }
         Err(Error::WrongSecret)
     }
-}
-
-/// Collects a passphrase in one allocation, as growing would leave copies of it behind.
-fn spell(letters: impl Iterator<Item = char> + Clone) -> Zeroizing<String> {
-    let mut words =
-        Zeroizing::new(String::with_capacity(letters.clone().map(char::len_utf8).sum()));
-    words.extend(letters);
-    words
 }
 
 fn stretch(words: &str, salt: &Seed) -> Result<Seal, Error> {
