@@ -119,6 +119,32 @@ class Bindings(unittest.TestCase):
         self.assertEqual(await bram.blocked(), [])
 
     @scene
+    async def test_calls_that_run_together_are_queued_in_the_order_that_they_began(self, relays):
+        """Bug YC4."""
+        ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
+        group = await make_group(ada, "bram")
+        record = (await ada.outcome(await ada.send(group, "Gate 1"))).record
+        tickets = await asyncio.gather(ada.edit(group, record, "Gate 2"), ada.send(group, "Corrected"))
+        self.assertLess(tickets[0].operation[0], tickets[1].operation[0])
+        for ticket in await asyncio.gather(ada.delete(group, record), ada.rename(group, topic="Over"), ada.leave(group)):
+            await ada.outcome(ticket)
+        await bram.catch_up()
+        await first(bram, group, lambda kind: kind.is_renamed())
+
+        async def is_deleted():
+            return (await bram.message(group, record)).deleted
+
+        await until(is_deleted)
+
+    @scene
+    async def test_nothing_is_shared_with_another_persons_device(self, relays):
+        """Bug XD8."""
+        ada, _ = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
+        (his,) = [it.device for it in await ada.members(await make_group(ada, "bram")) if it.person == "bram"]
+        with self.assertRaises(HawserError.Invalid):
+            await ada.share_with(his)
+
+    @scene
     async def test_two_who_start_at_once_have_one_direct_conversation(self, relays):
         ada, bram = await relays.enrol("ada", "r0"), await relays.enrol("bram", "r1")
         ours, theirs = await asyncio.gather(ada.open_direct("bram"), bram.open_direct("ada"))

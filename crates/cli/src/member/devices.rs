@@ -215,7 +215,7 @@ async fn link(
 
 async fn share(device: DeviceId, session: &Session) -> Result<()> {
     session.catch_up().await?;
-    session.client.give_history(device).await?;
+    session.ask(session.client.give_history(device)).await?;
     let mut tickets = Vec::new();
     let sharing = async { session.client.share_with(device).await.map(|it| tickets = it) };
     session.queue_and_finish(sharing).await?;

@@ -41,7 +41,7 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    fn of_message((group, id): (GroupId, MessageId)) -> Self {
+    pub(super) fn of_message((group, id): (GroupId, MessageId)) -> Self {
         Self { group, operation: Operation::Message(id) }
     }
 }
@@ -186,11 +186,8 @@ impl Client {
     /// Makes an [edit](hawser_device::Label::edit) of a group's name or topic. Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
-        let renaming = self.handle.command(move |session, store| {
-            session.check_told(store, group)?;
-            let now_ms = session.now_ms();
-            Ok(session.operations.rename(&mut session.device, group, &name, now_ms)?)
-        });
+        let renaming =
+            self.handle.command(move |session, store| session.rename(store, group, &name));
         Ok(Ticket { group, operation: Operation::Intent(renaming.await?) })
     }
 
@@ -337,9 +334,25 @@ impl Client {
         }
     }
 
+    /// [Refuses](Device::check_sibling) a device that is not this person's. One that the relays list
+    /// as hers may have yet to reach this device's own list.
+    pub(super) async fn await_sibling(&self, other: DeviceId) -> Result<(), Error> {
+        let is_unlisted = move |it: &Device| {
+            let is_unlisted = it.check_valid().is_ok() && it.device_list().device(other).is_none();
+            is_unlisted.then(|| it.person().to_owned())
+        };
+        while let Some(me) = self.inspect(is_unlisted).await?
+            && self.lookup(&me, false).await?.devices.iter().any(|it| it.device == other)
+        {
+            super::handle::sleep(GLANCE).await;
+        }
+        Ok(self.inspect(move |it| it.check_sibling(other)).await??)
+    }
+
     /// [Adds](Device::share_with) another of this person's devices to this one's groups. It waits for
     /// that device's key packages, and returns the additions. They are made whether or not it waits.
     pub async fn share_with(&self, other: DeviceId) -> Result<Vec<Ticket>, Error> {
+        self.await_sibling(other).await?;
         self.run(move |device, now_ms| device.share_with(other, now_ms)).await?;
         let look = move |device: &Device| {
             let ending = device.device_list().device(other).and_then(|it| it.ended);

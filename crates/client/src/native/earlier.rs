@@ -37,6 +37,7 @@ impl Client {
 
     /// See [`Siblings::give_history`]. It is carried out whether or not anyone [waits](Self::tell_siblings).
     pub async fn give_history(&self, to: DeviceId) -> Result<(), Error> {
+        self.await_sibling(to).await?;
         let giving = self.handle.command(move |session, _| {
             let now_ms = session.now_ms();
             session.device.check_valid()?;

@@ -115,8 +115,9 @@ impl Shares {
             self.rewind();
         }
         self.orders.retain(|&device, order| {
+            // Release 0.2.0 took orders for other people's devices.
             if order.until_ms < cx.log_ms()
-                || list.device(device).is_some_and(|it| it.ended.is_some())
+                || list.device(device).is_none_or(|it| it.ended.is_some())
             {
                 cx.output.touch(Key::Shares);
                 return false;

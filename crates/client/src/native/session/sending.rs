@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use hawser_chat::preferences::Lifetime;
-use hawser_device::MessageId;
+use hawser_device::{IntentId, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Text, payload};
 
@@ -69,6 +69,17 @@ impl DeviceSession {
         self.timeline_writer.queued(group, id, bytes);
         self.notes.extend(key.map(|key| (note(group, key), id)));
         Ok((group, id))
+    }
+
+    pub(in crate::native) fn rename(
+        &mut self,
+        store: &Store,
+        group: GroupId,
+        edit: &str,
+    ) -> Result<IntentId, Error> {
+        self.check_told(store, group)?;
+        let now_ms = self.now_ms();
+        Ok(self.operations.rename(&mut self.device, group, edit, now_ms)?)
     }
 
     /// The message that holds a key in this group's conversation. Fails if that is not the same as the repeat.

@@ -1,6 +1,6 @@
 //! Carrying out the [orders](crate::account::sibling_additions) to add the person's other devices.
 
-use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::{Policy, Reason};
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::account::sibling_additions::Stage;
@@ -13,14 +13,24 @@ impl Device {
     /// Adds another device of this person's to each of this one's groups, as soon as it has key
     /// packages. That includes the groups in which this one has yet to be seated.
     pub fn share_with(&mut self, other: DeviceId, now_ms: u64) -> Result<(), CommandError> {
-        self.check_valid()?;
+        self.check_sibling(other)?;
         self.set_time(now_ms);
         self.account.shares.order(other, &mut self.cx);
         self.hurry();
         Ok(())
     }
 
-    /// The same for whichever device uses the [invitation](Self::sponsor) with this key.
+    /// Refuses any device but another in this person's [list](Self::device_list). One that has just
+    /// enrolled is there once this device has caught up.
+    pub fn check_sibling(&self, other: DeviceId) -> Result<(), CommandError> {
+        self.check_valid()?;
+        match other != self.id() && self.account.list().device(other).is_some() {
+            true => Ok(()),
+            false => Err(Reason::Invalid.because("that is not another of your devices").into()),
+        }
+    }
+
+    /// [Shares](Self::share_with) with whichever device uses the [invitation](Self::sponsor) with this key.
     pub fn share_with_invited(&mut self, key: &[u8], now_ms: u64) {
         self.set_time(now_ms);
         self.account.shares.expect(key, &mut self.cx);

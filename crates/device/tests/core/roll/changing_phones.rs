@@ -199,3 +199,17 @@ fn a_member_whose_clock_has_fallen_behind_since_it_connected_seats_a_new_phone()
     let phone = replace(&mut world, "p1", 1);
     assert!(is_in(&world, phone, group));
 }
+
+/// Bug XD8.
+#[test]
+fn a_device_shares_its_groups_with_no_device_but_another_of_its_persons() {
+    let (mut world, group) = closed_group();
+    let stranger = world.enrol("stranger");
+    world.settle();
+    for other in [stranger, 0] {
+        let (other, now_ms) = (world.id(other), world.now_ms);
+        assert!(world.phones[0].device.share_with(other, now_ms).is_err());
+    }
+    world.run(20_000);
+    assert!(!is_in(&world, stranger, group));
+}
