@@ -23,6 +23,14 @@ async function blank(page: Page, width: number, height: number, type: string) {
   return Buffer.from(await page.evaluate(draw, { width, height, type }), "base64");
 }
 
+/** Has a JPEG say that it lies on its side, and where it was taken, both in its Exif and after its end. */
+function turned(jpeg: Buffer) {
+  const directory = Buffer.from("49492a00080000000100120103000100000006000000" + "00000000", "hex");
+  const exif = Buffer.concat([Buffer.from("Exif\0\0"), directory, Buffer.from(PLACE)]);
+  const header = Buffer.of(0xff, 0xd8, 0xff, 0xe1, 0, exif.length + 2);
+  return Buffer.concat([header, exif, jpeg.subarray(2), Buffer.from(PLACE)]);
+}
+
 /** Runs in the page. Gives a picture's width, and the top left pixel of each frame. */
 async function inspect([encoded, type]: string[]) {
   const data = Uint8Array.from(atob(encoded), (it) => it.charCodeAt(0));
@@ -57,6 +65,9 @@ test("a picture keeps its detail, transparency and movement, and loses its metad
     ["moving.avif", sample("moving.avif"), "image/png", moving],
     ["photo.webp", await blank(page, 3000, 2000, "image/webp"), "image/jpeg", still(2560)],
     ["scrolled.jpg", await blank(page, 1080, 9000, "image/jpeg"), "image/jpeg", still(1080)],
+    // Bug YC5.
+    ["long.jpg", await blank(page, 1440, 14_000, "image/jpeg"), "image/jpeg", still(1440)],
+    ["side.jpg", turned(await blank(page, 20_000, 1080, "image/jpeg")), "image/jpeg", still(1080)],
     ["endless.png", await blank(page, 300, 32_500, "image/png"), "image/png", still(300)],
   ] as const) {
     await attach(ada, { [name]: original });

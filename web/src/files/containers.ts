@@ -75,3 +75,49 @@ function gif(bytes: Bytes): Stripped {
   const content = new Blob([...kept, Uint8Array.of(TRAILER)], { type: "image/gif" });
   return { content, isAnimated: true };
 }
+
+/** The markers of a JPEG's frames, tables and scans (ITU-T T.81, table B.1). */
+const describesPixels = (marker: number) =>
+  (marker >= 0xc0 && marker <= 0xcf) || (marker >= 0xda && marker <= 0xdf);
+
+/** Of its Exif it keeps which way up it is. `null` unless it is a whole JPEG. */
+export function stripJpeg(bytes: Bytes): Blob | null {
+  const [END, SCAN, EXIF, ADOBE, FILL] = [0xd9, 0xda, 0xe1, 0xee, 0xff];
+  // In a scan's data, 0xff is followed only by a zero or a restart marker.
+  const endsScan = (at: number) =>
+    bytes[at] === 0xff && bytes[at + 1] !== 0 && (bytes[at + 1] & 0xf8) !== 0xd0;
+  if (ascii(bytes, 0, 2) !== "\xff\xd8") return null;
+  let [at, kept, turn] = [2, [] as Bytes[], null as number | null];
+  while (bytes[at] === 0xff && bytes[at + 1] !== END && at + 4 <= bytes.length) {
+    const [start, marker] = [at, bytes[at + 1]];
+    at += marker === FILL ? 1 : 2 + view(bytes).getUint16(at + 2);
+    if (marker === SCAN) while (at < bytes.length && !endsScan(at)) at++;
+    const segment = bytes.subarray(start, at);
+    if (marker === EXIF && ascii(segment, 4, 6) === "Exif\0\0")
+      turn ??= orientation(segment.subarray(10));
+    // Adobe's says only how the colours are encoded.
+    const isAdobe = marker === ADOBE && segment.length === 16 && ascii(segment, 4, 5) === "Adobe";
+    if (describesPixels(marker) || isAdobe) kept.push(segment);
+  }
+  if (bytes[at] !== 0xff || bytes[at + 1] !== END) return null;
+  const exif = `\xff\xe1\0\x22Exif\0\0MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0`;
+  const upright = Uint8Array.from(exif, (it) => it.charCodeAt(0));
+  if (turn) kept = [upright, Uint8Array.of(turn, 0, 0, 0, 0, 0, 0), ...kept];
+  return new Blob([bytes.subarray(0, 2), ...kept, bytes.subarray(at, at + 2)], {
+    type: "image/jpeg",
+  });
+}
+
+/** The tag of that name in a TIFF's first directory, from 1 to 8. */
+function orientation(tiff: Bytes): number | null {
+  const [ORIENTATION, ENTRY_BYTES] = [0x112, 12];
+  if (tiff.length < 8) return null;
+  const isLittle = ascii(tiff, 0, 2) === "II";
+  const short = (at: number) => (at + 2 <= tiff.length ? view(tiff).getUint16(at, isLittle) : 0);
+  const directory = view(tiff).getUint32(4, isLittle);
+  for (let index = 0; index < short(directory); index++) {
+    const at = directory + 2 + index * ENTRY_BYTES;
+    if (short(at) === ORIENTATION && short(at + 8) <= 8) return short(at + 8) || null;
+  }
+  return null;
+}

@@ -1,10 +1,11 @@
 // Making a file ready to send.
 //
 // Nothing of a picture goes but its pixels: not where it was taken, when, or with what. A still one is
-// drawn afresh, and one that moves is copied without its metadata. Any other file goes as it is.
+// drawn afresh, and one that moves or is too long for that is copied without its metadata. Any other
+// file goes as it is.
 
 import type { Bytes } from "../model";
-import { ascii, strip } from "./containers";
+import { ascii, strip, stripJpeg } from "./containers";
 import { isAnimatedAvif, redrawFrames } from "./frames";
 
 export const FILE_BYTES = 25 * 2 ** 20;
@@ -85,8 +86,10 @@ async function pixelsOf(bytes: Bytes, bitmap: ImageBitmap) {
   const wanted = Math.min(1, Math.max(LONGER_PX / longer, SHORTER_PX / shorter));
   const possible = Math.min(Math.sqrt(CANVAS_PIXELS / (width * height)), CANVAS_PX / longer);
   const stripped = strip(bytes);
-  const isTooLong = possible < wanted && stripped && stripped.content.size <= FILE_BYTES;
-  if (stripped?.isAnimated || isTooLong) return { content: stripped.content, width, height };
+  if (stripped?.isAnimated) return { content: stripped.content, width, height };
+  // No canvas would hold all of its detail.
+  const whole = possible < wanted && (stripped?.content ?? stripJpeg(bytes));
+  if (whole && whole.size <= FILE_BYTES) return { content: whole, width, height };
   const canvas = draw(bitmap, Math.min(wanted, possible), "transparent");
   // JPEG would blur a screenshot's text, and has no transparency.
   const isJpeg = ascii(bytes, 0, 2) === "\xff\xd8" || (!stripped && isOpaque(canvas));
