@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
+import { begin, box, GROUP } from "./pair";
 import { test } from "./phone";
 
 test("two people have one direct conversation, which either can end and start again", async ({
@@ -181,4 +182,33 @@ test("a direct conversation is opened by a push, found by name, outlasts a relay
     for (const name of ["Delete this conversation here", "Delete it"]) await bram.tap(name);
     await bram.sees("No groups yet");
   });
+});
+
+// Bug YC2.
+test("on a link that has fallen silent it opens soon, but never under her fingers", async ({
+  harbor,
+  phone,
+}) => {
+  const { ada, eve, said } = await begin(harbor, await phone());
+  await eve(["send", GROUP, "Who can cover?"]);
+  await ada.reads(["Who can cover?"]);
+  await ada.saved().last().click();
+  harbor.signal("SIGSTOP");
+  await ada.tap("Write to eve");
+  await box(ada).pressSequentially("We walk out");
+  harbor.signal("SIGCONT");
+  // Any answer to her tap has come before this.
+  await eve(["send", GROUP, "Anybody?"]);
+  await ada.sees("Anybody?");
+  await ada.page.keyboard.type(" at six");
+  await ada.tap("Send");
+  await expect
+    .poll(async () => (await said()).map((it) => it.text))
+    .toContain("We walk out at six");
+
+  await ada.saved().first().click();
+  harbor.signal("SIGSTOP");
+  await ada.tap("Write to eve");
+  await expect(ada.page.locator("main h1")).toHaveText("eve");
+  harbor.signal("SIGCONT");
 });

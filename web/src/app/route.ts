@@ -24,6 +24,18 @@ export const useInvitation = () => useSyncExternalStore(invitation.subscribe, in
 export const isViewing = (group: string) =>
   route.get()[1] === group && [undefined, "at", "record"].includes(route.get()[2]);
 
+/** How often the user has gone to another screen, or turned to typing. */
+let moves = 0;
+
+/**
+ * For a command whose answer leads to another screen. The result says whether the user is still
+ * waiting for that. Otherwise the screen must stay, or what she is typing would go elsewhere.
+ */
+export function beginWait() {
+  const [asked, address] = [moves, location.hash];
+  return () => moves === asked && location.hash === address;
+}
+
 /** The place of the present screen in the tab's history. Each entry keeps its own. */
 let depth = 0;
 
@@ -53,5 +65,12 @@ invitation.subscribe(() => {
   const code = invitation.get();
   history.replaceState({ depth, invitation: code?.startsWith(LOCKED) ? code : null }, "");
 });
-addEventListener("hashchange", read);
+addEventListener("hashchange", () => (moves++, read()));
+addEventListener("beforeinput", () => moves++, true);
+addEventListener(
+  "pointerdown",
+  ({ target }) =>
+    (target instanceof HTMLTextAreaElement || target instanceof HTMLInputElement) && moves++,
+  true,
+);
 read();

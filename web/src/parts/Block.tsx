@@ -1,4 +1,5 @@
 import { call } from "../app/device";
+import { beginWait } from "../app/route";
 import { Confirm } from "./Sheet";
 import { attempt } from "./Toasts";
 
@@ -13,7 +14,8 @@ export function Block({
   onBlocked?: () => void;
 }) {
   const block = async () => {
-    if (await attempt(call("block", { account, person }))) onBlocked?.();
+    const isWaiting = beginWait();
+    if ((await attempt(call("block", { account, person }))) && isWaiting()) onBlocked?.();
   };
   return (
     <Confirm

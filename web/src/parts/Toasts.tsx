@@ -12,6 +12,11 @@ export function toast(text: string) {
   timer = window.setTimeout(() => current.set(""), SHOWN_MS);
 }
 
+/** Hides this one, if it is still on show. */
+export function takeBack(text: string) {
+  if (current.get() === text) current.set("");
+}
+
 /** Whether a command was taken. If not, the user is told why. */
 export function attempt(command: Promise<unknown>): Promise<boolean> {
   const explain = (error: Error) => (toast(sentence(error.message)), false);

@@ -4,7 +4,7 @@ import { call } from "../app/device";
 import { drafts } from "../app/drafts";
 import { usePeerName } from "../app/names";
 import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
-import { go } from "../app/route";
+import { beginWait, go } from "../app/route";
 import { count, LEAVING, LIFETIMES } from "../app/words";
 import { trays } from "../files/trays";
 import type { Group, Overview, Rule } from "../model";
@@ -30,13 +30,14 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
   const given = usePeerName(group);
   const admin = isAdmin(me, group);
   const forget = async () => {
+    const isWaiting = beginWait();
     if (!(await attempt(call("clear", { group: id })))) return;
     drafts.of(id).type("");
     trays
       .of(id)
       .shown.get()
       .forEach((file) => trays.of(id).remove(file));
-    go("");
+    if (isWaiting()) go("");
   };
   return (
     <Page title={direct ? "Direct conversation" : "Group details"} back={`group/${id}`}>

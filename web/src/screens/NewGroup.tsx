@@ -1,6 +1,6 @@
 import { useState } from "react";
 import { call, useQuery } from "../app/device";
-import { go } from "../app/route";
+import { beginWait, go } from "../app/route";
 import { count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Page, Switch } from "../parts/Page";
@@ -18,7 +18,9 @@ export function NewGroup({ me }: { me: Overview }) {
     // Naming oneself brings one's other devices in.
     const plan = { name: name.trim(), people: [...people, me.person], announcements };
     setName("");
-    if (!(await attempt(call("create", plan).then((id) => go(`group/${id}`))))) setName(name);
+    const isWaiting = beginWait();
+    const creating = call("create", plan).then((id) => isWaiting() && go(`group/${id}`));
+    if (!(await attempt(creating))) setName(name);
   };
   const footer = (
     <button className="primary" disabled={!name.trim()} onClick={create}>
@@ -53,8 +55,11 @@ export function NewGroup({ me }: { me: Overview }) {
 export function AddPeople({ me, group }: { me: Overview; group: Group }) {
   const [people, setPeople] = useState<string[]>([]);
   const present = useQuery("presence", { group: group.id, people })?.present ?? [];
-  const add = async () =>
-    (await attempt(call("add", { group: group.id, people }))) && go(`group/${group.id}`);
+  const add = async () => {
+    const isWaiting = beginWait();
+    const isTaken = await attempt(call("add", { group: group.id, people }));
+    if (isTaken && isWaiting()) go(`group/${group.id}`);
+  };
   const footer = (
     <button className="primary" disabled={people.length === 0} onClick={add}>
       Add {people.length > 0 ? count(people.length, "person", "people") : "people"}
