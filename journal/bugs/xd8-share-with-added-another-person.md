@@ -10,4 +10,4 @@ Found by: the independent test of a person's devices at `598afa08`.
 
 **Fix.** `Device::share_with` refuses a device that is not in its own account's list, and an order that 0.2.0 stored for such a device is dropped. A sibling may have enrolled a moment ago, so the native client first looks its own person up, and waits for the list if that has the device. `give_history` does the same.
 
-**Test.** `a_device_shares_its_groups_with_no_device_but_another_of_its_persons`, and `test_nothing_is_shared_with_another_persons_device` in the bindings.
+**Test.** `a_device_shares_its_groups_with_no_device_but_another_of_its_persons`, and the case for XD8 in [the bindings' tests](../../crates/ffi/tests/test_bindings.py).

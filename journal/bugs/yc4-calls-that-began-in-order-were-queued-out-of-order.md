@@ -10,4 +10,4 @@ Found by: the independent test of the apps and bindings at `598afa08`.
 
 **Fix.** It is one command, submitted when it is first polled, like every other call that gives a ticket.
 
-**Test.** `test_calls_that_run_together_are_queued_in_the_order_that_they_began` in [the bindings' tests](../../crates/ffi/tests/test_bindings.py).
+**Test.** The case for YC4 in [the bindings' tests](../../crates/ffi/tests/test_bindings.py).

@@ -2,6 +2,7 @@
 
 mod removals;
 mod repeats;
+mod replies;
 mod sending;
 
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ use super::store::{EarlierStore, FLOOR, HORIZON, Notes, OPERATIONS, Store, prefe
 use super::wall_clock::wall_ms;
 use super::{Error, State};
 pub(super) use removals::Program;
+use replies::Replies;
 pub(super) use sending::Outgoing;
 
 const REGION: &str = "region";
@@ -45,8 +47,6 @@ const ROUND: Duration = Duration::from_millis(30);
 const AHEAD: Duration = Duration::from_millis(300);
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
-/// Sends a call's result, or else the fault that kept it from being saved.
-type Answer = Box<dyn FnOnce(Result<(), Error>)>;
 
 /// What a caller waits to hear from the relay. If the session ends first, it asks again.
 pub(super) enum Question {
@@ -83,9 +83,7 @@ pub(super) struct DeviceSession {
     horizon_ms: Option<u64>,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
-    replies: Vec<Answer>,
-    /// Whether what those callers did has been saved.
-    has_saved_calls: bool,
+    replies: Replies,
     rejected: Option<Denial>,
 }
 
@@ -150,8 +148,7 @@ impl DeviceSession {
             horizon_ms: store.note(HORIZON)?,
             questions: Vec::new(),
             notes: Notes::new(),
-            replies: Vec::new(),
-            has_saved_calls: false,
+            replies: Replies::default(),
             rejected: None,
         };
         session.device.go_online(session.now_ms());
@@ -193,14 +190,12 @@ impl DeviceSession {
 
     /// Replies once all that has been done so far is saved.
     pub(super) fn reply<T: 'static>(&mut self, reply: Reply<T>, result: Result<T, Error>) {
-        self.has_saved_calls = false;
-        self.replies.push(Box::new(|saved| drop(reply.send(saved.and(result)))));
+        self.replies.push(reply, result);
     }
 
     /// Ends as a crash would, with all that is unsaved, and tells whoever is waiting.
-    pub(super) fn fail(self, error: &Error) {
-        let saved = if self.has_saved_calls { Ok(()) } else { Err(error.clone()) };
-        self.replies.into_iter().for_each(|reply| reply(saved.clone()));
+    pub(super) fn fail(mut self, error: &Error) {
+        self.replies.send(Err(error));
         self.questions.into_iter().for_each(|it| it.conclude(Err(error.clone())));
     }
 
@@ -259,7 +254,7 @@ impl DeviceSession {
         state.announcements = self.device.announcements().len();
         let groups = self.device.groups();
         state.waits = groups.filter_map(|it| Some((it.id(), it.next_wait()?))).collect();
-        self.replies.drain(..).for_each(|reply| reply(Ok(())));
+        self.replies.send(Ok(()));
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
         state.has_reached |= self.links.failures.has_succeeded();
@@ -311,7 +306,7 @@ impl DeviceSession {
                 listens && !self.arrivals.queue.is_empty() && self.level.elapsed() < AHEAD;
             if self.is_ahead { self.listen_during(save) } else { save() }?;
             self.device.handle_saved();
-            self.has_saved_calls = true;
+            self.replies.note_saved();
             if self.is_ahead {
                 break;
             }
