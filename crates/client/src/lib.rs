@@ -19,7 +19,7 @@ pub mod native;
 
 #[doc(inline)]
 pub use hawser_chat::{
-    DisplayNames, Storage, action, backup, conversation, earlier, history, people_list,
+    DisplayNames, Storage, action, backup, conversation, earlier, history, passphrase, people_list,
     preferences, recorder, siblings, timeline, transcript, view,
 };
 #[doc(inline)]

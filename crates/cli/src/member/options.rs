@@ -97,6 +97,9 @@ fn secret_words(variable: &str, question: &str, new: bool) -> Result<String> {
     if words.is_empty() {
         return Err(usage("the passphrase is empty"));
     }
+    if new {
+        hawser_client::passphrase::choose(&words).map_err(|why| usage(why.to_string()))?;
+    }
     Ok(words)
 }
 

@@ -42,7 +42,7 @@ fn a_saved_file_outlasts_a_power_cut_on_a_drive_with_links_or_without() {
             Member::at(&fleet, kind).command(&["enrol", &fleet.invite(&[kind]).to_code()]);
         enrol.env("HAWSER_KEY_FILE", drive.join("new.key"));
         let commands = [
-            (format!("{kind}.key"), admin(&fleet, &["appoint-clerk", kind])),
+            (format!("{kind}.key"), admin(&fleet, &["appoint-clerk", kind, "--prefix", kind])),
             ("a.backup".into(), ada.command(&["backup", "a.backup"])),
             ("chat.txt".into(), ada.command(&["export", "Quay", "chat.txt"])),
             ("new.key".into(), enrol),
