@@ -106,9 +106,10 @@ fn only_the_disk_crate_writes_a_whole_file() {
         "persist_noclobber(",
         "NamedTempFile",
     ];
-    // The log's engine writes its own files. These sync them, and set a damaged log aside.
-    const OTHER_USES: [(&str, &str); 2] = [
+    // The log's engine writes its own files. These sync them, mend them, and set a damaged log aside.
+    const OTHER_USES: [(&str, &str); 3] = [
         ("crates/cluster/src/driver/engine.rs", "sync_all("),
+        ("crates/cluster/src/driver/recovery_guard.rs", "sync_all("),
         ("crates/cluster/src/driver/disk.rs", "fs::rename("),
     ];
     let mut faults = Vec::new();
