@@ -165,6 +165,7 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                 };
                 // A command that leaves its work queued has given up on the relays already.
                 if !outcome.as_ref().is_err_and(is_queued) {
+                    drop(requests::see_off_acceptance(&session).await);
                     drop(session.stay_for_leftovers().await);
                     drop(restored::catch_up(&session).await);
                 }

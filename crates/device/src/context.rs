@@ -205,7 +205,15 @@ impl Scope<'_> {
     }
 
     pub(crate) fn event(&mut self, event: GroupEvent) {
+        if let GroupEvent::Saved { .. } = event {
+            self.note_written();
+        }
         self.device.output.event(Event::Group(self.group, event));
+    }
+
+    /// The log has taken a message, a removal or a name from this device.
+    pub(crate) fn note_written(&mut self) {
+        self.device.conversations.written.insert(self.group);
     }
 
     /// This record's message, if it has been decrypted ahead and its signature is valid.

@@ -11,6 +11,7 @@ mod cursors;
 mod declines;
 mod direct;
 mod downloads;
+mod endings;
 mod files;
 mod frame_queue;
 mod lookups;
@@ -457,7 +458,7 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         self.apply_answers(id);
         self.prepare_direct(id);
-        self.leave_if_blocked(id);
+        self.leave_if_ended_elsewhere(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         if group.review_direct(&mut self.cx.scope(id)) {
@@ -473,6 +474,7 @@ impl Device {
         }
         let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
+        self.conclude_answer(id);
     }
 
     fn is_waiting_for_room(&self) -> bool {

@@ -265,6 +265,7 @@ pub(crate) fn read(found: &Found, typed: &str, prefix: bool, cx: &mut Context) -
         names: BTreeMap::new(),
         more: found.more,
         direct_generation: found.direct_generation,
+        is_direct_open: found.is_direct_open,
         has_blocked: found.has_blocked,
         administered: found.administered.clone(),
         next_place: found.next_place.clone(),

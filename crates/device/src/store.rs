@@ -91,6 +91,8 @@ pub(crate) enum Key {
     Declines,
     /// The other person in a direct conversation.
     DirectPeer(GroupId),
+    /// The orders to decline all of a person's requests.
+    Sweeps,
 }
 
 /// Names one of a group's pages. It is stored as one number, whose low half is the variant's own.

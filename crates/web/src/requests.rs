@@ -346,7 +346,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
                 Some(account) => Person { account: account.parse()?, person },
                 None => phone.device.known_person(&person).ok_or(Error::UnknownPerson)?,
             };
-            phone.device.open_direct(peer, generation, now_ms)?.to_string().into()
+            phone.device.find_direct(peer, generation, now_ms)?.to_string().into()
         }
         Request::Send(Sending { group, text, reply_to, lifetime_s, replaces }) => {
             let group = group.parse()?;

@@ -8,7 +8,7 @@ mod seating;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use hawser_client::{GroupView, Intent, MessageId, PushStatus, Status};
+use hawser_client::{Device, GroupView, Intent, IntentId, MessageId, PushStatus, Status};
 use hawser_protocol::wire::{
     Invitation, Payload, Policy, PushSubscription, Request, Who, amendment,
 };
@@ -70,6 +70,8 @@ struct Wishes {
     exits: BTreeSet<(GroupId, AccountId)>,
     /// The phones that were to leave a group by themselves.
     leaves: BTreeSet<(GroupId, usize)>,
+    /// The phones on which a request was declined.
+    declines: BTreeSet<(GroupId, usize)>,
     /// Who has ever blocked whom, and who has ever unblocked whom.
     blocks: BTreeSet<(AccountId, AccountId)>,
     unblocks: BTreeSet<(AccountId, AccountId)>,
@@ -79,6 +81,8 @@ struct Wishes {
     additions: BTreeMap<(GroupId, AccountId), Vec<(AccountId, bool)>>,
     /// The two people of each direct conversation that has been opened.
     pairs: BTreeMap<GroupId, [AccountId; 2]>,
+    /// The intents by which a phone was to add the other person to a direct conversation.
+    starts: BTreeSet<(usize, GroupId, IntentId)>,
     /// Each phone's messages. A crash can undo one, whose id is then used again.
     messages: BTreeMap<(usize, GroupId, MessageId), bytes::Bytes>,
 }
@@ -184,12 +188,12 @@ impl People {
             }
             Deed::Decline => {
                 self.wishes.exits.insert((group?, me));
+                self.wishes.declines.insert((group?, phone));
                 world.phones[phone].diary.declined.insert(group?);
                 world.with_device(phone, |it, now_ms| it.device.decline(group?, now_ms).ok())?;
             }
             Deed::Block => {
                 self.wishes.blocks.insert((me, account(&other)));
-                direct::note_block(world, phone, &other);
                 world.with_device(phone, |it, now_ms| {
                     it.device.block(account(&other), &other, now_ms).ok()
                 })?;
@@ -255,10 +259,14 @@ impl People {
         let padding = ".".repeat(world.dice.of([0, 0, 2000]));
         let payload = Payload::text(format!("m{}{padding}", self.counter)).to_bytes();
         let writing = seating::Writing::new(world, phone, group);
-        let id = world.with_device(phone, |it, now_ms| {
+        let (id, start) = world.with_device(phone, |it, now_ms| {
+            let last_intent = |it: &Device| it.group(group).and_then(|it| it.intents().last());
+            let before = last_intent(&it.device);
             it.device.dismiss_failed_removal(group);
-            it.device.send(group, payload.clone(), now_ms).ok()
+            let id = it.device.send(group, payload.clone(), now_ms).ok()?;
+            Some((id, last_intent(&it.device).filter(|it| Some(*it) > before)))
         })?;
+        self.wishes.starts.extend(start.map(|intent| (phone, group, intent)));
         self.writings.insert((phone, group, id), writing);
         self.wishes.messages.insert((phone, group, id), payload);
         Some(())

@@ -4,9 +4,11 @@ use anyhow::Result;
 use hawser_client::action::find_block;
 use hawser_client::native::CatchUp;
 use hawser_client::{Absence, Device, GroupView};
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::Block;
 use serde_json::json;
 
+use super::changes::see_off_leave;
 use super::session::Session;
 use super::text::{count, line, short, table, title};
 use crate::exit::usage;
@@ -27,6 +29,7 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
     session.client.block(account, person.clone()).await?;
     session.finish(session.client.catch_up_on(CatchUp::Account)).await?;
     session.try_catch_up(CatchUp::Welcomes).await?;
+    let is_open = listing.is_direct_open && !end_direct(&person, session).await?;
     session.flush().await?;
     let is_theirs =
         move |it: &GroupView| it.request().is_some_and(|it| it.adder.account == account);
@@ -36,8 +39,14 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
     let (ids, titles): (Vec<_>, Vec<_>) = session.client.inspect(look).await?;
     let name = line(&person);
     let mut text = format!(
-        "Blocked {name}. They can neither write to you directly nor add you to a group, and are told so if they try."
+        "Blocked {name}. They can neither start a direct conversation with you nor add you to a group, and are told so if they try."
     );
+    if is_open {
+        text += "\nYour direct conversation has not ended yet, and they can still write there. It ends \
+                 when one of your devices that has joined it connects, or when you decline it.";
+    } else if listing.is_direct_open {
+        text += "\nYour direct conversation has ended.";
+    }
     if !titles.is_empty() {
         text += &format!(
             "\nYou still have {} from them: {}. To leave those, run `hawser decline --from {name}`.",
@@ -45,7 +54,24 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
             titles.join(", ")
         );
     }
-    session.say(json!({ "person": person, "blocked": true, "requests": ids }), text)
+    let object =
+        json!({ "person": person, "blocked": true, "requests": ids, "direct_open": is_open });
+    session.say(object, text)
+}
+
+/// Waits for this device to end the conversation with a person who has just been blocked, if it can.
+/// Returns whether that has ended.
+async fn end_direct(person: &str, session: &Session) -> Result<bool> {
+    let handle = person.to_owned();
+    let joined = move |me: &Device| {
+        let groups = me.direct_with(&handle).map(|it| me.groups_of(me.conversation(it.id())));
+        let is_joined = |id: &GroupId| me.group(*id).is_some_and(|it| !it.awaits_seat());
+        Vec::from_iter(groups.into_iter().flatten().filter(is_joined))
+    };
+    for group in session.client.inspect(joined).await? {
+        see_off_leave(group, session).await?;
+    }
+    Ok(!session.finish(session.client.lookup(person, false)).await?.is_direct_open)
 }
 
 pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Result<()> {

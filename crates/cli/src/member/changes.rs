@@ -243,13 +243,30 @@ async fn strangers(group: GroupId, people: &[String], session: &Session) -> Resu
 /// Only another member can commit a leave. Once the log holds the request, that is as good as done.
 pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
     let client = &session.client;
-    let departing =
-        move |it: &Device| it.group(group).is_some_and(|group| group.is_departing(it.id()));
     // An earlier departure says nothing if the device has been added again since.
-    if client.inspect(departing).await? {
+    if client.inspect(move |me| is_departing(me, group)).await? {
         session.catch_up().await?;
     }
     let ticket = client.request_change(group, Intent::Leave).await?;
+    let progress = await_leave(ticket, session).await?;
+    report(ticket, progress, "You have left", "You had left already.", session).await
+}
+
+/// Waits until the log has the leave that the device has queued in a group, if it has queued one.
+pub(super) async fn see_off_leave(group: GroupId, session: &Session) -> Result<()> {
+    let queued = move |me: &Device| {
+        let is_queued = |it: &GroupView| it.is_leaving(me.id()) && !it.is_departing(me.id());
+        me.group(group).filter(is_queued)?.intents().last()
+    };
+    if let Some(intent) = session.client.inspect(queued).await? {
+        await_leave(Ticket { group, operation: Operation::Intent(intent) }, session).await?;
+    }
+    Ok(())
+}
+
+async fn await_leave(ticket: Ticket, session: &Session) -> Result<Progress> {
+    let (client, group) = (&session.client, ticket.group);
+    let departing = move |me: &Device| is_departing(me, group);
     let logged = async {
         client.catch_up_on(CatchUp::Group(group)).await?;
         while !client.inspect(departing).await? {
@@ -264,8 +281,11 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
             logged = logged => logged,
         }
     };
-    let progress = session.finish(first).await?;
-    report(ticket, progress, "You have left", "You had left already.", session).await
+    super::direct::finish(group, first, session).await
+}
+
+fn is_departing(me: &Device, group: GroupId) -> bool {
+    me.group(group).is_some_and(|it| it.is_departing(me.id()))
 }
 
 pub(super) async fn rotate(group: GroupId, session: &Session) -> Result<()> {

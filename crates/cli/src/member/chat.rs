@@ -69,10 +69,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     if session.options.json || !stdin().is_terminal() || !stdout().is_terminal() {
         return Err(usage("chat is for a terminal; scripts have `send` and `read --follow`"));
     }
-    let group = match args.which.start_direct(true, session).await? {
-        Some(group) => group,
-        None => args.which.find(session).await?,
-    };
+    let group = args.which.find_to_chat(session).await?;
     let client = &session.client;
     let look = |it: hawser_client::GroupView| {
         let ticket = |id| Ticket { group: it.id(), operation: Operation::Message(id) };

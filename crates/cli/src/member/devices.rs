@@ -369,8 +369,8 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     let look = move |it: &Device| {
         let relay = it.serving_relay().map(|relay| relay.name.clone());
         let unmade = it.groups().filter(|group| group.status() == Status::Creating).count();
-        let queued =
-            queued(it).len() + unmade + it.queued_declines().count() + it.account_operations();
+        let declines = it.queued_declines().count() + it.queued_sweeps();
+        let queued = queued(it).len() + unmade + declines + it.account_operations();
         let waits =
             it.groups().filter_map(|it| Some((it.id(), super::text::title(it), it.next_wait()?)));
         (identify(it), it.federation().name.clone(), relay, queued, Vec::from_iter(waits))

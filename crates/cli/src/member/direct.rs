@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use hawser_client::Device;
+use hawser_client::native::Error;
 use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
 
 use super::json as shape;
 use super::session::{SHORT_TIMEOUT, Session};
 use super::text::{self, short};
-use crate::exit::usage;
+use crate::exit::{Stop, usage};
 
 /// Open your direct conversation with a person, or start it
 ///
@@ -21,19 +22,32 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let group = open(args.person.strip_prefix('@').unwrap_or(&args.person), true, session).await?;
+    let group = open(args.person.strip_prefix('@').unwrap_or(&args.person), session).await?;
     session.freshen().await?;
     session.warn(group).await?;
     let (object, title) = session.view(group, |it| (shape::group(it), text::title(it))).await?;
     session.say(object, format!("Your direct conversation is {title} ({}).", short(group)))
 }
 
-/// Unless the command `waits` for the relays, it asks them only about somebody whom the device does not know.
-pub(super) async fn open(person: &str, waits: bool, session: &Session) -> Result<GroupId> {
-    let known = if waits { None } else { session.client.open_known_direct(person).await? };
-    let group = match known {
+/// Starts the conversation with this person, or accepts it, though nothing has been written.
+pub(super) async fn open(person: &str, session: &Session) -> Result<GroupId> {
+    let group = to_write_in(person, true, session).await?;
+    session.client.accept(group).await?;
+    Ok(group)
+}
+
+/// The group in which a message to this person goes. Only that message starts it or accepts it.
+///
+/// Unless the command `waits` for the relays, it asks them only about somebody whom the device does not
+/// know. If they do not answer in time, it goes by what the device knows too.
+pub(super) async fn to_write_in(person: &str, waits: bool, session: &Session) -> Result<GroupId> {
+    let known = async || session.client.find_known_direct(person).await;
+    let group = match if waits { None } else { known().await? } {
         Some(group) => group,
-        None => session.ask(session.client.open_direct(person)).await?,
+        None => match session.ask(session.client.find_direct(person)).await {
+            Err(error) if error.is::<Stop>() => known().await?.ok_or(error)?,
+            found => found?,
+        },
     };
     session.named.set(Some(group));
     Ok(group)
@@ -71,8 +85,20 @@ pub(super) async fn person_in<'a>(word: &'a str, session: &Session) -> Result<Op
     }
 }
 
-/// Ends if the conversation goes on waiting for another device, which may take days.
-pub(super) async fn until_held(group: GroupId, session: &Session) -> Result<()> {
+/// Waits for something that is queued in a group, unless that is a direct conversation which goes on
+/// waiting for another device, as that may take days.
+pub(super) async fn finish<T>(
+    group: GroupId,
+    work: impl Future<Output = Result<T, Error>>,
+    session: &Session,
+) -> Result<T> {
+    tokio::select! {
+        done = session.finish(work) => done,
+        Ok(()) = until_held(group, session), if group.is_direct() => Err(Stop::Held.into()),
+    }
+}
+
+async fn until_held(group: GroupId, session: &Session) -> Result<()> {
     loop {
         tokio::time::sleep(session.options.timeout.unwrap_or(SHORT_TIMEOUT)).await;
         if session.view(group, |it| it.awaits_other_device()).await? {

@@ -37,22 +37,38 @@ impl Which {
         session: &Session,
     ) -> Result<GroupId> {
         let group = self.find_to_read(session).await?;
-        let request = session.view(group, |it| it.request()).await?;
-        match adder.zip(request) {
-            Some((adder, request)) if selects(adder, &request.adder.person) => Ok(group),
-            Some((_, request)) => Err(usage(format!(
-                "nothing was done: \"{}\" is a request from {}",
-                line(&self.group),
-                line(&request.adder.person)
-            ))),
-            None if adder.is_none()
-                && !session.options.can_ask()
-                && session.client.inspect(move |me| knows_other_names(group, me)).await? =>
-            {
-                Ok(group)
-            }
-            None => self.pick(session).await,
+        if let Some(adder) = adder {
+            return self.check_adder(group, adder, session).await.map(|()| group);
         }
+        let is_only = move |me: &Device| knows_other_names(group, me);
+        match !session.options.can_ask() && session.client.inspect(is_only).await? {
+            true => Ok(group),
+            false => self.pick(session).await,
+        }
+    }
+
+    /// Fails unless this person added the user to the group. A device forgets who did once she has
+    /// accepted it, so the name is noted for a repeat of the command.
+    async fn check_adder(&self, group: GroupId, named: &str, session: &Session) -> Result<()> {
+        let (mark, tag) = (Mark::AcceptedFrom(group), tag(named, session).await?);
+        let look = move |me: &Device| {
+            let group = me.group(group)?;
+            let adder = group.adder().filter(|it| it.account != me.account())?;
+            Some((adder.person.clone(), group.request().is_some()))
+        };
+        let fact = match session.client.inspect(look).await? {
+            Some((adder, _)) if selects(named, &adder) => {
+                return Ok(session.client.set_mark(mark, tag).await?);
+            }
+            Some((adder, true)) => format!("is a request from {}", line(&adder)),
+            Some((adder, false)) => format!("is a group that {} added you to", line(&adder)),
+            None if session.client.mark(mark).await? == tag => return Ok(()),
+            None => format!(
+                "is no request, and this device cannot tell who added you. If you mean that one, \
+                 leave out --from and use its id: {group}"
+            ),
+        };
+        Err(usage(format!("nothing was done: \"{}\" {fact}", line(&self.group))))
     }
 
     /// The same, for a command that discloses nothing, and so may pick any group.
@@ -87,8 +103,8 @@ impl Which {
         waits: bool,
         session: &Session,
     ) -> Result<GroupId> {
-        if let Some(group) = self.start_direct(waits, session).await? {
-            return Ok(group);
+        if let Some(person) = direct::person_in(&self.group, session).await? {
+            return direct::to_write_in(person, waits, session).await;
         }
         if waits {
             self.check_patiently(session).await?;
@@ -110,16 +126,11 @@ impl Which {
         ready_to_remove(self.pick_to_read(session).await?, session).await
     }
 
-    /// The direct conversation, if that is what this names, for a command that writes there and so starts
-    /// it if need be.
-    pub(super) async fn start_direct(
-        &self,
-        waits: bool,
-        session: &Session,
-    ) -> Result<Option<GroupId>> {
+    /// The same as [`Self::find`], but it starts or accepts a direct conversation that this names.
+    pub(super) async fn find_to_chat(&self, session: &Session) -> Result<GroupId> {
         match direct::person_in(&self.group, session).await? {
-            Some(person) => direct::open(person, waits, session).await.map(Some),
-            None => Ok(None),
+            Some(person) => direct::open(person, session).await,
+            None => self.find(session).await,
         }
     }
 

@@ -1,6 +1,7 @@
 //! `hawser requests`, `accept` and `decline`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::native::CatchUp;
@@ -10,7 +11,7 @@ use hawser_protocol::handle::selects;
 use serde_json::json;
 
 use super::naming::{self, Which};
-use super::session::{POLL, Session};
+use super::session::{POLL, SHORT_TIMEOUT, Session};
 use super::text::{self, count, line, short, table};
 
 /// Accept a request, and read all of it from when you were added. Sending there does the same
@@ -80,6 +81,18 @@ pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
     Ok(())
 }
 
+/// Stays until the relays have an acceptance that a message has just brought about. Without it, a
+/// decline that is queued on another of the user's devices would end the group.
+pub(super) async fn see_off_acceptance(session: &Session) -> Result<()> {
+    let told = async {
+        while session.client.inspect(Device::is_telling_acceptance).await? {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(SHORT_TIMEOUT, told).await?
+}
+
 pub(super) async fn accept(Accept { which, from }: Accept, session: &Session) -> Result<()> {
     let group = which.find_to_accept(from.as_deref(), session).await?;
     // A paused request is fetched only once it is accepted, and catching up may bring a later seat.
@@ -117,6 +130,7 @@ async fn decline_one(group: GroupId, session: &Session) -> Result<()> {
     // If it was never saved, no relay will say that the device has left it.
     let is_saved = session.view(group, |it| it.status()).await? != Status::Creating;
     session.client.decline(group).await?;
+    super::changes::see_off_leave(group, session).await?;
     wait_until(move |device| !(is_saved && device.is_declining(group)), session).await
 }
 
@@ -126,8 +140,13 @@ async fn decline_from(person: String, session: &Session) -> Result<Vec<GroupId>>
         let adders = device.groups().filter_map(|it| it.request()).map(|it| it.adder);
         BTreeSet::from_iter(adders.filter(|it| selects(&person, &it.person)).map(|it| it.account))
     };
-    let mut groups = Vec::new();
-    for account in session.client.inspect(look).await? {
+    let (mut groups, mut accounts) = (Vec::new(), session.client.inspect(look.clone()).await?);
+    if accounts.is_empty() {
+        // A request that has not been joined is not saved, so only a relay can say that there is none.
+        session.catch_up().await?;
+        accounts = session.client.inspect(look).await?;
+    }
+    for account in accounts {
         session.client.decline_from(account).await?;
         let progress =
             move |it: &Device| (it.is_declining_from(account), it.declined_from(account).to_vec());

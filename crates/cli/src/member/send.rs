@@ -109,10 +109,7 @@ impl Manner {
         if self.no_wait {
             return Ok(());
         }
-        let outcome = tokio::select! {
-            outcome = session.finish(session.outcome(ticket)) => outcome,
-            Ok(()) = direct::until_held(ticket.group, session), if ticket.group.is_direct() => Err(Stop::Held.into()),
-        };
+        let outcome = direct::finish(ticket.group, session.outcome(ticket), session).await;
         if outcome.as_ref().is_err_and(is_queued) {
             session.explain_wait(ticket.group);
         }

@@ -292,6 +292,7 @@ impl Session {
         // What the device sends of its own accord has no ticket.
         let is_posting = move |device: &Device| {
             device.queued_declines().any(is_own)
+                || (named.is_none() && device.queued_sweeps() > 0)
                 || able_groups(device)
                     .any(|it| is_own(it.id()) && it.status() == Status::Member && it.is_posting())
         };

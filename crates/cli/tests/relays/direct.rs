@@ -50,3 +50,59 @@ fn messages_wait_for_a_person_who_has_yet_to_enrol_although_no_command_stays_onl
     eventually("the message", || (ada.ok(&["groups"])[0]["unsent"] == 0).then_some(()));
     cleo.expect("@ada", &["ada: welcome", "cleo: thanks"]);
 }
+
+#[test]
+fn a_command_that_is_turned_down_neither_starts_a_conversation_nor_accepts_one() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram, sam] = ["ada", "bram", "sam"].map(|person| Member::enrol(&fleet, person, 0));
+    sam.ok(&["send", "@ada", "hello"]);
+    for person in ["@sam", "@bram"] {
+        ada.fails(&["attach", person, "/dev/zero"], 2, "larger than");
+    }
+    assert_eq!((ada.ok(&["requests"]).len(), ada.ok(&["groups"]).len()), (1, 1));
+    assert_eq!(bram.ok(&["groups"]).len(), 0);
+}
+
+#[test]
+fn accept_from_takes_only_a_group_that_this_person_added_the_user_to() {
+    let fleet = Fleet::start(1, "");
+    let [ada, sam] = ["ada", "sam"].map(|person| Member::enrol(&fleet, person, 0));
+    ada.ok(&["create", "canteen", "sam"]);
+    sam.ok(&["create", "Stewards", "ada"]);
+    ada.fails(&["accept", "Stewards", "--from", "bram"], 2, "that sam added you to");
+    for _ in 0..2 {
+        ada.ok(&["accept", "Stewards", "--from", "sam"]);
+    }
+    ada.fails(&["accept", "Stewards", "--from", "bram"], 2, "cannot tell who added you");
+}
+
+#[test]
+fn a_block_and_a_leave_say_so_if_only_another_device_can_end_the_conversation() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram, cleo] = ["ada", "bram", "cleo"].map(|it| Member::enrol(&fleet, it, 0));
+    for person in ["@bram", "@cleo"] {
+        ada.ok(&["send", person, "hello"]);
+    }
+    let laptop = Member::at(&fleet, "laptop");
+    laptop.ok(&["enrol", &fleet.invite(&["ada"]).to_code()]);
+    assert_eq!(laptop.ok(&["block", "bram"])[0]["direct_open"], true);
+    laptop.ok(&["direct", "cleo"]);
+    laptop.fails(&["leave", "@cleo", "--timeout", "2s"], 4, "Do not repeat it");
+    assert_eq!(ada.ok(&["block", "bram"])[0]["direct_open"], false);
+    for member in [&bram, &cleo] {
+        eventually("the end", || {
+            ada.ok(&["status"]);
+            (member.ok(&["groups"])[0]["direct"]["state"] == "ended").then_some(())
+        });
+    }
+    eventually("the leave", || (laptop.ok(&["status"])[0]["queued"] == 0).then_some(()));
+}
+
+#[test]
+fn a_short_timeout_queues_a_message_to_somebody_whom_the_device_knows() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, _] = ["ada", "bram"].map(|person| Member::enrol(&fleet, person, 0));
+    ada.ok(&["send", "@bram", "hello"]);
+    fleet.end(0, "KILL");
+    ada.fails(&["send", "@bram", "--timeout", "1s", "berth 4"], 4, "Do not repeat it");
+}

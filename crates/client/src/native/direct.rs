@@ -12,28 +12,40 @@ use crate::CommandError;
 const LOOKUP: Duration = Duration::from_secs(3);
 
 impl Client {
-    /// See [`Device::open_direct`](crate::Device::open_direct). With no connection, it goes on waiting for
-    /// one only if this person is in none of the device's groups.
+    /// [Finds](Self::find_direct) it, and starts it or accepts it at once.
     pub async fn open_direct(&self, handle: &str) -> Result<GroupId, Error> {
+        let group = self.find_direct(handle).await?;
+        self.accept(group).await.map(|()| group)
+    }
+
+    /// The same with no lookup, if the device [knows](crate::Device::known_person) the person.
+    pub async fn open_known_direct(&self, handle: &str) -> Result<Option<GroupId>, Error> {
+        let Some(group) = self.find_known_direct(handle).await? else { return Ok(None) };
+        self.accept(group).await.map(|()| Some(group))
+    }
+
+    /// See [`Device::find_direct`](crate::Device::find_direct). With no connection, it goes on waiting for
+    /// one only if this person is in none of the device's groups.
+    pub async fn find_direct(&self, handle: &str) -> Result<GroupId, Error> {
         let mut lookup = std::pin::pin!(self.lookup(handle, false));
         // The bindings' callers have no runtime, so tokio's timers cannot be used here.
         let listing = tokio::select! {
             biased;
             listing = &mut lookup => listing?,
-            () = super::handle::sleep(LOOKUP) => match self.open_known_direct(handle).await? {
+            () = super::handle::sleep(LOOKUP) => match self.find_known_direct(handle).await? {
                 Some(group) => return Ok(group),
                 None => lookup.await?,
             },
         };
         let peer = listing.addressee(handle).map_err(CommandError::from)?;
-        self.run(move |it, now| it.open_direct(peer, Some(listing.direct_generation), now)).await
+        self.run(move |it, now| it.find_direct(peer, Some(listing.direct_generation), now)).await
     }
 
     /// The same with no lookup, if the device [knows](crate::Device::known_person) the person.
-    pub async fn open_known_direct(&self, handle: &str) -> Result<Option<GroupId>, Error> {
+    pub async fn find_known_direct(&self, handle: &str) -> Result<Option<GroupId>, Error> {
         let handle = handle.to_owned();
         self.run(move |it, now| {
-            it.known_person(&handle).map(|peer| it.open_direct(peer, None, now)).transpose()
+            it.known_person(&handle).map(|peer| it.find_direct(peer, None, now)).transpose()
         })
         .await
     }

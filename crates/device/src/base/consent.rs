@@ -81,6 +81,9 @@ pub(crate) enum Consent {
         /// Whether the relay has said that the membership is over.
         confirmed: bool,
     },
+    /// The user has queued something in a group that she had not accepted. No quota holds that up, but
+    /// nobody is a contact until it is saved. If all of it fails, the group goes back to this.
+    Answering(Box<Consent>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -141,13 +144,23 @@ impl Consent {
         matches!(self, Self::Implied(it) if it.device == device)
     }
 
+    /// Who added the device, while the user has yet to give it or withdraw it.
+    pub(crate) fn adder(&self) -> Option<&Peer> {
+        match self {
+            Self::Implied(adder) => Some(adder),
+            Self::Pending(pending) => Some(&pending.adder),
+            Self::Answering(before) => before.adder(),
+            Self::Given | Self::Withdrawn { .. } => None,
+        }
+    }
+
     pub(crate) fn is_overdue(&self) -> bool {
         matches!(self, Self::Pending(it) if it.is_overdue)
     }
 
     /// Whether the user has yet to give it or withdraw it.
     pub(crate) fn is_open(&self) -> bool {
-        matches!(self, Self::Implied(_) | Self::Pending(_))
+        self.adder().is_some()
     }
 
     pub(crate) fn is_given(&self) -> bool {

@@ -4,7 +4,7 @@
 //! group in a new one. Each group has its own log, in which the numbers of records begin again. So
 //! whatever names a record goes by group, and whatever the user has chosen goes by conversation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use hawser_protocol::{DeviceId, GroupId};
@@ -42,6 +42,11 @@ impl fmt::Display for ConversationId {
 pub(crate) struct Conversations {
     /// The other person in each direct one, as a device list or a checked tree has shown her.
     pub(crate) peers: BTreeMap<GroupId, Person>,
+    /// The direct ones that have been [found](crate::Device::find_direct), and that nobody has started.
+    /// Each has a blank group. Only its peer is saved.
+    pub(crate) unstarted: BTreeSet<GroupId>,
+    /// The groups in which something of the user's has been saved since they last advanced.
+    pub(crate) written: BTreeSet<GroupId>,
     /// The user's other devices, which leaving a direct one takes out too. This is not saved.
     pub(crate) siblings: Vec<DeviceId>,
     pub(crate) predecessors: Predecessors,

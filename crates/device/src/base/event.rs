@@ -416,6 +416,8 @@ pub struct Listing {
     pub next_place: Option<Box<hawser_protocol::wire::PlaceCursor>>,
     /// For [`Device::open_direct`](crate::Device::open_direct), if a whole handle was asked for.
     pub direct_generation: u32,
+    /// Whether that generation has begun, and so is a conversation that goes on.
+    pub is_direct_open: bool,
     /// Whether the person with that whole handle has blocked the user, by the relay's word.
     pub has_blocked: bool,
 }

@@ -67,6 +67,11 @@ impl Blocks {
         !self.has_edits() && (self.saved.pending.is_empty() || self.is_put_off)
     }
 
+    /// Whether an answer of this kind is on its way to the relays.
+    pub(crate) fn is_telling(&self, standing: Standing) -> bool {
+        !self.is_put_off && self.saved.pending.count(standing) > 0
+    }
+
     /// Has the relays' list read again.
     pub(crate) fn refresh(&mut self) {
         (self.is_behind, self.is_sent) = (true, false);

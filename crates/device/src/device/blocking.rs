@@ -9,16 +9,14 @@ use hawser_protocol::{AccountId, GroupId};
 use super::Device;
 use super::commands::check_length;
 use crate::base::consent::Consent;
-use crate::base::direct::DirectState;
 use crate::base::error::CommandError;
-use crate::base::intent::Intent;
 use crate::base::peer::{Peer, Person};
-use crate::group::GroupView;
 
 impl Device {
     /// Has the relays refuse this person's additions of the user, to any group and on any device. The
-    /// person is told so. It ends their direct conversation, as soon as any device that has it hears of
-    /// the block, and no other membership: see [`Self::decline_from`] for their requests.
+    /// person is told so. It leaves their direct conversation, as does any device that has that once it
+    /// hears of the block, so all that is saved there is still read. It ends no other membership: see
+    /// [`Self::decline_from`] for their requests.
     pub fn block(
         &mut self,
         account: AccountId,
@@ -36,7 +34,7 @@ impl Device {
             return Err(Reason::TooLarge.because(format!("you can block {BLOCKS} people")).into());
         }
         self.blocks.add(Person { account, person: handle.into() }, &mut self.cx);
-        self.accepted_directs(account).into_iter().for_each(|id| self.withdraw_from(id));
+        self.leave_directs_with(account);
         self.work.stir_all(self.groups.keys().copied());
         self.hurry();
         Ok(())
@@ -66,43 +64,11 @@ impl Device {
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
             self.work.stir_all(self.inbox.requests());
-            let directs = self.cx.conversations.peers.iter();
-            let blocked = directs.filter(|(_, it)| self.blocks.list().blocks(it.account));
-            self.work
-                .stir_all(blocked.map(|(id, _)| *id).filter(|id| self.groups.contains_key(id)));
+            self.stir_directs_ended_elsewhere();
             Vec::from_iter(self.accepted_groups())
                 .into_iter()
                 .for_each(|id| self.adopt_acceptance(id));
         }
-    }
-
-    /// Leaves a direct conversation with somebody whom the user has blocked. The device on which she did
-    /// may not have had it. This is a leave and no decline, so all that has been saved there is still read.
-    pub(super) fn leave_if_blocked(&mut self, id: GroupId) {
-        let Some(peer) = self.cx.conversations.peers.get(&id) else { return };
-        let goes_on = |it: GroupView| {
-            it.is_caught_up()
-                && it.direct_state() != Some(DirectState::Ended)
-                && !it.request().is_some_and(|it| it.paused)
-        };
-        if self.cx.connected
-            && self.blocks.is_fresh()
-            && self.group(id).is_some_and(goes_on)
-            && self.has_signed_block(peer.account)
-            && let Some(group) = self.groups.get_mut(&id)
-        {
-            // If the queue is full, the next advance tries again.
-            _ = group.request_change(Intent::Leave, &mut self.cx.scope(id));
-        }
-    }
-
-    /// Whether a person is blocked by the word of a device that the user has had, and not just a relay's.
-    fn has_signed_block(&self, person: AccountId) -> bool {
-        let devices = self.account.list().devices();
-        let entries = self.blocks.list().entries.iter();
-        entries
-            .filter(|it| it.blocked() == Some(person))
-            .any(|block| devices.iter().any(|it| block.is_signed_by(&it.certificate)))
     }
 
     /// Whether another of the user's devices has shown a group that this one has never had.
@@ -162,7 +128,7 @@ impl Device {
             }
             Consent::Implied(_) => has_entered && !self.inbox.provisional.contains(&id),
             Consent::Given => has_entered,
-            Consent::Pending(_) | Consent::Withdrawn { .. } => false,
+            Consent::Pending(_) | Consent::Withdrawn { .. } | Consent::Answering(_) => false,
         };
         // Without a quota nothing is a request, so only a block needs the exception.
         if is_kept && (self.cx.config.unaccepted.is_some() || !self.blocks().is_empty()) {

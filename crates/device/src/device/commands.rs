@@ -142,7 +142,7 @@ impl Device {
     }
 
     /// Asks for a change. It ends in [`Ended`](crate::GroupEvent::Ended).
-    /// A removal [accepts](Self::accept) a request, so that no pause holds it up.
+    /// A removal [accepts](Self::accept) a request as a message does, so that no pause holds it up.
     pub fn request_change(
         &mut self,
         group: GroupId,
@@ -437,12 +437,13 @@ impl Device {
             && self.cx.output.is_saved()
     }
 
-    /// Every group that it knows, including those that it is no longer in, but for declined requests
-    /// and [own channels](Self::own_channels).
+    /// Every group that it knows, including those that it is no longer in, but for declined requests,
+    /// [own channels](Self::own_channels) and direct conversations that have only been [found](Self::find_direct).
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
         self.groups
             .iter()
             .filter(|(id, it)| !it.is_hidden() && !id.is_own_channel())
+            .filter(|(id, _)| !self.cx.conversations.unstarted.contains(id))
             .map(|(id, group)| group.view(*id, &self.cx))
     }
 
@@ -497,7 +498,8 @@ impl Device {
         result
     }
 
-    /// A command by which the user writes in a group, and so accepts it.
+    /// A command by which the user writes in a group. That starts it, if it is a direct conversation
+    /// that has only been found, and accepts it once the log has what she wrote.
     pub(super) fn write_in<T>(
         &mut self,
         id: GroupId,
@@ -505,7 +507,8 @@ impl Device {
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
         self.check_valid()?;
-        self.command(id, now_ms, run).inspect(|_| self.give_consent(id))
+        self.start_direct(id, now_ms)?;
+        self.command(id, now_ms, |group, cx| run(group, cx).inspect(|_| group.begin_answer(cx)))
     }
 
     pub(super) fn hurry(&mut self) {

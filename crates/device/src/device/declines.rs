@@ -13,15 +13,17 @@ use serde::{Deserialize, Serialize};
 use super::Device;
 use crate::base::consent::Consent;
 use crate::base::error::CommandError;
+use crate::group::Group;
 use crate::store::Key;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Declines {
-    /// The requests, and the conversations left before they were entered, whose seats the relays have yet to show as ended.
+    /// The requests whose seats the relays have yet to show as ended.
     open: BTreeMap<GroupId, Place>,
     /// The Removals that wait for the user's answers to be read again, each with its seat's epoch.
     #[serde(skip)]
     due: BTreeMap<GroupId, u64>,
+    /// These are saved under a key of their own.
     #[serde(skip)]
     sweeps: BTreeMap<AccountId, Sweep>,
     /// Whether the relay is to be asked once more for offers before those end.
@@ -31,7 +33,8 @@ pub(super) struct Declines {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Place {
-    /// The epoch at which it began, and the latest that the device knew of.
+    /// The epoch at which it began, and the latest that the device knew of. Release 0.2.0 also kept here
+    /// the leave of a direct conversation in which it had no seat, as a place that began at 0.
     since: u64,
     epoch: u64,
 }
@@ -49,6 +52,16 @@ impl Declines {
     pub(super) fn note_greeted(&mut self) {
         self.must_ask = true;
     }
+
+    /// Each sweep that has yet to end, and when it was ordered.
+    pub(super) fn sweeps(&self) -> Vec<(AccountId, u64)> {
+        self.sweeps.iter().filter_map(|(by, it)| Some((*by, it.until_ms?))).collect()
+    }
+
+    pub(super) fn resume_sweeps(&mut self, sweeps: Vec<(AccountId, u64)>) {
+        let resume = |until_ms| Sweep { until_ms: Some(until_ms), declined: Vec::new() };
+        self.sweeps = sweeps.into_iter().map(|(by, until_ms)| (by, resume(until_ms))).collect();
+    }
 }
 
 impl Device {
@@ -59,22 +72,29 @@ impl Device {
     /// out to have accepted it, or to have it as an ordinary group. This device forgets the request, which
     /// makes room for another, and the others show it as ended. What the device has from an earlier
     /// membership, which was not a request, is kept. Only a [block](Self::block) stops a repeat.
-    /// A direct conversation ends on all devices of both people, accepted or not.
+    ///
+    /// A direct conversation that is no request ends on all devices of both people. If this one has no
+    /// seat there yet, it queues a leave.
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
-        self.command(group, now_ms, |_, _| Ok(()))?;
-        self.withdraw_from(group);
+        if self.cx.conversations.unstarted.contains(&group) {
+            self.forget_unstarted(group);
+        } else if !self.command(group, now_ms, |group, cx| Ok(group.decline_start(cx)))? {
+            self.tell(group, Group::undo_answer);
+            self.withdraw_from(group);
+        }
         self.hurry();
         Ok(())
     }
 
     /// [Declines](Self::decline) every request from this person. A relay offers only a few at a time, so
-    /// that goes on until it holds back none from before now, or the program ends.
+    /// that goes on until it holds back none from before now, even if the program ends meanwhile.
     pub fn decline_from(&mut self, person: AccountId, now_ms: u64) -> Result<(), CommandError> {
         self.set_time(now_ms);
         self.check_valid()?;
         let declined = self.withdraw_from_all(person, u64::MAX);
         self.declines.sweeps.insert(person, Sweep { until_ms: Some(self.cx.log_ms()), declined });
         self.declines.must_ask = true;
+        self.cx.output.touch(Key::Sweeps);
         self.hurry();
         Ok(())
     }
@@ -84,7 +104,12 @@ impl Device {
         self.declines.sweeps.get(&person).is_some_and(|it| it.until_ms.is_some())
     }
 
-    /// The groups that its latest call has declined so far.
+    /// For how many people it is.
+    pub fn queued_sweeps(&self) -> usize {
+        self.declines.sweeps().len()
+    }
+
+    /// The groups that its latest call has declined so far, since the device was loaded.
     pub fn declined_from(&self, person: AccountId) -> &[GroupId] {
         self.declines.sweeps.get(&person).map_or(&[], |it| &it.declined)
     }
@@ -105,9 +130,7 @@ impl Device {
     pub(super) fn withdraw_from(&mut self, id: GroupId) {
         let me = self.account();
         let Some((group, mut cx)) = self.stir(id) else { return };
-        // One who waits for a seat signs a Removal that counts only once that has come.
-        let unseated = group.awaits_direct_seat().then_some(0);
-        let since = group.consent.request().map(|_| group.place_since(me)).or(unseated);
+        let since = group.consent.request().map(|_| group.place_since(me));
         if let Some(epoch) = group.withdraw_consent(&mut cx) {
             self.set_open(id, since.map(|since| Place { since, epoch }));
             self.queue_removal(id, epoch);
@@ -138,7 +161,7 @@ impl Device {
     /// Whether this is a direct conversation that the user has ended, though its log has yet to show that.
     /// Nobody is added to one twice, so any seat that comes in it is one that she has left.
     pub(super) fn is_ending_direct(&self, id: GroupId) -> bool {
-        id.is_direct() && self.declines.open.contains_key(&id)
+        id.is_direct() && self.ends_place(id)
     }
 
     /// Takes an offer of a seat that the user has declined.
@@ -167,7 +190,11 @@ impl Device {
 
     /// Whether the user's other devices are to leave with this one, those that have yet to be seated too.
     fn ends_place(&self, id: GroupId) -> bool {
-        self.declines.open.get(&id).is_some_and(|it| !self.blocks.list().keeps(id, it.since))
+        match self.declines.open.get(&id) {
+            Some(Place { since: 0, .. }) if id.is_direct() => true,
+            Some(place) => !self.blocks.list().keeps(id, place.since),
+            None => false,
+        }
     }
 
     /// Whether one of those may have accepted the request, unknown to this one.
@@ -182,8 +209,7 @@ impl Device {
 
     /// Declines the requests that have been offered since [`Self::decline_from`], before they are fetched.
     pub(super) fn sweep_requests(&mut self) {
-        let orders = self.declines.sweeps.iter().filter_map(|(by, it)| Some((*by, it.until_ms?)));
-        for (person, until_ms) in Vec::from_iter(orders) {
+        for (person, until_ms) in self.declines.sweeps() {
             let found = self.withdraw_from_all(person, until_ms);
             self.declines.must_ask |= !found.is_empty();
             self.declines.sweeps.entry(person).and_modify(|it| it.declined.extend(found));
@@ -201,7 +227,8 @@ impl Device {
                 let epochs = latest.filter(|it| *it > seated).into_iter().chain([seated]);
                 let (identity, mut targets, mut accounts) =
                     (&self.cx.identity, vec![self.id()], Vec::new());
-                if group.is_direct() || self.ends_place(group) {
+                let is_request = self.declines.open.contains_key(&group);
+                if self.ends_place(group) || (group.is_direct() && !is_request) {
                     targets.extend(self.other_devices());
                     accounts.push(self.account());
                 }
@@ -212,17 +239,20 @@ impl Device {
                 self.cx.output.request(Ask { group, removals, ..Ask::default() }.into());
             }
         }
-        let mut sweeps =
-            self.declines.sweeps.values().filter(|it| it.until_ms.is_some()).peekable();
-        if sweeps.peek().is_none()
-            || self.awaits_offers()
-            || sweeps.flat_map(|it| &it.declined).any(|it| self.is_declining(*it))
-        {
+        // Until a declined seat has ended, the relay holds back another offer in its place.
+        if self.queued_sweeps() == 0 || self.awaits_offers() || self.has_unended_request() {
             return;
         }
-        match std::mem::take(&mut self.declines.must_ask) {
-            true => self.inbox.backlog.await_all(),
-            false => self.declines.sweeps.values_mut().for_each(|it| it.until_ms = None),
+        if std::mem::take(&mut self.declines.must_ask) {
+            self.inbox.backlog.await_all();
+        } else {
+            self.declines.sweeps.values_mut().for_each(|it| it.until_ms = None);
+            self.cx.output.touch(Key::Sweeps);
         }
+    }
+
+    /// Whether a request that has been declined may still have its seat.
+    fn has_unended_request(&self) -> bool {
+        self.inbox.backlog.has_unended() && !self.declines.open.is_empty()
     }
 }

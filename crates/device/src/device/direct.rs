@@ -1,5 +1,7 @@
 //! Finding and starting direct conversations.
 
+use std::collections::btree_map::Entry;
+
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{LabelTexts, Policy, Reason, Refusal};
 use hawser_protocol::{AccountId, Denial, GroupId};
@@ -13,13 +15,27 @@ use crate::group::GroupView;
 use crate::store::Key;
 
 impl Device {
-    /// The user's one direct conversation with this person, which is started if there is none. It is a
-    /// group that can be used at once, and that nobody else can be added to. If it was a request, this
-    /// accepts it. Leaving, declining or blocking ends it, on all devices of both people.
+    /// [Finds](Self::find_direct) the user's direct conversation with this person, and starts it or
+    /// accepts it at once. The other person then sees it, though nothing has been written.
+    pub fn open_direct(
+        &mut self,
+        peer: Person,
+        generation: Option<u32>,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        let id = self.find_direct(peer, generation, now_ms)?;
+        self.accept(id, now_ms).map(|()| id)
+    }
+
+    /// The user's one direct conversation with this person. It is a group that can be written in at once,
+    /// and that nobody else can be added to. Leaving, declining or blocking ends it, on all devices of both.
+    ///
+    /// Nobody learns of this call. If there is no conversation, it is the first message that starts one,
+    /// and until then the [groups](Self::groups) leave it out. If it is a request, it stays one.
     ///
     /// Give the [generation](crate::Listing::direct_generation) from a lookup, if there is a connection.
     /// Otherwise the device may pick one that has ended unknown to it, and what is queued there fails.
-    pub fn open_direct(
+    pub fn find_direct(
         &mut self,
         peer: Person,
         generation: Option<u32>,
@@ -33,26 +49,66 @@ impl Device {
                 .because("a direct conversation needs another person")
                 .into());
         }
-        if self.blocks.list().blocks(peer.account) {
-            let why = format!("you have blocked {}; unblock them first", peer.person);
-            return Err(Reason::Invalid.because(why).into());
-        }
+        self.check_unblocked(&peer)?;
+        self.forget_unstarted(GroupId::direct(pair, 0));
         let id = self.choose_generation(pair, generation)?;
         if self.groups.get(&id).is_none_or(|it| it.is_blank() && !it.has_seats()) {
-            let extensions = Policy::direct(&pair).to_extensions();
+            self.groups.insert(id, Box::default());
+            self.cx.conversations.unstarted.insert(id);
+        }
+        self.set_direct_peer(id, Some(peer));
+        Ok(id)
+    }
+
+    /// The user is writing in a group, or accepting it. If it is a direct conversation, this queues
+    /// whatever that still lacks.
+    pub(super) fn start_direct(&mut self, id: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        let Some(peer) = self.cx.conversations.peers.get(&id).cloned() else { return Ok(()) };
+        if self.cx.conversations.unstarted.contains(&id) {
+            self.check_valid()?;
+            self.check_unblocked(&peer)?;
+            self.cx.conversations.unstarted.remove(&id);
+            let extensions = Policy::direct(&[self.account(), peer.account]).to_extensions();
             self.create_with(id, extensions, &LabelTexts::default(), now_ms)?;
         }
         // The device that made it may have been lost before it added her.
-        let group = &self.groups[&id];
-        let is_idle = group.view(id, &self.cx).intents().next().is_none();
+        let Some(group) = self.groups.get(&id) else { return Ok(()) };
+        let view = group.view(id, &self.cx);
+        let is_idle = view.intents().next().is_none() && !has_ended(&view);
         if is_idle && group.has_place(self.account()) && !group.has_place(peer.account) {
-            let both = Intent::AddPeople(vec![peer.person.clone(), self.person().into()]);
+            let both = Intent::AddPeople(vec![peer.person, self.person().into()]);
             self.command(id, now_ms, |group, cx| group.request_change(both, cx))?;
         }
-        self.set_direct_peer(id, Some(peer));
-        self.accept(id, now_ms)?;
         self.take_up_restart(id);
-        Ok(id)
+        Ok(())
+    }
+
+    fn check_unblocked(&self, peer: &Person) -> Result<(), Denial> {
+        if self.blocks.list().blocks(peer.account) {
+            let why = format!("you have blocked {}; unblock them first", peer.person);
+            return Err(Reason::Invalid.because(why));
+        }
+        Ok(())
+    }
+
+    /// Forgets whichever generation of this conversation has been found, and not started.
+    pub(super) fn forget_unstarted(&mut self, id: GroupId) {
+        for id in Vec::from_iter(self.cx.conversations.unstarted.range(id.generations()).copied()) {
+            self.cx.conversations.unstarted.remove(&id);
+            self.groups.remove(&id);
+            self.work.note(id, true, false);
+            self.set_direct_peer(id, None);
+        }
+    }
+
+    /// Must follow the loading of the groups.
+    pub(super) fn load_unstarted(&mut self) {
+        for id in self.cx.conversations.peers.keys() {
+            if let Entry::Vacant(place) = self.groups.entry(*id) {
+                place.insert(Box::default());
+                self.cx.conversations.unstarted.insert(*id);
+            }
+        }
     }
 
     /// The direct conversation with the person whom this name selects: the open one, or else the last.
@@ -95,6 +151,9 @@ impl Device {
         let Some(group) = self.group(id).filter(|_| id.is_direct()) else { return Ok(()) };
         let is_third = |it: &String| !selects(it, self.person()) && !selects(it, group.name());
         match intent {
+            _ if self.cx.conversations.unstarted.contains(&id) => {
+                Err(Reason::Invalid.because("nothing has been written in that conversation yet"))
+            }
             Intent::SetPolicy(_) | Intent::EditPolicy(_) => Err(Denial::fixed_in_direct()),
             Intent::AddPeople(people) if people.iter().any(is_third) => {
                 Err(Denial::third_in_direct())
@@ -128,13 +187,6 @@ impl Device {
             self.cx.output.touch(Key::DirectPeer(id));
         }
         self.cx.conversations.peers.extend(peer.map(|it| (id, it)));
-    }
-
-    /// The conversations with this person that go on, and are more than requests.
-    pub(super) fn accepted_directs(&self, person: AccountId) -> Vec<GroupId> {
-        let known = self.groups.range(GroupId::direct([self.account(), person], 0).generations());
-        let accepted = known.filter(|(_, it)| !it.is_over() && it.consent.request().is_none());
-        accepted.map(|(id, _)| *id).collect()
     }
 }
 

@@ -99,7 +99,7 @@ impl Device {
     fn push_report(&mut self) -> PushReport {
         let cursors = self.groups.iter().map(|(id, group)| {
             let level = match group.consent {
-                Consent::Given | Consent::Implied(_) => PushLevel::All,
+                Consent::Given | Consent::Implied(_) | Consent::Answering(_) => PushLevel::All,
                 Consent::Pending(_) => PushLevel::AllIfKept,
                 Consent::Withdrawn { .. } => PushLevel::Nothing,
             };

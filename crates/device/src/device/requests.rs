@@ -11,10 +11,13 @@ use crate::consent::inbox::Inbox;
 use crate::group::Group;
 
 impl Device {
-    /// Lifts the [`Quota`](crate::Quota) from a group, and makes its members contacts. Sending
-    /// there does the same, and either counts on all the user's devices. It fails if the device is out of
-    /// the group and has nothing left to accept there, so catch up first if it may have been added again.
+    /// Lifts the [`Quota`](crate::Quota) from a group, and makes its members contacts. A message there
+    /// lifts it too, and accepts the group once it is saved. Either counts on all the user's devices.
+    ///
+    /// It fails if the device is out of the group and has nothing left to accept there, so catch up
+    /// first if it may have been added again.
     pub fn accept(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.start_direct(group, now_ms)?;
         self.command(group, now_ms, |group, _| {
             match group.is_over() && !group.consent.is_open() {
                 true => Err(CommandError::NotAMember),
@@ -22,14 +25,30 @@ impl Device {
             }
         })?;
         self.give_consent(group);
+        self.hurry();
         Ok(())
     }
 
-    pub(super) fn give_consent(&mut self, id: GroupId) {
+    /// Whether the relays are about to have an acceptance that the user's other devices may need.
+    pub fn is_telling_acceptance(&self) -> bool {
+        self.serving_relay().is_some() && self.blocks.is_telling(Standing::Accepted)
+    }
+
+    fn give_consent(&mut self, id: GroupId) {
         if self.make_contacts(id) {
             let answer = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Accepted);
             self.blocks.note(answer, &mut self.cx);
-            self.hurry();
+        }
+    }
+
+    /// Must follow a group's advance. What the user has written accepts it, and what was refused does not.
+    pub(super) fn conclude_answer(&mut self, id: GroupId) {
+        let is_written = self.cx.conversations.written.remove(&id);
+        let Some(group) = self.groups.get(&id) else { return };
+        if is_written && matches!(group.consent, Consent::Answering(_)) {
+            self.give_consent(id);
+        } else if group.has_answer_failed() {
+            self.tell(id, Group::undo_answer);
         }
     }
 
@@ -125,6 +144,7 @@ impl Device {
             self.inbox.backlog.note_exists();
             return self.inbox.backlog.note_room();
         }
+        self.cx.conversations.unstarted.remove(&id);
         let is_left = self.is_ending_direct(id);
         let group = self.groups.entry(id).or_default();
         if group.handle_declined_seat(&seat, is_left, &mut self.cx.scope(id)) {
@@ -163,7 +183,7 @@ impl Device {
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
             Consent::Implied(_) => Some(entry.tree.len()),
-            Consent::Given | Consent::Withdrawn { .. } => return,
+            Consent::Given | Consent::Withdrawn { .. } | Consent::Answering(_) => return,
         };
         let adder = self
             .blocks

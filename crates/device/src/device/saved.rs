@@ -68,6 +68,7 @@ impl Device {
                 Key::Waiting => device.inbox.waiting = decode(value)?,
                 Key::Left(_) => return Err(LoadError::Damaged),
                 Key::Declines => device.declines = decode(value)?,
+                Key::Sweeps => device.declines.resume_sweeps(decode(value)?),
                 Key::DirectPeer(id) => {
                     drop(device.cx.conversations.peers.insert(id, decode(value)?))
                 }
@@ -93,6 +94,7 @@ impl Device {
             device.groups.insert(id, group);
             device.work.stir(id);
         }
+        device.load_unstarted();
         Ok(device)
     }
 
@@ -179,6 +181,7 @@ impl Device {
             Key::Waiting => Some(encode(&self.inbox.waiting)),
             Key::Left(_) => None,
             Key::Declines => Some(encode(&self.declines)),
+            Key::Sweeps => Some(encode(&self.declines.sweeps())),
             Key::DirectPeer(id) => self.cx.conversations.peers.get(id).map(encode),
             Key::Blocks => Some(self.blocks.save()),
             Key::Account => Some(self.account.save()),

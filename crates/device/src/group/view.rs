@@ -98,6 +98,11 @@ impl<'a> GroupView<'a> {
         self.group.awaits_other_device()
     }
 
+    /// Whether it is one that another device has made, and has yet to add this one to.
+    pub fn awaits_seat(&self) -> bool {
+        self.group.awaits_direct_seat()
+    }
+
     /// Whether this person has an admin's rights. Nobody has in a direct conversation.
     pub fn is_admin(&self, person: hawser_protocol::AccountId) -> bool {
         self.group.roster().is_some_and(|it| it.may_moderate(person))
@@ -165,6 +170,12 @@ impl<'a> GroupView<'a> {
     /// Who added the device, if that was a stranger and the user has yet to answer.
     pub fn request(&self) -> Option<GroupRequest> {
         self.group.consent.request()
+    }
+
+    /// Who added the device, stranger or not, until the user has accepted the group. It is one of her
+    /// own devices if this has the group only because another had.
+    pub fn adder(&self) -> Option<&'a Peer> {
+        self.group.consent.adder()
     }
 
     /// Whether the user has made the group, accepted it or written in it. One that a contact has only

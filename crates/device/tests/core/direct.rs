@@ -12,6 +12,8 @@ use crate::recovery::numbered;
 use crate::world::{World, account};
 
 mod blocks;
+mod endings;
+mod first_words;
 mod outsiders;
 
 const ANA: usize = 0;
@@ -299,7 +301,11 @@ fn a_conversation_that_waits_for_another_device_can_be_left() {
     for phone in [laptop, ANA] {
         assert_eq!(say(&mut world, phone, "bo", "held"), id);
         assert!(world.view(phone, id).awaits_other_device());
-        assert!(matches!(world.grant(phone, id, Intent::Leave), Outcome::Done { .. }));
+    }
+    let leaves = [laptop, ANA].map(|it| (it, world.request_change(it, id, Intent::Leave)));
+    world.run(30_000);
+    for (phone, leave) in leaves {
+        assert!(matches!(world.phones[phone].outcome(id, leave), Some(Outcome::Done { .. })));
         assert_eq!(failures(&world, phone, id), 1);
     }
 }
@@ -311,10 +317,13 @@ fn a_leave_on_a_new_phone_that_has_yet_to_be_seated_ends_it() {
     [ANA, BO].into_iter().for_each(|phone| world.go_offline(phone));
     let new = recover(&mut world, "bo");
     assert_eq!(say(&mut world, new, "ana", "held"), id);
-    assert!(matches!(world.grant(new, id, Intent::Leave), Outcome::Done { .. }));
+    let leave = world.request_change(new, id, Intent::Leave);
+    world.run(30_000);
+    assert_eq!(world.phones[new].outcome(id, leave), None);
     world.crash(new);
     world.go_online(ANA);
     world.run(30_000);
+    assert!(matches!(world.phones[new].outcome(id, leave), Some(Outcome::Done { .. })));
     assert!(open_ones(&world, new).is_empty(), "it has come back");
     assert!(open_ones(&world, ANA).is_empty(), "it has not ended for the other person");
     let next = say(&mut world, ANA, "bo", "two");

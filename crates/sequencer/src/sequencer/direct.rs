@@ -40,6 +40,8 @@ impl Sequencer {
         };
         let first = GroupId::direct([person, list.account], 0);
         found.direct_generation = current_generation(&self.state, first);
+        found.is_direct_open = latest(&self.state, first)
+            .is_some_and(|it| it.0.generation() == found.direct_generation);
         found.has_blocked = self.state.has_blocked(list.account, asker);
     }
 

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use hawser_client::{DirectState, GroupEvent, Outcome, Person};
+use hawser_client::{DirectState, GroupEvent, Outcome, Person, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, GroupId};
 
 use super::{People, account, valid_phones};
-use crate::check::Diary;
 use crate::violation::{Verdict, ensure};
 use crate::world::World;
 
@@ -39,7 +38,7 @@ impl People {
         let pair = [world.phones[phone].device.account(), account(peer)];
         let peer = Person { account: pair[1], person: peer.into() };
         let group = world
-            .with_device(phone, |it, now_ms| it.device.open_direct(peer, None, now_ms))
+            .with_device(phone, |it, now_ms| it.device.find_direct(peer, None, now_ms))
             .ok()?;
         self.wishes.pairs.insert(group, pair);
         self.talk(world, phone, group).map(|()| group)
@@ -51,12 +50,46 @@ impl People {
         let is_gone =
             |it| valid_phones(world).all(|phone| world.phones[phone].device.account() != it);
         self.wishes.leaves.iter().any(|it| it.0 == group)
-            || world.phones.iter().any(|it| has_failed_to_add(&it.diary, group))
+            || (0..world.phones.len()).any(|it| self.has_failed_to_add(world, it, group))
             || [(one, two), (two, one)].into_iter().any(|(me, other)| {
                 self.wishes.exits.contains(&(group, me))
                     || self.wishes.blocks.contains(&(me, other))
                     || is_gone(me)
             })
+    }
+
+    /// Whether this phone's addition of the other person was refused, so that it was to leave.
+    fn has_failed_to_add(&self, world: &World, phone: usize, group: GroupId) -> bool {
+        world.phones[phone].diary.seen_in(group).any(|(_, event)| match event {
+            GroupEvent::Ended {
+                intent,
+                outcome: Outcome::Refused(why) | Outcome::Partial(why),
+            } => {
+                why.reason != Reason::NotAMember
+                    && self.wishes.starts.contains(&(phone, group, *intent))
+            }
+            _ => false,
+        })
+    }
+
+    /// A conversation that a phone has left, and is out of, is open on no other.
+    pub(crate) fn check_endings(&self, world: &World) -> Verdict {
+        let left = self.wishes.leaves.difference(&self.wishes.declines);
+        for &(group, leaver) in left.filter(|it| it.0.is_direct()) {
+            let device = &world.phones[leaver].device;
+            let is_out = device.rejection().is_none()
+                && device.group(group).is_some_and(|it| it.status() == Status::Removed);
+            for phone in valid_phones(world).filter(|_| is_out) {
+                let view = world.phones[phone].device.group(group);
+                let is_open = view.is_some_and(|it| {
+                    it.status() == Status::Member
+                        && !it.has_ended()
+                        && !it.request().is_some_and(|it| it.paused)
+                });
+                ensure!(!is_open, Answered, "phone {leaver} has left {group}, and {phone} goes on");
+            }
+        }
+        Ok(())
     }
 
     /// All phones of a pair agree on which conversation is open, and show it under the other's name.
@@ -129,24 +162,4 @@ impl People {
         }
         Ok(())
     }
-}
-
-/// A block walks out of the conversations with that person, so the phone is owed nothing more there.
-pub(super) fn note_block(world: &mut World, phone: usize, blocked: &str) {
-    let phone = &mut world.phones[phone];
-    let ids = GroupId::direct([phone.device.account(), account(blocked)], 0).generations();
-    let accepted =
-        phone.device.groups().filter(|it| ids.contains(&it.id()) && it.request().is_none());
-    phone.diary.declined.extend(accepted.map(|it| it.id()));
-}
-
-/// Whether a phone could not add the other person to a direct conversation, and so has walked out of it.
-pub(super) fn has_failed_to_add(diary: &Diary, group: GroupId) -> bool {
-    group.is_direct()
-        && diary.seen_in(group).any(|(_, event)| match event {
-            GroupEvent::Ended {
-                outcome: Outcome::Refused(why) | Outcome::Partial(why), ..
-            } => why.reason != Reason::NotAMember,
-            _ => false,
-        })
 }

@@ -6,7 +6,6 @@ use hawser_client::{DirectState, GroupEvent, Outcome, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
-use super::direct::has_failed_to_add;
 use super::{People, Succession, Wishes, account, ordinary_groups, valid_phones};
 use crate::violation::{Verdict, ensure};
 use crate::world::World;
@@ -130,7 +129,8 @@ impl People {
     }
 
     /// Every acknowledged message has reached each device that was seated then, and no other, once.
-    /// That includes requests which were never answered.
+    /// That includes requests which were never answered, and whatever was logged before a leave or a block.
+    /// Only a phone on which the request was declined is excused.
     pub(crate) fn check_messages(&self, world: &World) -> Verdict {
         for (&(sender, group, sent), payload) in &self.wishes.messages {
             let epoch =
@@ -149,19 +149,9 @@ impl People {
                     world.phones[reader].device.id(),
                     epoch,
                 ));
-                // A leave of a conversation before its seat came declines that seat.
-                let has_left_unseated = || {
-                    let mut events = world.phones[reader].diary.seen_in(group);
-                    group.is_direct()
-                        && self.wishes.leaves.contains(&(group, reader))
-                        && world.ledger.has_lost_seat(group, world.phones[reader].device.id())
-                        && !events.any(|it| matches!(it.1, GroupEvent::Entered(_)))
-                };
+                let has_declined = self.wishes.declines.contains(&(group, reader));
                 ensure!(
-                    copies == owed
-                        || (copies == 0 && world.phones[reader].diary.declined.contains(&group))
-                        || (copies == 0 && has_left_unseated())
-                        || (copies == 0 && has_failed_to_add(&world.phones[reader].diary, group)),
+                    copies == owed || (copies == 0 && has_declined),
                     Delivered,
                     "phone {reader} has {copies} of message {sent} of phone {sender} in {group}"
                 );

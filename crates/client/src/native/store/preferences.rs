@@ -42,6 +42,8 @@ pub enum Mark {
     UntoldInvitation(AccountId),
     /// A number for the name under which the user last accepted this group, or that she gave it.
     ApprovedName(GroupId),
+    /// A tag of the person from whom the user has accepted a group, if she named one.
+    AcceptedFrom(GroupId),
 }
 
 impl Mark {
@@ -52,6 +54,7 @@ impl Mark {
             Self::Failures => "bookmark/failures".into(),
             Self::UntoldInvitation(account) => format!("untold invitation/{account}"),
             Self::ApprovedName(group) => format!("approved name/{group}"),
+            Self::AcceptedFrom(group) => format!("accepted from/{group}"),
         }
     }
 }

@@ -419,6 +419,9 @@ impl Intents {
             Outcome::Unknown => Some(Reason::Expired),
             Outcome::Done { .. } | Outcome::Moot => None,
         };
+        if (reason.is_none() || is_partial) && aim.is_writing() {
+            cx.note_written();
+        }
         if let (IntentKind::Remove(_), Some(reason)) = (&aim, reason) {
             let denial = self.note_failed_removal(id, reason);
             self.refuse_renames(|later, _| later > id, &denial, cx);

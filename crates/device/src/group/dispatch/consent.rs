@@ -120,7 +120,9 @@ impl Group {
         let is_first = is_outside && !self.seats.has_offer();
         !self.knows_seat(seat.record)
             && match self.consent {
-                Consent::Given | Consent::Implied(_) => is_first && !self.has_operations(),
+                Consent::Given | Consent::Implied(_) | Consent::Answering(_) => {
+                    is_first && !self.has_operations()
+                }
                 // A request is from whoever gave the present seat, however much of earlier ones is
                 // unread. The relays know who that was only while it lasts.
                 Consent::Pending(_) => !seat.ended,
@@ -197,6 +199,32 @@ impl Group {
         is_open
     }
 
+    /// The user has queued something here.
+    pub(crate) fn begin_answer(&mut self, cx: &mut Scope) {
+        if let Consent::Implied(_) | Consent::Pending(_) = self.consent {
+            self.consent = Consent::Answering(Box::new(std::mem::take(&mut self.consent)));
+            cx.touch(Part::Header);
+        }
+    }
+
+    /// Whether all that she had queued has failed.
+    pub(crate) fn has_answer_failed(&self) -> bool {
+        matches!(self.consent, Consent::Answering(_))
+            && self.outbox.first().is_none()
+            && self.intents.is_empty()
+    }
+
+    /// Makes the group what it was before she queued anything.
+    pub(crate) fn undo_answer(&mut self, cx: &mut Scope) {
+        let Consent::Answering(before) = &self.consent else { return };
+        let joined = self.has_member(cx.device.id).then_some(0);
+        self.consent = match &**before {
+            Consent::Pending(it) => Consent::pending(it.adder.clone(), it.bytes.or(joined)),
+            before => before.clone(),
+        };
+        cx.touch(Part::Header);
+    }
+
     /// The group is no longer a request, so all that has been read in it is the user's to keep.
     pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
         self.consent = consent;
@@ -235,16 +263,15 @@ impl Group {
         let is_request = match self.consent {
             Consent::Withdrawn { .. } => return None,
             Consent::Pending(_) => true,
-            Consent::Given | Consent::Implied(_) => false,
+            Consent::Given | Consent::Implied(_) | Consent::Answering(_) => false,
         };
         let confirmed = self.is_over();
         if self.status() == Status::Creating {
             let why = "it was declined before the relays had confirmed it";
             cx.event(GroupEvent::NotCreated(Reason::NotAMember.because(why)));
         }
-        // In a log that has been rolled back, or with no seat to end, this is how a leave is made.
-        let is_made = self.feed.is_refused() || self.awaits_direct_seat();
-        if !self.removals.is_departing(cx.device.id) && !is_made {
+        // In a log that has been rolled back, this is how a leave is made.
+        if !self.removals.is_departing(cx.device.id) && !self.feed.is_refused() {
             self.intents.give_up_leave(cx);
         }
         let offered = self.seats.last_offer();

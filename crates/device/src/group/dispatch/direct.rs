@@ -11,7 +11,9 @@ use crate::base::direct::DirectState;
 use crate::base::event::Failure;
 use crate::base::peer::Person;
 use crate::context::{Context, Scope};
+use crate::files::uploads::Clearance;
 use crate::group::Group;
+use crate::group::changes::intents::IntentKind;
 use crate::group::membership::Membership;
 use crate::group::membership::member::Member;
 use crate::group::recovery::EpochRecovery;
@@ -110,26 +112,66 @@ impl Group {
         self.retry();
     }
 
-    /// Whether the device is to walk out of a conversation. If the other person has left it, or could not
-    /// be added, this fails what is queued. A request stays, so that it still counts against its sender's
-    /// quota. A device that waits for a seat has none to leave, so its leave ends at once,
-    /// and is signed when the seat comes.
+    /// Whether the user has left one in which the device is still waiting for a seat.
+    pub(crate) fn is_leaving_unseated(&self) -> bool {
+        self.awaits_direct_seat() && self.intents.has_leave()
+    }
+
+    /// Queues a leave behind the messages that can go at once. A file may take hours to upload, or find
+    /// no room, so one that is not stored yet fails instead, with all that follows it.
+    pub(crate) fn leave_ahead_of_uploads(&mut self, cx: &mut Scope) {
+        let is_uploading =
+            |id: &_| matches!(cx.device.uploads.clearance(cx.group, *id), Clearance::NotYet);
+        let file = self.outbox.messages().map(|it| it.id).find(is_uploading);
+        let after = file.map_or(self.outbox.last_id(), |id| id - 1);
+        // If the queue is full, the next advance tries again.
+        if !self.intents.is_full() {
+            let asked = self.position_of(true, cx);
+            self.intents.push(IntentKind::Leave, asked, after, cx);
+        }
+    }
+
+    /// Gives up all that is queued in one that the device is making, and leaves. The Create stays, as only
+    /// its answer shows whether there is a conversation to end. Returns whether it is such a one.
+    pub(crate) fn decline_start(&mut self, cx: &mut Scope) -> bool {
+        if self.direct_founder().is_none() {
+            return false;
+        }
+        let ended = Failure::Refused(Denial::ended_direct());
+        self.outbox.fail_all(&ended, &ended, cx);
+        self.intents.abandon(&Denial::ended_direct(), cx);
+        if !self.intents.has_leave() {
+            self.leave_ahead_of_uploads(cx);
+        }
+        true
+    }
+
+    /// Fails what is queued in a conversation that the other person has left, or could not be added to.
+    /// In the second case another of the user's devices may yet add her and write, so this one leaves, and
+    /// reads on. Returns whether it is the first, in which there is nothing more to read.
+    ///
+    /// A request stays, so that it still counts against its sender's quota.
     pub(crate) fn review_direct(&mut self, cx: &mut Scope) -> bool {
         let Some(roster) = self.roster().filter(|it| it.is_direct()) else { return false };
         // It is for the founder to add her, for as long as that is there.
         let has_failed = self.direct_peer(cx.device).is_none()
             && self.intents.is_empty()
+            && !self.is_leaving(cx.device.id)
             && roster
                 .public()
                 .members()
                 .all(|it| it.since().0 > 0 || cx.device.id == it.id().into());
-        let is_alone = self.is_caught_up()
-            && self.consent.request().is_none()
-            && (has_failed || self.is_deserted());
-        if is_alone {
-            let ended = Failure::Refused(Denial::ended_direct());
-            self.outbox.fail_all(&ended, &ended, cx);
+        let is_deserted = self.is_deserted();
+        if !self.is_caught_up() || self.consent.request().is_some() || !(has_failed || is_deserted)
+        {
+            return false;
         }
-        is_alone || (self.awaits_direct_seat() && self.intents.has_leave())
+        let ended = Failure::Refused(Denial::ended_direct());
+        self.outbox.fail_all(&ended, &ended, cx);
+        if !is_deserted {
+            self.leave_ahead_of_uploads(cx);
+            self.advance(cx);
+        }
+        is_deserted
     }
 }

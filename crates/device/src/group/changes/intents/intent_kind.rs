@@ -49,6 +49,11 @@ impl IntentKind {
         matches!(self, Self::Policy(Edit::Label(_)))
     }
 
+    /// Whether it accepts the group, as a message does.
+    pub(in crate::group) fn is_writing(&self) -> bool {
+        self.is_rename() || matches!(self, Self::Remove(_))
+    }
+
     pub(in crate::group) fn takes_access(&self) -> bool {
         matches!(self, Self::Remove(_) | Self::Leave)
     }

@@ -357,7 +357,8 @@ impl Intents {
         let is_older = |it: &&Pending| {
             it.precedes(record, cx)
                 && match it.aim {
-                    IntentKind::Leave => true,
+                    // Whoever leaves a direct conversation ends it, whichever seat is hers.
+                    IntentKind::Leave => !cx.group.is_direct(),
                     IntentKind::Add(_) | IntentKind::Policy(_) => {
                         !is_first && !it.asked.is_on_same_link(cx.device)
                     }
