@@ -83,6 +83,26 @@ test("it is opened from a member, a message or a search, and a block refuses it"
   await expect(heading).toHaveText("dan");
 });
 
+test("tapping a name shows the other person nothing until a message is sent", async ({
+  harbor,
+  phone,
+}) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const ada = await harbor.member("ada");
+  await bram.visit("Write to someone");
+  await bram.page.getByRole("searchbox", { name: "Find people" }).fill("ada");
+  await bram.tap("ada");
+  await expect(bram.page.getByRole("heading", { name: "ada" })).toBeVisible();
+  await bram.visit();
+  await bram.sees("No groups yet");
+  expect(await ada(["groups"])).toEqual([]);
+
+  await bram.page.goBack();
+  await bram.page.reload();
+  await bram.say("Hello");
+  await expect.poll(() => ada(["requests"])).toHaveLength(1);
+});
+
 test("a direct message waits for someone who has yet to enrol", async ({ harbor, phone }) => {
   const invitation = await harbor.invite("cleo");
   const bram = await (await phone()).join(await harbor.invite("bram"));
