@@ -166,6 +166,8 @@ impl Device {
 
     /// Takes an offer of a seat that the user has declined.
     pub(super) fn review_decline(&mut self, seat: &Seat) {
+        // It has taken the place of an offer that a sweep may be waiting for.
+        self.declines.must_ask |= self.declines.open.contains_key(&seat.group);
         if !seat.ended {
             return self.queue_removal(seat.group, seat.epoch);
         }
@@ -239,7 +241,6 @@ impl Device {
                 self.cx.output.request(Ask { group, removals, ..Ask::default() }.into());
             }
         }
-        // Until a declined seat has ended, the relay holds back another offer in its place.
         if self.queued_sweeps() == 0 || self.awaits_offers() || self.has_unended_request() {
             return;
         }
@@ -251,7 +252,7 @@ impl Device {
         }
     }
 
-    /// Whether a request that has been declined may still have its seat.
+    /// Whether a declined request has been found to have its seat still. The backlog then asks again.
     fn has_unended_request(&self) -> bool {
         self.inbox.backlog.has_unended() && !self.declines.open.is_empty()
     }

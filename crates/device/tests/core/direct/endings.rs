@@ -166,6 +166,12 @@ fn declining_all_of_a_persons_requests_goes_on_after_the_program_has_ended() {
     world.crash(ANA);
     assert_eq!(world.phones[ANA].device.queued_sweeps(), 1);
     world.go_online(ANA);
+    let is_done = |_: &usize| {
+        world.run(10);
+        world.phones[ANA].device.queued_sweeps() == 0
+    };
+    (0..6000).find(is_done).expect("the sweep ends");
+    world.go_offline(ANA);
     world.run(60_000);
     assert!(world.phones[CY].device.groups().all(|it| it.member_count() == 1));
     world.crash(ANA);
