@@ -105,6 +105,7 @@ fn chat_goes_on_in_a_direct_conversations_next_group_and_starts_lifetimes_there(
     let [ana, bram] = pair(&fleet);
     let chat = Chat::open(&ana, "@Bram de Vries");
     chat.press("hello\r");
+    chat.shows("ana: hello");
     bram.expect("@ana", &["ana: hello"]);
     bram.ok(&["leave", "@ana"]);
     bram.ok(&["send", "@ana", "--disappear=1h", "gate code"]);
