@@ -18,6 +18,8 @@ Each cell is thousands logged a second in the first 6 s, and the time until nine
 | 8.1, 21 s | 2.9, 24 s | 2.9, 26 s | | |
 | 8.1, 20 s | 3.0, 29 s | 1.9, 28 s | | |
 
+The same start sets the p99 of `links 0.6 --seconds 5 --flooder`, whose test allows 2 s. In 64 seeds it was 0.74 to 1.90 s. With the dice drawn in another order, by a build that woke the idle history thread more often, one seed in 16 had 2.07 s. That was not traced.
+
 **Cause,** so far as it is traced. It is the start that is slow. Once phones have stopped adding to the backlog, both versions log about as much.
 
 - Every message that a phone sends before it pauses is read and carried to its leader. 0.1.0 refused most of them at the gateway, and forwarded about 60% as many.

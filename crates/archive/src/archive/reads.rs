@@ -63,7 +63,11 @@ impl Archive {
     /// Says how the log is faring, about every tenth of a second. While its packets queue on this
     /// node's link, the archive and its reader serve and fetch less.
     pub fn set_log_delay(&mut self, delay: LogDelay) {
-        self.changes.pressure |= self.context.pace.pressure.set_delay(delay);
+        let context = &mut self.context;
+        let is_news = context.pace.pressure.set_delay(delay);
+        // A reader with nothing to read need not be woken. It is told with the first segment.
+        let has_history = |shard| !context.catalog(shard).retained().is_empty();
+        self.changes.pressure |= is_news && context.shard_ids().any(has_history);
     }
 
     /// What the [`Reader`](crate::Reader) has yet to be told. Ask after every batch of calls.
