@@ -13,7 +13,7 @@ Reads that were late were repeated in dearer ways ([XP1](../bugs/xp1-a-crowd-of-
 | A request is lost only if a much later one has been answered. An empty request serves as that probe. A silent holder is sent only probes | [`source.rs`](../../crates/archive/src/transfer/source.rs) |
 | Fetches choose their holders only when the window has room. Urgent reads go first, and reading ahead last. What nobody wants is withdrawn | [`fetch.rs`](../../crates/archive/src/read/fetch.rs) |
 | Keepers of every region come before any fragment. A dearer way is taken only if the holder is down or silent, lacks the bytes, or has refused while the reader has room to spare | [`search.rs`](../../crates/archive/src/read/search.rs) |
-| While heartbeats queue on a node's link for over 80 ms, or 15 ms if the log is late, it serves and asks for less. History keeps an eighth of the log's bytes | [`pace.rs`](../../crates/archive/src/pace.rs) |
+| While heartbeats queue on a node's link for over 80 ms, or as little as 15 ms if the log is late, it serves and asks for less. History keeps an eighth of the log's bytes | [`pace.rs`](../../crates/archive/src/pace.rs) |
 | Requests wait at the holder, and not on its link. One that would wait for 0.8 s is refused as busy | [`server.rs`](../../crates/archive/src/replica/server.rs) |
 
 The history thread and the node's thread each run this code, with a window of their own. So it also covers files, trees, Welcomes, repairs and refills. Snapshots and the log's own catching up [already had such a window](followers-fetch.md).
@@ -35,5 +35,7 @@ No format changed. A probe is a `Get` of no bytes, and "busy" is `Unreadable` wi
 - **That a holder's least round trip is its distance.** One that was first asked during the crowd had a least of 600 ms, and the window never shrank. It is now capped by the heartbeats' distance to the farthest node.
 - **That the delay within the region would do.** A region with two survivors has no median, so its nodes saw no queue. What most peers' round trips share now counts too.
 - **That a limit in proportion to the delay would settle.** In the model it swung, used 87% of the room and queued for 303 ms. With a term for the delay's growth it uses 97%, at 235 ms.
+- **That 15 ms is always a queue.** On a machine with five runnable threads to a core, the log was late and heartbeats took 20 to 80 ms more for no fault of any link. One region's relays sat at the floor with their links three quarters idle, and a reply took 43 s.
+  The tighter target is now at least twice the delay that remains while history is idle.
 - **That deposits of files belong under the window.** A leader keeps a new fragment only until enough nodes have theirs. Followers that asked late missed 60 of 360, and repairing those sent three times the stored bytes. They are asked for at once, as before.
 - **That any later answer shows a loss.** Requests that leave together may be answered in any order, and a thin link draws that out to seconds: 43 MiB were sent for 24. The later request must be later by a quarter of a second.

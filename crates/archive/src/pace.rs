@@ -8,8 +8,8 @@ use std::time::Duration;
 
 /// The queueing delay to aim at. Live traffic keeps less, so it does not starve history.
 const TARGET: Duration = Duration::from_millis(80);
-/// While the log is late by the first of these, the target is the second. A short queue overflows
-/// before it reaches the usual one.
+/// While the log is late by the first of these, the target is as little as the second. A short queue
+/// overflows before it reaches the usual one.
 const LATE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(15));
 /// With under this share of the target, the link is idle.
 const IDLE: f64 = 0.25;
@@ -46,8 +46,8 @@ pub struct LogDelay {
 /// What a [`Pace`] goes by.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Pressure {
-    /// The link's delay, as a multiple of the target.
-    delay: f64,
+    link: Duration,
+    is_late: bool,
     /// All the records that the log has brought.
     pub log_bytes: u64,
     pub farthest: Duration,
@@ -56,12 +56,12 @@ pub(crate) struct Pressure {
 impl Pressure {
     /// Returns whether that may change a limit or a window.
     pub(crate) fn set_delay(&mut self, LogDelay { link, lateness, farthest }: LogDelay) -> bool {
-        let delay = link.div_duration_f64(if lateness >= LATE.0 { LATE.1 } else { TARGET });
+        self.is_late = lateness >= LATE.0;
         let has_moved = farthest.abs_diff(self.farthest) > TARGET / 4;
         if has_moved {
             self.farthest = farthest;
         }
-        std::mem::replace(&mut self.delay, delay).max(delay) > IDLE || has_moved
+        std::mem::replace(&mut self.link, link).max(link) > LATE.1.mul_f64(IDLE) || has_moved
     }
 }
 
@@ -84,7 +84,10 @@ pub(crate) struct Pace {
     /// The recent rates of the busier direction, and of the log.
     rate: f64,
     log_rate: f64,
-    /// That of the last review.
+    /// The link's delay in seconds while history makes next to no use of it. A busy processor causes
+    /// some, and aiming below that would hold history at the floor on an idle link.
+    noise_s: f64,
+    /// The delay at the last review, as a multiple of the target.
     delay: f64,
     /// How many reviews in a row have found a queue, and an idle link.
     queued: u32,
@@ -113,7 +116,7 @@ impl Pace {
 
     /// Call it at each tick.
     pub(crate) fn review(&mut self, now: Duration) {
-        let Pressure { delay, log_bytes, .. } = self.pressure;
+        let Pressure { link, is_late, log_bytes, .. } = self.pressure;
         let (then, log_bytes_then) = std::mem::replace(&mut self.reviewed, (now, log_bytes));
         let seconds = now.saturating_sub(then).as_secs_f64().max(0.001);
         let [served, asked] = std::mem::take(&mut self.spent);
@@ -123,10 +126,16 @@ impl Pace {
         follow(&mut self.rate, served.max(asked) as f64, 0.5);
         follow(&mut self.log_rate, (log_bytes - log_bytes_then) as f64, 5.0);
 
+        let floor = FLOOR.0.max(FLOOR.1 * self.log_rate);
+        if self.rate < 2.0 * floor {
+            follow(&mut self.noise_s, link.min(TARGET).as_secs_f64() * seconds, 2.0);
+        }
+        let least = Duration::from_secs_f64(2.0 * self.noise_s).clamp(LATE.1, TARGET);
+        let delay = link.div_duration_f64(if is_late { least } else { TARGET });
+
         let rise = delay - std::mem::replace(&mut self.delay, delay);
         self.queued = if delay > 1.0 { self.queued.saturating_add(1) } else { 0 };
         self.idle = if delay <= IDLE { self.idle.saturating_add(1) } else { 0 };
-        let floor = FLOOR.0.max(FLOOR.1 * self.log_rate);
         let demand = self.rate.max(floor);
         let from = match self.limit {
             // To cut a limit that does not bind would change nothing.
@@ -181,6 +190,27 @@ mod tests {
             let (share, queue) = play(bytes_per_s);
             assert!(share > 0.85 && queue < 3 * TARGET, "{bytes_per_s}: {share}, {queue:?}");
         }
+    }
+
+    #[test]
+    fn a_late_log_makes_a_short_queue_count_unless_that_is_there_without_history() {
+        let is_limited = |idle_delay_ms, busy_delay_ms| {
+            let (mut pace, mut bytes) = (Pace::default(), 0);
+            for tick in 1..=300 {
+                let now = TICK * tick;
+                let ms = if bytes > 100_000 { busy_delay_ms } else { idle_delay_ms };
+                let link = Duration::from_millis(ms);
+                pace.pressure.set_delay(LogDelay { link, lateness: LATE.0, ..LogDelay::default() });
+                pace.review(now);
+                bytes = 0;
+                while pace.allows(Direction::Serving, now) && bytes < 1_000_000 {
+                    pace.spend(Direction::Serving, 1000, now);
+                    bytes += 1000;
+                }
+            }
+            pace.is_limited()
+        };
+        assert!(is_limited(2, 40) && !is_limited(40, 40));
     }
 
     #[test]
