@@ -355,6 +355,7 @@ Measurements, soaks and independent checks.
 - [Checking the promises with edges](runs/checking-the-promises-with-edges.md)
 - [A newcomer follows the guides](runs/a-newcomer-follows-the-guides.md)
 - [Checking the promises on the final code](runs/checking-the-promises-on-the-final-code.md)
+- [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 
 ## Bugs
 
@@ -403,6 +404,108 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md) (not reached)
 - [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
 - [XF5: Unread messages do not follow a link](bugs/xf5-unread-messages-do-not-follow-a-link.md)
+- [KA10: A captured relay can offer a seat in a restarted group to a phone that was revoked after the backup](bugs/ka10-a-captured-relay-can-offer-a-seat-in-a.md)
+- [KA11: A browser can delete a device when its disk is full, or lose words if it is killed just after Send](bugs/ka11-a-browser-can-delete-a-device-when-its-disk.md)
+- [KA14: A decline on one device undoes an acceptance on another that has yet to reach the relays](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
+- [KA15: A contact who uses a group's name first gets what is sent to that name](bugs/ka15-a-contact-who-uses-a-groups-name-first-gets.md)
+- [KA16: A lying relay can make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
+- [KA17: A captured relay can end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
+- [KA18: Where `f1688e7b` deferred a succession, a later joiner can post against the rule, or displace the heir](bugs/ka18-where-f1688e7b-deferred-a-succession-a-later-joiner-can.md)
+- [KA20: Where anyone may remove, a large group's restart waits for every device](bugs/ka20-where-anyone-may-remove-a-large-groups-restart-waits.md)
+- [KA21: One false report can keep people out of a restarted group, or stop its restart](bugs/ka21-one-false-report-can-keep-people-out-of-a.md)
+- [KA22: A relay that is resumed with its memory can panic](bugs/ka22-a-relay-that-is-resumed-with-its-memory-can.md)
+- [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
+- [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
+- [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
+- [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
+- [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
+- [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
+- [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
+- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
+- [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
+- [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
+- [KA36: A new phone can keep a message's old words, if the edit races its history](bugs/ka36-a-new-phone-can-keep-a-messages-old-words.md)
+- [KA37: `remove` ends a direct conversation, and after a restore one has no name](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
+- [KA38, XF10: A member cannot delete her own message where only admins post, and very many groups list slowly or in part](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
+- [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
+- [KA4: A sender is not told when a confirmed message passes a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
+- [KA5: A phone that is later revoked can plant made-up history on a device that is under a week old](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
+- [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
+- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
+- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
+- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
+- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
+- [XA6: A backup's passphrase is counted before it is normalised](bugs/xa6-a-backups-passphrase-is-counted-before-it-is-normalised.md)
+- [XB1, KA33: A message that was queued in a frozen group can end as "perhaps sent"](bugs/xb1-a-message-that-was-queued-in-a-frozen-group.md)
+- [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
+- [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
+- [XB2: The web app says to send a message again in the restarted group, and offers only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
+- [XB3: The web app says that a removal in a frozen group was not done, though it took effect](bugs/xb3-the-web-app-says-that-a-removal-in-a.md)
+- [XB4: A restore ends pushes to closed apps, in silence](bugs/xb4-a-restore-ends-pushes-to-closed-apps-in-silence.md)
+- [XB5: A file from before a restore downloads without end](bugs/xb5-a-file-from-before-a-restore-downloads-without-end.md)
+- [XB6: A browser that enrolled after the backup is stranded by a restore](bugs/xb6-a-browser-that-enrolled-after-the-backup-is-stranded.md)
+- [XB7: A restart tells every member in the web app that they are out of the group](bugs/xb7-a-restart-tells-every-member-in-the-web-app.md)
+- [XB8: The web app says untrue things of a frozen group](bugs/xb8-the-web-app-says-untrue-things-of-a-frozen.md)
+- [XB9: Somebody who is left out of a restart gets no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
+- [XC2: One slow clock keeps a power cut from ending, and `admin status` blames the disks](bugs/xc2-one-slow-clock-keeps-a-power-cut-from-ending.md)
+- [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
+- [XD10, XR13: A device that shares before its own history has come passes on only a part](bugs/xd10-a-device-that-shares-before-its-own-history-has.md)
+- [XD12: History that was sent to a new device can fail to arrive, and nobody is told](bugs/xd12-history-that-was-sent-to-a-new-device-can.md)
+- [XD13: The bindings' `exchange` can say that nothing is left before it has begun](bugs/xd13-the-bindings-exchange-can-say-that-nothing-is-left.md)
+- [XD9: `devices share` can exit with 0 though no history was sent](bugs/xd9-devices-share-can-exit-with-0-though-no-history.md)
+- [XE1: A lost edge silences a group for a phone that subscribed while asleep](bugs/xe1-a-lost-edge-silences-a-group-for-a-phone.md)
+- [XE3: One device's Lookups can get its whole edge cut off](bugs/xe3-one-devices-lookups-can-get-its-whole-edge-cut.md)
+- [XE4: An edge cuts off a crowd of newcomers to a large group](bugs/xe4-an-edge-cuts-off-a-crowd-of-newcomers-to.md)
+- [XE5: `admin drain-edge` never ends if `cluster.balance` is false](bugs/xe5-admin-drain-edge-never-ends-if-clusterbalance-is-false.md)
+- [XE6: An edge whose link is full keeps its devices, and they wait for over a minute](bugs/xe6-an-edge-whose-link-is-full-keeps-its-devices.md)
+- [XF3: A half-finished link looks finished in the web app, and revoking the old phone makes the loss final](bugs/xf3-a-half-finished-link-looks-finished-in-the-web.md)
+- [XF6: After a link or a restore, the list of groups hides that history has come](bugs/xf6-after-a-link-or-a-restore-the-list-of.md)
+- [XF8: The web app's restore has smaller faults of wording and order](bugs/xf8-the-web-apps-restore-has-smaller-faults-of-wording.md)
+- [XF9: The web app's export has smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
+- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
+- [XK2: `hawser start` and `resume` confirm their own machine's clock, and a wrong one expires unread messages](bugs/xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md)
+- [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
+- [XK5: Nobody can be removed from a group that a program of an earlier release founded without admins](bugs/xk5-nobody-can-be-removed-from-a-group-that-a.md)
+- [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
+- [XL2: In a full group, a replacement phone misses the first message](bugs/xl2-in-a-full-group-a-replacement-phone-misses-the.md)
+- [XL3: A full group accepts people whom it cannot seat, and they miss its messages](bugs/xl3-a-full-group-accepts-people-whom-it-cannot-seat.md)
+- [XL4: A device in 4,096 groups sends a linked device no history](bugs/xl4-a-device-in-4096-groups-sends-a-linked-device.md)
+- [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
+- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
+- [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
+- [XO1: After a restart, a roster brings back everyone who had been removed](bugs/xo1-after-a-restart-a-roster-brings-back-everyone-who.md)
+- [XO11: `devices revoke-this` gives up a frozen group](bugs/xo11-devices-revoke-this-gives-up-a-frozen-group.md)
+- [XO12: A repeated `restart` can give a dead group as the new one](bugs/xo12-a-repeated-restart-can-give-a-dead-group-as.md)
+- [XO14: A queued removal of somebody with no device does not hold in a restarted group](bugs/xo14-a-queued-removal-of-somebody-with-no-device-does.md)
+- [XO15: A restart can wait for an epoch that no device has](bugs/xo15-a-restart-can-wait-for-an-epoch-that-no.md)
+- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
+- [XO3: Nobody can restart a group whose admin has changed since the backup](bugs/xo3-nobody-can-restart-a-group-whose-admin-has-changed.md)
+- [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
+- [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
+- [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
+- [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
+- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
+- [XR15: A phone that enrols while the disks are full misses messages that are written later](bugs/xr15-a-phone-that-enrols-while-the-disks-are-full.md)
+- [XR16: A repeated `enrol` can succeed, and that device never gets a group](bugs/xr16-a-repeated-enrol-can-succeed-and-that-device-never.md)
+- [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
+- [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
+- [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
+- [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
+- [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
+- [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
+- [XU11: A backup that is stopped leaves a hidden file](bugs/xu11-a-backup-that-is-stopped-leaves-a-hidden-file.md)
+- [XU5: Nothing can be saved on a drive that has no hard links](bugs/xu5-nothing-can-be-saved-on-a-drive-that-has.md)
+- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
+- [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
+- [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
+- [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
+- [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
+- [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
+- [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
+- [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
+- [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
+- [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
+- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
 
 ### Fixed
 

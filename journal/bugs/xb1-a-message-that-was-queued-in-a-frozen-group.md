@@ -1,0 +1,27 @@
+# A message that was queued in a frozen group can end as "perhaps sent"
+
+Bug: XB1, KA33
+
+Found by: the independent test of the web app at `598afa08`. What follows is of that commit.
+
+Open: A message that was queued in a frozen group can end as "perhaps sent".
+
+**As XB1.**
+
+- Screen: the old group, after the restart.
+- Steps: restore. A member writes in the frozen group, and it shows "Waiting until the relays have this group's lost records". She reloads. The steward taps Restart.
+- Second way: she writes while the relays are down ("Waiting for a connection"), closes the app, and opens it after the restart.
+- Expected: "Not sent", which is what a member who did not reload gets.
+- Got: "Perhaps sent, but this device was away too long to tell whether the message was sent". Nobody has the message, and she was away for seconds. She may well not repeat it.
+- Seen on three devices. Phones close apps all the time, so this is the usual case.
+- Where to look: `fail_frozen_messages` in crates/device/src/group/dispatch/seats.rs, and the words of `Failure::Unknown`.
+
+**As KA33.**
+
+- **What.** A message that was queued in a frozen group can end as of unknown fate, in place of "send it again", once the app has been reloaded
+- **Recorded in.** Only a comment: `testing/sim/src/run/scenes/restarts.rs:193`
+- **Evidence.** Read: `seats.rs:504-511`
+
+**Fix.** None has been tried.
+
+**Test.** None yet: it has only the steps above.

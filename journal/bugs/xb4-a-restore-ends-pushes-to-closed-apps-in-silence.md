@@ -1,0 +1,15 @@
+# A restore ends pushes to closed apps, in silence
+
+Bug: XB4
+
+Found by: the independent test of the web app at `598afa08`. What follows is of that commit.
+
+Open: A restore ends pushes to closed apps, in silence.
+
+- Steps: switch Notifications on ("Even when Hawser is closed"). Back up, and close the app. A message is pushed. Restore, restart the group, and mention her.
+- Expected: a push, or at least a warning from `admin restore` and in the guide.
+- Got: no push in 12 s, against under 3 s before. Pushes came again once she had opened the app. So a member whose app is closed hears of neither the restart nor any later message.
+
+**Fix.** None has been tried.
+
+**Test.** None yet: it has only the steps above.

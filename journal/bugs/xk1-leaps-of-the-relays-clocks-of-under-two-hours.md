@@ -1,0 +1,30 @@
+# Leaps of the relays' clocks of under two hours add up, and expire messages early
+
+Bug: XK1, KA7
+
+Found by: the independent test of keys and clocks at `598afa08`. What follows is of that commit.
+
+Open: Leaps of the relays' clocks of under two hours add up, and expire messages early.
+
+**As XK1.**
+
+`xk1_small_leaps_of_the_clocks_expire_messages.py`. **Loss. Rare fault: a time server that runs away.** This is the first half of KA7.
+
+- **Steps.** Ana writes to Ben. All the relays' clocks then step 89 minutes ahead, 500 times in 200 s. They are put right, and Ben reads.
+- **Expected.** As for one leap of the same 31 days: `status` warns, and nothing expires.
+- **Got.** No warning. Ben has a gap in place of a message that is four minutes old.
+- **Runs.** 3 of 3. The control held 3 of 3.
+- **Promise.** P9, P11, and the same line of docs/reliability.md. Only the journal says that small leaps add up.
+- **Cause (read).** Each time that is followed becomes the new baseline (`crates/relay/src/trusted_time.rs:34,45`).
+- **Rule.** Bound the sum of all leaps against the monotonic clock, such as to two hours in any day.
+
+**As KA7.**
+
+- **What.** Leaps of the clocks of under two hours add up, and expire history early. `hawser start` and `resume` confirm any leap, by their own machine's clock
+- **Harm.** Loss
+- **Recorded in.** `decisions/a-leap-waits-for-the-operator.md:36-37`, `bugs/cs1-…:13`
+- **Evidence.** Read: `crates/relay/src/trusted_time.rs:12,34`
+
+**Fix.** None has been tried.
+
+**Test.** `audit/bugs/membership/xk1_small_leaps_of_the_clocks_expire_messages.py`, expected to fail.

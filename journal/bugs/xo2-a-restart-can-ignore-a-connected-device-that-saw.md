@@ -1,0 +1,19 @@
+# A restart can ignore a connected device that saw a removal
+
+Bug: XO2
+
+Found by: the independent test of the operator's tools at `598afa08`. What follows is of that commit.
+
+Open: A restart can ignore a connected device that saw a removal.
+
+- **Steps, first case.** Ana's tablet enrols by `--another-device` before the backup. After the backup an ordinary member seats it, and it removes Eve, with exit code 0. After the restore the tablet connects and stays connected. Ana restarts the group on her phone.
+- **Second case.** Dan is added after the backup, and reads that Eve has left. After the restore he connects before Ana does, and stays connected. Ana restarts.
+- **Expected.** Eve is left out. **Got.** Eve is seated with no warning, and reads Ana's next message.
+- **Controls.** The tablet is seated before the backup. Ana connects before Dan.
+- **Promise.** docs/operations.md: a restart "waits for every device that could have removed anybody", and "leaves out whoever the backup or any connected member no longer has". R142, P6. It is not BR1: both devices are valid, are in the backup, and are connected.
+- **Cause.** crates/sequencer/src/state/frozen.rs:71-80 drops the report of a device that no roll has shown yet. crates/sequencer/src/sequencer/restarts.rs:72 never asks it again. An admin's device that an ordinary member seated is in no witness's roll, so it is not awaited either.
+- **Rule.** Keep every report, or ask again whenever a roll shows a new device. Await every valid device of an admin's account.
+
+**Fix.** None has been tried.
+
+**Test.** `audit/bugs/restores/xo2_a_restart_ignores_a_connected_device_that_saw_a_removal.py`, expected to fail.
