@@ -11,3 +11,5 @@ Found by: the second independent test of the core at `598afa08`.
 **Fix.** A panic that carries an error of the system fails the start, and changes nothing. A damaged log never replaces another: later ones go to `damaged/log`, `damaged/log-2` and so on, until the operator deletes the folder.
 
 **Test.** `a_start_that_can_make_no_thread_does_not_call_the_log_damaged`, `a_damaged_log_does_not_replace_one_that_was_set_aside_before`, and `audit/bugs/durability/ya1_a_start_without_threads_deletes_the_log.py`.
+
+The first of those ran a second process at first. Its fork held other tests' locks on their logs for a moment, and they failed now and then. So only the script now denies the engine itself a thread.

@@ -1,16 +1,19 @@
 //! Keeping a start that fails from destroying any of the log.
 //!
 //! `raft-engine` takes whatever it cannot read in its last file for a torn write, even if only the
-//! read failed, and cuts the file off there. Its files are therefore wrapped. A cut is refused once a
-//! read has failed, and is undone if the log then proves to be more than torn.
+//! read failed, and cuts the file off there. It also passes over a file that it cannot stat, and may make
+//! it afresh. Its files are therefore wrapped. Nothing is cut or made once a read has failed or a file has
+//! been passed over, and a cut is undone if the log then proves to be more than torn.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle};
+use raft_engine::internals::{FileId, FileNameExt};
 
 type EngineHandle = <DefaultFileSystem as FileSystem>::Handle;
 
@@ -18,6 +21,8 @@ type EngineHandle = <DefaultFileSystem as FileSystem>::Handle;
 #[derive(Default)]
 pub(super) struct RecoveryGuard {
     read_failure: OnceLock<String>,
+    /// The log's files that the engine has yet to open.
+    unopened: Mutex<BTreeSet<PathBuf>>,
     cuts: Mutex<Vec<Cut>>,
     /// A read that reaches this byte of a file fails, once.
     #[cfg(test)]
@@ -31,27 +36,42 @@ struct Cut {
 }
 
 impl RecoveryGuard {
-    /// Fails if a read has. What the engine made of the log then says nothing of the disk's contents.
+    /// Lists the files that the engine must open before it changes any.
+    pub(super) fn expect_files(&self, dir: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(dir)? {
+            let path = entry?.path();
+            let name = path.file_name().and_then(|it| it.to_str());
+            if name.and_then(FileId::parse_file_name).is_some() {
+                lock(&self.unopened).insert(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a read has, or a file is unopened. What the engine made of the log then says nothing of
+    /// the disk's contents.
     pub(super) fn check_reads(&self) -> io::Result<()> {
-        let failure = self.read_failure.get();
+        let unopened = lock(&self.unopened).first().map(|it| it.display().to_string());
+        let failure = self.read_failure.get().cloned().or(unopened);
         failure.map_or(Ok(()), |it| Err(io::Error::other(format!("the log cannot be read: {it}"))))
+    }
+
+    /// Fails if the engine is about to make a file, and has passed one over.
+    pub(super) fn check_may_create(&self) -> io::Result<()> {
+        if lock(&self.unopened).is_empty() { Ok(()) } else { self.check_reads() }
     }
 
     /// The log has opened, so what was cut off was a torn write.
     pub(super) fn keep_cuts(&self) {
-        self.cuts().clear();
+        lock(&self.cuts).clear();
     }
 
     /// Puts back all that was cut off. The engine must have been dropped.
     pub(super) fn undo_cuts(&self) -> io::Result<()> {
-        self.cuts().drain(..).try_for_each(|Cut { path, offset, tail }| {
+        lock(&self.cuts).drain(..).try_for_each(|Cut { path, offset, tail }| {
             let file = File::options().write(true).open(path)?;
             file.write_all_at(&tail, offset).and_then(|()| file.sync_all())
         })
-    }
-
-    fn cuts(&self) -> MutexGuard<'_, Vec<Cut>> {
-        self.cuts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn watch<T>(&self, outcome: io::Result<T>) -> io::Result<T> {
@@ -63,6 +83,10 @@ impl RecoveryGuard {
     }
 }
 
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// One of the engine's files.
 pub(super) struct GuardedFile {
     pub(super) handle: Arc<EngineHandle>,
@@ -72,6 +96,7 @@ pub(super) struct GuardedFile {
 
 impl GuardedFile {
     pub(super) fn new(handle: EngineHandle, path: &Path, guard: Arc<RecoveryGuard>) -> Self {
+        lock(&guard.unopened).remove(path);
         Self { handle: handle.into(), path: path.into(), guard }
     }
 
@@ -89,7 +114,7 @@ impl Handle for GuardedFile {
         reader.seek(SeekFrom::Start(offset as u64))?;
         reader.read_to_end(&mut tail)?;
         self.handle.truncate(offset)?;
-        self.guard.cuts().push(Cut { path: self.path.clone(), offset: offset as u64, tail });
+        lock(&self.guard.cuts).push(Cut { path: self.path.clone(), offset: offset as u64, tail });
         Ok(())
     }
 

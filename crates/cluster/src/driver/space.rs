@@ -90,6 +90,7 @@ impl FileSystem for RetryingFiles {
     type Writer = RetryingWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<GuardedFile> {
+        self.guard().check_may_create()?;
         let handle = self.retry(|| DefaultFileSystem.create(&path))?;
         Ok(GuardedFile::new(handle, path.as_ref(), self.guard().clone()))
     }

@@ -1,6 +1,6 @@
 //! A start that fails leaves the log as it was, and calls it damaged only if it is.
 
-use std::process::Command;
+use raft_engine::env::{FileSystem, Permission};
 
 use super::*;
 use crate::storage::ShardWrite;
@@ -52,22 +52,26 @@ fn a_log_that_is_found_damaged_keeps_all_that_follows_the_damage() {
     assert!(fs::read(dir.path().join(FILE)).unwrap() == rotten);
 }
 
-/// Bug YA1. It runs itself again in a process whose threads want more stack than there is.
+/// Bug YA1. The engine unwraps such an error, as this does.
 #[test]
 fn a_start_that_can_make_no_thread_does_not_call_the_log_damaged() {
-    const DIR: &str = "HAWSER_TEST_LOG_WITHOUT_THREADS";
-    if let Some(dir) = std::env::var_os(DIR) {
-        let error = Engine::open(dir.as_ref()).err();
-        return assert!(matches!(error, Some(DiskError::Failed(_))), "{error:?}");
-    }
+    let spawn = || thread::Builder::new().stack_size(1 << 60).spawn(|| ()).unwrap();
+    assert!(matches!(cause_of(&*catch_unwind(spawn).unwrap_err()), DiskError::Failed(_)));
+    let contradiction = catch_unwind(|| assert_eq!(WRITES, 0)).unwrap_err();
+    assert!(matches!(cause_of(&*contradiction), DiskError::Damaged(_)));
+}
+
+/// Bug ZA4. The engine passes over a file that it cannot stat, and then makes it afresh.
+#[test]
+fn a_file_that_a_start_has_passed_over_is_neither_replaced_nor_taken_for_missing() {
     let dir = tempfile::tempdir().unwrap();
-    write_log(dir.path());
-    let output = Command::new(std::env::current_exe().unwrap())
-        .args(["a_start_that_can_make_no_thread", "--test-threads=1"])
-        .env(DIR, dir.path())
-        .env("RUST_MIN_STACK", (1u64 << 60).to_string())
-        .output()
-        .unwrap();
-    let said = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && said.contains("1 passed"), "{output:?}");
+    let (whole, files) = (write_log(dir.path()), RetryingFiles::default());
+    files.guard().expect_files(&dir.path().join("entries")).unwrap();
+    assert!(files.guard().check_reads().is_err());
+    assert!(files.create(dir.path().join(FILE)).is_err());
+    assert!(fs::read(dir.path().join(FILE)).unwrap() == whole);
+    for file in [FILE, "entries/0000000000000001.rewrite"] {
+        files.open(dir.path().join(file), Permission::ReadOnly).unwrap();
+    }
+    files.guard().check_reads().unwrap();
 }
