@@ -10,4 +10,4 @@ Open: If a restore loses a revocation, that person's next phone can stall sender
 
 **Likely cause.** Her copy of his device list is longer than the relays', and then differs from it.
 
-**Test.** `a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody` is expected to fail.
+**Test.** `a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody` is expected to fail. Its scene once passed, on a busy machine, against 25 runs that showed the bug, so it is played up to three times. Why it passed is not known.

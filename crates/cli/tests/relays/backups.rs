@@ -311,6 +311,11 @@ fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
 #[test]
 #[should_panic(expected = "her message waits")]
 fn a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody() {
+    // The bug does not show in quite every run.
+    (0..3).for_each(|_| enrol_in_the_place_of_a_lost_revocation());
+}
+
+fn enrol_in_the_place_of_a_lost_revocation() {
     let mut fleet = Fleet::start(1, "");
     let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
     let (_, stolen) = enrol(&fleet, "ben-2", &fleet.invite(&["ben"]).to_code());
