@@ -144,6 +144,7 @@ promises: $(if $(BIN),,setup)
 
 HAWSER_OLD ?= $(TARGET)/a4df72f/target/release
 HAWSER_PREVIOUS ?= $(TARGET)/414cbc76/target/release
+HAWSER_LAST ?= $(TARGET)/598afa08/target/release
 
 # An earlier release's programs.
 $(TARGET)/%/target/release/hawser:
@@ -151,9 +152,9 @@ $(TARGET)/%/target/release/hawser:
 	cd $(TARGET)/$* && cargo build --release --locked --target-dir target -p hawser-cli -p hawser-harness
 
 ## bugs: the scripts that show particular bugs, as root (IDS=... picks some; see audit/README.md)
-bugs: web bindings $(HAWSER_OLD)/hawser $(HAWSER_PREVIOUS)/hawser
+bugs: web bindings $(HAWSER_OLD)/hawser $(HAWSER_PREVIOUS)/hawser $(HAWSER_LAST)/hawser
 	cargo build --release --locked -p hawser-cli -p hawser-harness
-	HAWSER_OLD=$(HAWSER_OLD) HAWSER_PREVIOUS=$(HAWSER_PREVIOUS) audit/bugs/run.py $(TARGET)/release $(IDS)
+	HAWSER_OLD=$(HAWSER_OLD) HAWSER_PREVIOUS=$(HAWSER_PREVIOUS) HAWSER_LAST=$(HAWSER_LAST) audit/bugs/run.py $(TARGET)/release $(IDS)
 
 SEEDS ?= 10000
 # Optimised, but with every assertion and overflow check on.

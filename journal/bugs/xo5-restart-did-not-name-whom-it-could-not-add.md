@@ -12,4 +12,4 @@ Found by: the independent test of the operator's tools at `598afa08`.
 
 **Test.** `a_restart_names_a_member_whom_the_relays_no_longer_know`, and `audit/bugs/restores/xo5_restart_exits_0_and_does_not_list_whom_it_left_out.py`.
 
-**Lead.** The web app shows the same list, so by reading it has the same gap.
+**What is left** is ZA2: a restart that had to wait. The web app shows the same list, so by reading it has the same gap.

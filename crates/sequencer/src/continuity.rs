@@ -17,6 +17,8 @@ use crate::stamp_key::{BranchId, StampKey};
 const INTERVALS_MAX: usize = 1024;
 /// The most branches that are kept. A stamp from before the oldest of them is believed.
 const BRANCHES_MAX: usize = 4096;
+/// An idle shard logs an entry every hour, so a longer step of its time is one that it has not lived through.
+pub(crate) const LONG_STEP_MS: u64 = 90 * 60 * 1000;
 
 /// A period of which a shard has provably lost acknowledged entries. Times are the log's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +71,7 @@ struct Branch {
     mark: u64,
     began_ms: u64,
     /// From the last entry of the branch before. The restored log's time may have lagged, so a proof
-    /// can put its end later than `began_ms`.
+    /// puts its end where that caught up.
     fork: Interval,
 }
 
@@ -150,6 +152,19 @@ impl Continuity {
             let least = (0..INTERVALS_MAX).min_by_key(|index| worth(&self.intervals[*index]));
             self.intervals.remove(least.expect("the limit is above zero"));
         }
+        self.extend_loss(self.branches.taken.len().saturating_sub(1));
+    }
+
+    /// Has a proved loss last until its branch's first long step, by which a lagging time catches up.
+    fn extend_loss(&mut self, index: usize) {
+        let taken = &mut self.branches.taken;
+        let end_ms = taken.get(index + 1).map_or(u64::MAX, |next| next.fork.from_ms);
+        let Some(Branch { fork, .. }) = taken.get_mut(index) else { return };
+        let mut later = self.intervals.iter().filter(|it| it.from_ms >= fork.from_ms);
+        let step = later.find(|it| it.until_ms - it.from_ms > LONG_STEP_MS);
+        if let Some(step) = step.filter(|it| fork.loss == Loss::Proven && it.until_ms <= end_ms) {
+            fork.until_ms = fork.until_ms.max(step.until_ms);
+        }
     }
 
     /// That entry also begins a branch.
@@ -172,20 +187,22 @@ impl Continuity {
         }
         let Some(key) = self.key else { return StampVerdict::Undecided };
         let Some(id) = key.branch_of(stamp) else { return StampVerdict::Lost };
-        if let Some(interval) = interval {
-            return interval.verdict();
-        }
         match self.branches.place(id, time_ms) {
-            Place::InLog => StampVerdict::Consistent,
+            Place::InLog => interval.map_or(StampVerdict::Consistent, Interval::verdict),
+            Place::OtherBranch if self.branches.is_empty() => {
+                interval.map_or(StampVerdict::Undecided, Interval::verdict)
+            }
             Place::PastFork(index) => self.branches.taken[index].fork.verdict(),
             Place::OtherBranch if self.branches.lost.contains(&id) => StampVerdict::Lost,
             Place::OtherBranch => StampVerdict::Undecided,
         }
     }
 
-    /// Whether the log is known to have no entry of this time.
-    pub(crate) fn skips(&self, time_ms: u64) -> bool {
-        self.find(time_ms).is_some()
+    /// Whether the log's branches, and not only its intervals, lack this authentic stamp.
+    pub(crate) fn is_off_its_branches(&self, stamp: Stamp) -> bool {
+        let id =
+            self.key.and_then(|key| key.branch_of(stamp)).filter(|_| !self.branches.is_empty());
+        id.is_some_and(|id| !matches!(self.branches.place(id, stamp.time_ms), Place::InLog))
     }
 
     /// An authentic record with this time has been shown to a leader.
@@ -219,6 +236,7 @@ impl Continuity {
             fork.loss = Loss::Proven;
             fork.until_ms = fork.until_ms.max(stamp.time_ms.min(now_ms));
         }
+        self.extend_loss(index);
     }
 
     /// The operator knows of the losses that had ended by this time.

@@ -106,7 +106,10 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
     survey.best().context("a backup is restored into a running cluster")?;
     // The file is dated by the machine that made it, and a wrong clock there must not make it useless.
     let made_ms = Some(summary.time_ms).filter(|it| *it < own_ms() + MISDATED_MS);
-    let not_before_ms = own_ms().max(made_ms.unwrap_or(0)).max(latest_ms + 1);
+    // Where its date and its contents agree, both are believed.
+    let clock_ms = own_ms().max(made_ms.unwrap_or(0)).max(summary.time_ms.min(latest_ms));
+    // If the lost cluster's time was ahead of the clocks, so is its successor's.
+    let not_before_ms = clock_ms.max(latest_ms + 1);
 
     let shards = 0..u32::from(federation.layout().shards());
     let leaders = Vec::from_iter(shards.clone().map(|_| Target::default()));
@@ -124,7 +127,8 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
     };
     let in_all = |stage: Stage| {
         let stage = stage.into();
-        let step = |shard| RestoreStep { shard, stage, not_before_ms, ..RestoreStep::default() };
+        let step =
+            |shard| RestoreStep { shard, stage, not_before_ms, clock_ms, ..RestoreStep::default() };
         in_parallel(shards.clone().map(step), take)
     };
     in_all(Stage::Check).context("nothing was restored")?;

@@ -129,3 +129,23 @@ fn a_device_that_slept_while_the_cluster_shrank_can_add_people_after_a_restore()
     lose_and_restore(&mut fleet, "people");
     ana.ok(&["create", "Dock", "ben"]);
 }
+
+/// Bug ZA1.
+#[test]
+fn a_backup_of_a_cluster_whose_time_was_once_ahead_is_restored() {
+    let mut fleet = Fleet::init(1, "").with_wrong_clock().launched();
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    fleet.skip_to(1.0 / 24.0);
+    let device = ben.ok(&["status"]).remove(0);
+    let is_ahead = |fleet: &Fleet| {
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        fleet.status(0)["time_ms"].as_u64().filter(|it| *it > now_ms + 3_000_000)
+    };
+    crate::fleet::eventually("the leap", || is_ahead(&fleet));
+    fleet.admin(&["revoke", device["device"].as_str().unwrap()]);
+    fleet.skip_to(0.0);
+    fleet.admin(&["backup", "people"]);
+    crate::backups::lose_and_restore(&mut fleet, "people");
+    ana.ok(&["status"]);
+    ben.fails(&["status"], 3, "revoked");
+}

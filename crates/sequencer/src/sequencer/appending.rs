@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{LeaderState, Sequencer};
+use crate::continuity::LONG_STEP_MS;
 use crate::entry::{Action, LogEntry};
 use crate::format;
 use crate::layout::ShardId;
@@ -10,8 +11,6 @@ use crate::origin::Now;
 use crate::output::{Fence, Output};
 use crate::stamp_key::{BranchId, StampKey};
 
-/// An idle shard logs an entry every hour, so a longer step of its time is one that it has not lived through.
-const LONG_STEP_MS: u64 = 90 * 60 * 1000;
 /// How far ending batches may put a log's time ahead.
 const STEPS_AHEAD_MAX: Duration = Duration::from_millis(16);
 

@@ -22,7 +22,7 @@ use crate::state::Group;
 
 /// A page ends with the item that takes it past this size. It becomes one entry of a log.
 const PAGE_BYTES: usize = 256 << 10;
-/// The most by which a restore moves a log's time on. More needs right clocks, as it cannot be undone.
+/// The most by which an operator's clock moves a log's time on. More needs right clocks, as it cannot be undone.
 const TIME_STEP_MS: u64 = 10 * 60 * 1000;
 
 /// Where a shard's next page begins.
@@ -129,9 +129,10 @@ impl Sequencer {
         let shard = self.check_shard(step.shard)?;
         self.leadership(shard)?;
         let is_needed = self.state.needs_step(shard, step)?;
-        let not_before_ms =
-            if self.state.restoration(shard).has_begun() { 0 } else { step.not_before_ms };
-        self.check_may_begin(shard, not_before_ms)?;
+        let has_begun = self.state.restoration(shard).has_begun();
+        let (not_before_ms, clock_ms) =
+            if has_begun { (0, 0) } else { (step.not_before_ms, step.clock_ms) };
+        self.check_may_begin(shard, clock_ms)?;
         if is_needed && may_log {
             let leadership = self.leadership(shard)?;
             leadership.time_ms = leadership.time_ms.max(not_before_ms);
@@ -157,8 +158,8 @@ impl Sequencer {
 
     /// What is dated before a restore is taken to come from the lost cluster. So a restore begins only
     /// at a time that is later than all of that, and a log that is a little behind is moved on.
-    fn check_may_begin(&self, shard: ShardId, not_before_ms: u64) -> Result<(), Denial> {
-        match not_before_ms.saturating_sub(self.log_time_ms(shard)) {
+    fn check_may_begin(&self, shard: ShardId, clock_ms: u64) -> Result<(), Denial> {
+        match clock_ms.saturating_sub(self.log_time_ms(shard)) {
             ..=TIME_STEP_MS => Ok(()),
             behind_ms => Err(Reason::Invalid.because(format!(
                 "the relays' time is {} minutes behind the backup's, or this machine's. Put right \

@@ -53,10 +53,16 @@ impl Sequencer {
     /// to the shard's leader.
     pub fn judge_cursor(&self, cursor: &Follow) -> StampVerdict {
         let Follow { group, last, .. } = *cursor;
-        let is_frozen = || self.state.frozen_group(group).is_some() && self.head(group).is_none();
-        match self.state.shard(self.state.layout.group_shard(group)).continuity.judge(last) {
+        let shard = self.state.layout.group_shard(group);
+        let is_lost_clusters = || {
+            self.state.restoration(shard).follows(last.time_ms)
+                || self.state.frozen_group(group).is_some()
+        };
+        match self.state.shard(shard).continuity.judge(last) {
             // It may have no tag, by which to see that it is another cluster's.
-            StampVerdict::Consistent if last.time_ms != 0 && is_frozen() => StampVerdict::Lost,
+            StampVerdict::Consistent if last.time_ms != 0 && is_lost_clusters() => {
+                StampVerdict::Lost
+            }
             verdict => verdict,
         }
     }
@@ -81,12 +87,10 @@ impl Sequencer {
         let continuity = &self.state.shard(shard).continuity;
         let action = match self.judge_cursor(cursor) {
             StampVerdict::Consistent | StampVerdict::Lost => return,
-            _ if continuity.skips(cursor.last.time_ms) => {
-                Action::Rollback { lost_ms: cursor.last.time_ms }
-            }
+            _ if continuity.is_off_its_branches(cursor.last) => Action::StampShown(cursor.last),
+            StampVerdict::ProvesRollback => Action::Rollback { lost_ms: cursor.last.time_ms },
             // The disks are from before the upgrade was finished. The device waits until it is again.
-            _ if continuity.branches.is_empty() => return,
-            _ => Action::StampShown(cursor.last),
+            StampVerdict::Undecided => return,
         };
         self.propose(shard, action);
     }

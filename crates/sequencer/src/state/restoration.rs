@@ -41,6 +41,11 @@ pub(crate) struct Restoration {
 }
 
 impl Restoration {
+    /// Whether there has been a restore, and it began after this time.
+    pub(crate) fn follows(&self, time_ms: u64) -> bool {
+        time_ms < self.began_ms
+    }
+
     pub(crate) fn has_begun(&self) -> bool {
         self.backup.is_some()
     }

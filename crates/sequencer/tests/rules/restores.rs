@@ -31,7 +31,11 @@ fn until_a_cluster_is_open_it_logs_no_request_and_gives_no_backup() {
 fn a_restore_begins_no_earlier_than_it_is_told_and_moves_the_time_only_a_little() {
     let mut dock = Dock::new(2, Who::Admins);
     let (begin, now_ms) = (dock.lose().remove(0), dock.node.host.now.wall_ms);
-    let begin = |ahead_ms| RestoreStep { not_before_ms: now_ms + ahead_ms, ..begin.clone() };
+    let begin = |ahead_ms| RestoreStep {
+        not_before_ms: now_ms + ahead_ms,
+        clock_ms: now_ms + ahead_ms,
+        ..begin.clone()
+    };
     let refusal = dock.node.restore_step(&begin(3_600_000)).unwrap_err();
     assert_eq!(refusal.reason, Reason::Invalid);
     assert_eq!(dock.node.host.sequencer.phase(), Phase::AwaitingRestore);

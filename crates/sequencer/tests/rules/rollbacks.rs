@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mls::rand_core::{Rng, SeedableRng};
-use hawser_protocol::Versions;
-use hawser_protocol::wire::{Follow, Record, Stamp};
+use hawser_protocol::wire::{Follow, Record, RestoreStep, Stamp};
+use hawser_protocol::{GroupId, Versions};
 use hawser_sequencer::{StampVerdict, Stream};
 use rand_chacha::ChaCha20Rng;
 
@@ -138,6 +138,40 @@ fn a_stamp_without_a_tag_is_refused_if_the_logs_time_has_stepped_over_it() {
     post(&mut dock, 6 * HOUR_MS);
     let untagged = |record: &Record| cursor_after(&Record { time_tag: 0, ..record.clone() });
     assert_eq!([kept, lost].map(|it| is_refused(&mut dock, untagged(&it))), [false, true]);
+}
+
+/// Bug ZA3.
+#[test]
+fn a_lost_period_is_reported_once_and_lasts_until_the_restored_time_has_caught_up() {
+    for is_proved_first in [false, true] {
+        let mut dock = Dock::open(1);
+        let backup = image(&dock);
+        let lost = [5, HOUR_MS / 2, 2 * HOUR_MS].map(|later_ms| post(&mut dock, later_ms));
+        start_cold(&mut dock, &backup, backup.wall_ms + 1000);
+        assert!(!is_proved_first || is_refused(&mut dock, cursor_after(&lost[0])));
+        let until_ms = post(&mut dock, 6 * HOUR_MS).time_ms;
+        assert!(is_refused(&mut dock, cursor_after(&lost[0])));
+        let host = &mut dock.node.host;
+        assert_eq!(host.sequencer.rollback(0).unwrap().until_ms, until_ms);
+        host.sequencer.acknowledge_rollbacks(host.now, until_ms);
+        dock.node.resume();
+        assert!(lost.iter().all(|it| is_refused(&mut dock, cursor_after(it))));
+        assert_eq!(dock.node.host.sequencer.rollback(0), None);
+    }
+}
+
+/// Bug ZA5.
+#[test]
+fn a_stamp_without_a_tag_is_refused_if_it_is_from_before_a_restore() {
+    let mut dock = Dock::open(1);
+    let record = post(&mut dock, 60_000);
+    for step in dock.lose() {
+        let step = RestoreStep { not_before_ms: record.time_ms + 1000, ..step };
+        assert_eq!(dock.node.restore_step(&step), Ok(true));
+    }
+    let last = Stamp { time_ms: record.time_ms + 500, tag: 0 };
+    let young = Follow { group: GroupId { high: 0, low: 9 }, next: 1, last, ..Follow::default() };
+    assert!(is_refused(&mut dock, young));
 }
 
 /// Bug XO9.
