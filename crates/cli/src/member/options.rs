@@ -83,7 +83,10 @@ pub(super) fn backup_passphrase(new: bool) -> Result<String> {
 fn secret_words(variable: &str, question: &str, new: bool) -> Result<String> {
     let words = match env::var(variable) {
         Ok(words) => words,
-        Err(_) => {
+        Err(env::VarError::NotUnicode(_)) => {
+            return Err(usage(format!("{variable} is not in UTF-8")));
+        }
+        Err(env::VarError::NotPresent) => {
             let words = prompt(question)?;
             if new && words != prompt("The same again: ")? {
                 return Err(usage("those were not the same"));
@@ -93,6 +96,9 @@ fn secret_words(variable: &str, question: &str, new: bool) -> Result<String> {
     };
     if words.is_empty() {
         return Err(usage("the passphrase is empty"));
+    }
+    if new {
+        hawser_client::passphrase::choose(&words).map_err(|why| usage(why.to_string()))?;
     }
     Ok(words)
 }
