@@ -227,6 +227,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A succession is committed in order](decisions/succession-is-committed-in-order.md)
 - [A conversation outlives its groups](decisions/a-conversation-outlives-its-groups.md)
 - [Shown is not read](decisions/shown-is-not-read.md)
+- [One routine writes a whole file](decisions/one-routine-writes-a-whole-file.md)
+- [Only declining stops reading, and only what is saved accepts](decisions/only-declining-stops-reading.md)
 
 ### Attack and overload
 
@@ -493,8 +495,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
 - [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
 - [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
-- [XU11: A backup that is stopped leaves a hidden file](bugs/xu11-a-backup-that-is-stopped-leaves-a-hidden-file.md)
-- [XU5: Nothing can be saved on a drive that has no hard links](bugs/xu5-nothing-can-be-saved-on-a-drive-that-has.md)
 - [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
 - [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
 - [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
@@ -506,6 +506,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
 - [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
 - [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
+- [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
+- [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
 
 ### Fixed
 
@@ -1358,3 +1360,26 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA9: A captured edge could pose as a browser, by taking another's name](bugs/ka9-a-browser-cannot-check-an-edges-name.md)
 - [XG5: An edge's key acted as any device](bugs/xg5-an-edges-key-acted-as-any-device.md)
 - [XG6: One Stock stalled a device for good](bugs/xg6-one-stock-stalled-a-device-for-good.md)
+- [KA35: `block` said that he could no longer write, though he could](bugs/ka35-block-said-that-he-could-not-write.md)
+- [XD15: A queued decline ended a conversation that had been accepted since](bugs/xd15-a-queued-decline-ended-an-accepted-conversation.md)
+- [XD17: A short timeout queued no direct message](bugs/xd17-a-short-timeout-queued-no-direct-message.md)
+- [XD2, XR5, XT2: A block dropped confirmed messages](bugs/xd2-a-block-dropped-confirmed-messages.md)
+- [XD8: `share_with` added another person to every group](bugs/xd8-share-with-added-another-person.md)
+- [XR12, XT7: Naming a person started or accepted a conversation](bugs/xr12-naming-a-person-started-or-accepted-a-conversation.md)
+- [XR8: A leave with no seat ended nothing](bugs/xr8-a-leave-with-no-seat-ended-nothing.md)
+- [XU11: A stopped backup left a hidden file](bugs/xu11-a-stopped-backup-left-a-hidden-file.md)
+- [XU4: A saved backup was gone after a power cut](bugs/xu4-a-saved-backup-was-gone-after-a-power-cut.md)
+- [XU5: Nothing could be saved on a drive without hard links](bugs/xu5-nothing-could-be-saved-on-a-drive-without-links.md)
+- [YB3: A queued `decline --from` was forgotten](bugs/yb3-a-queued-decline-from-was-forgotten.md)
+- [YB4: `accept --from` took another person's group](bugs/yb4-accept-from-took-another-persons-group.md)
+- [YB6: A refused message accepted a stranger](bugs/yb6-a-refused-message-accepted-a-stranger.md)
+- [YC1: A correction reached the person who had just been removed](bugs/yc1-a-correction-reached-the-person-just-removed.md)
+- [YC2: A late answer sent words to another chat](bugs/yc2-a-late-answer-sent-words-to-another-chat.md)
+- [YC3: A database that was locked or full for a moment ended a client for good](bugs/yc3-a-locked-or-full-database-ended-a-client.md)
+- [YC4: Calls that began in order were queued out of order](bugs/yc4-calls-that-began-in-order-were-queued-out-of-order.md)
+- [YC5: A long JPEG was shrunk below 1,440 px](bugs/yc5-a-long-jpeg-was-shrunk-too-far.md)
+- [YC6: A leap of a connected device's date erased its key packages](bugs/yc6-a-leap-of-the-date-erased-key-packages.md)
+- [ZA1: A backup of a cluster whose time was once ahead could not be restored](bugs/za1-a-backup-of-a-cluster-that-was-once-ahead-was-refused.md)
+- [ZA3: `admin status` gave a lost period that ended hours too soon](bugs/za3-a-lost-period-ended-hours-too-soon.md)
+- [ZA4: One failed `statx` at a start destroyed the log](bugs/za4-one-failed-stat-destroyed-the-log.md)
+- [ZA5: A group that the backup lacked never froze if its stamp had no tag](bugs/za5-a-young-group-with-an-untagged-stamp-never-froze.md)

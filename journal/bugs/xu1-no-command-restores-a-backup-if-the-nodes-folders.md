@@ -25,4 +25,4 @@ There is a way out that no guide gives (tried once): certify dummy nodes, take t
 
 **Fix.** None has been tried.
 
-**Test.** `audit/bugs/operator/xu1_a_restore_needs_the_lost_nodes_folders.py`, expected to fail.
+**Test.** `audit/bugs/durability/xu1_a_restore_needs_the_lost_nodes_folders.py`, expected to fail.

@@ -13,4 +13,4 @@ Open: An interrupted first `hawser start` spoils its folder.
 
 **Fix.** None has been tried.
 
-**Test.** `audit/bugs/operator/xu10_an_interrupted_first_start_spoils_its_folder.py`, expected to fail.
+**Test.** `audit/bugs/durability/xu10_an_interrupted_first_start_spoils_its_folder.py`, expected to fail.

@@ -28,4 +28,4 @@ Open: An edge that is installed as the guide says cannot read its key.
 
 **Fix.** None has been tried.
 
-**Test.** `audit/bugs/operator/xu7_an_edge_installed_by_the_guide_cannot_read_its_key.py` and `audit/bugs/pilot/xw8_an_edge_installed_by_the_guide_cannot_read_its_key.py`, expected to fail.
+**Test.** `audit/bugs/durability/xu7_an_edge_installed_by_the_guide_cannot_read_its_key.py` and `audit/bugs/pilot/xw8_an_edge_installed_by_the_guide_cannot_read_its_key.py`, expected to fail.

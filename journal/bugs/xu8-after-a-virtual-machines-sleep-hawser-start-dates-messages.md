@@ -21,4 +21,4 @@ A native Linux sleep is counted by `CLOCK_BOOTTIME`, and could not be imitated. 
 
 **Fix.** None has been tried.
 
-**Test.** `audit/bugs/operator/xu8_start_dates_messages_early_after_a_sleep.py`, expected to fail.
+**Test.** `audit/bugs/durability/xu8_start_dates_messages_early_after_a_sleep.py`, expected to fail.

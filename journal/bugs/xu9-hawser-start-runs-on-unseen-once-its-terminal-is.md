@@ -13,4 +13,4 @@ Open: `hawser start` runs on unseen once its terminal is closed.
 
 **Fix.** None has been tried.
 
-**Test.** `audit/bugs/operator/xu9_start_outlives_its_terminal.py`, expected to fail.
+**Test.** `audit/bugs/durability/xu9_start_outlives_its_terminal.py`, expected to fail.
