@@ -1,7 +1,7 @@
 import { MessagesSquare } from "lucide-react";
 import { Component, type ReactNode, useEffect, useState } from "react";
 import { call, start, useQuery, useStanding } from "./app/device";
-import { useHandover } from "./app/handover";
+import { useHandover, useMove } from "./app/handover";
 import { usePush } from "./app/push";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { useSignal } from "./app/signal";
@@ -242,6 +242,7 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   const group = useQuery("group", { group: id });
   // Kept here, so that Back from a match returns to the search.
   const [words, setWords] = useState("");
+  useMove(id, group?.id);
   if (!me.groups.some((it) => it.id === id) && !group) {
     // A push may be the first that the device hears of a group.
     if (part === "record") return <Awaited me={me} />;

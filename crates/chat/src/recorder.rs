@@ -1,6 +1,7 @@
 //! The step from a device's batch to what a driver saves with it. Every driver takes it here.
 
 use hawser_device::{Device, Event, GroupEvent};
+use hawser_protocol::GroupId;
 
 use crate::preferences::Continuation;
 use crate::siblings::Siblings;
@@ -22,6 +23,8 @@ pub struct Recorded {
     pub entries: Vec<Entry>,
     /// To apply to the preferences, in that transaction or before it.
     pub continuations: Vec<Continuation>,
+    /// Each group whose queue has [moved](GroupEvent::Moved), and where to. They come before the entries.
+    pub moves: Vec<(GroupId, GroupId)>,
 }
 
 impl Recorder<'_> {
@@ -29,6 +32,11 @@ impl Recorder<'_> {
     /// the device's clock, and `wall_ms` by one that counts what the device has slept.
     pub fn record(self, device: &Device, events: &[Event], now_ms: u64, wall_ms: u64) -> Recorded {
         let mut entries = self.timeline_writer.write(device, events, wall_ms);
+        let moves = Vec::from_iter(events.iter().filter_map(|event| match *event {
+            Event::Group(from, GroupEvent::Moved(to)) => Some((from, to)),
+            _ => None,
+        }));
+        moves.iter().for_each(|&(from, to)| self.operations.note_move(from, to));
         entries.iter_mut().for_each(|entry| self.operations.explain(entry));
         self.siblings.note(device, events, &entries, now_ms);
         let restarted = events.iter().filter_map(|event| match event {
@@ -38,6 +46,6 @@ impl Recorder<'_> {
             _ => None,
         });
         let continuations = restarted.flat_map(|it| Continuation::of(device, it)).collect();
-        Recorded { entries, continuations }
+        Recorded { entries, continuations, moves }
     }
 }

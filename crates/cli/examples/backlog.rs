@@ -113,7 +113,7 @@ impl Crowd {
             (deal.group_info().to_bytes().into(), deal.public().export_tree().into());
         crowd.senders[0].send(vec![Follow { group, ..Follow::default() }.into()])?;
         let is_created = |it| matches!(it, Kind::Record(_)).then_some(());
-        crowd.ask(Create { group, group_info, tree }.into(), is_created)?;
+        crowd.ask(Create { group, group_info, tree, ..<_>::default() }.into(), is_created)?;
         Ok(crowd)
     }
 

@@ -14,6 +14,7 @@ mod downloads;
 mod endings;
 mod files;
 mod frame_queue;
+mod generations;
 mod lookups;
 mod notices;
 mod packing;
@@ -481,6 +482,7 @@ impl Device {
         let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
         self.conclude_answer(id);
+        self.supersede_frozen(id);
     }
 
     fn is_waiting_for_room(&self) -> bool {

@@ -93,6 +93,8 @@ pub(crate) enum Key {
     DirectPeer(GroupId),
     /// The orders to decline all of a person's requests.
     Sweeps,
+    /// The generation in which what was queued in this one has gone on.
+    Moved(GroupId),
 }
 
 /// Names one of a group's pages. It is stored as one number, whose low half is the variant's own.

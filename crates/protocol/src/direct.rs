@@ -15,10 +15,11 @@ use crate::wire::{AccountId, Certificate, GroupId, Policy, Reason, Who};
 const MARKER: [u8; 4] = *b"pair";
 /// No region's number has this bit, so no other group's id begins with it.
 const DIRECT_BIT: u8 = 0x80;
-/// An id ends in its generation's complement, so that the latest sorts first.
-const LAST_GENERATION: u32 = 0xFF_FFFF;
 
 impl GroupId {
+    /// A direct conversation's id ends in its generation's complement, so that the latest sorts first.
+    pub const LAST_GENERATION: u32 = 0xFF_FFFF;
+
     /// The id of these two people's direct conversation of this generation.
     pub fn direct(mut people: [AccountId; 2], generation: u32) -> Self {
         people.sort_unstable();
@@ -37,21 +38,21 @@ impl GroupId {
 
     /// A direct conversation's generation.
     pub fn generation(self) -> u32 {
-        !self.low as u32 & LAST_GENERATION
+        !self.low as u32 & Self::LAST_GENERATION
     }
 
     /// The ids of all generations of a direct conversation, the latest first. Another group has just its own.
     pub fn generations(self) -> RangeInclusive<Self> {
         match self.is_direct() {
-            true => self.with_generation(LAST_GENERATION)..=self.with_generation(0),
+            true => self.with_generation(Self::LAST_GENERATION)..=self.with_generation(0),
             false => self..=self,
         }
     }
 
     /// The id of this generation of the same direct conversation.
     pub fn with_generation(self, generation: u32) -> Self {
-        let first = self.low | u64::from(LAST_GENERATION);
-        Self { low: first - u64::from(generation.min(LAST_GENERATION)), ..self }
+        let first = self.low | u64::from(Self::LAST_GENERATION);
+        Self { low: first - u64::from(generation.min(Self::LAST_GENERATION)), ..self }
     }
 }
 

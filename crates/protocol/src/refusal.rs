@@ -107,6 +107,7 @@ impl About {
             detail: denial.detail,
             retry_after_ms: 0,
             blockers: Vec::new(),
+            direct_generation: None,
         }
     }
 

@@ -19,6 +19,7 @@ mod entry;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod generations;
 mod history;
 mod job;
 mod layout;

@@ -21,6 +21,11 @@ impl BranchId {
     /// All that was logged before the first branch.
     pub(crate) const TRUNK: Self = Self(0);
 
+    /// Its 20 pseudorandom bits.
+    pub(crate) fn number(self) -> u32 {
+        self.0
+    }
+
     /// The branch that a tag claims, which means nothing if its record is of the trunk.
     pub(crate) fn in_tag(tag: u64) -> Self {
         Self((tag >> MAC_BITS) as u32)

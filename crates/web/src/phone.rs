@@ -8,6 +8,7 @@ mod mentions;
 mod retractions;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 
 use bytes::Bytes;
 use hawser_client::conversation::{Body, Clock};
@@ -122,7 +123,7 @@ impl Phone {
         payload: &Payload,
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
-        let bytes = payload.to_bytes();
+        let (group, bytes) = (self.device.moved_to(group), payload.to_bytes());
         let id = self.device.send(group, bytes.clone(), now_ms)?;
         self.timeline_writer.queued(group, id, bytes);
         Ok(id)
@@ -244,7 +245,7 @@ impl Phone {
                 }
             }
             let Self { timeline_writer, siblings, notes, device, .. } = self;
-            let Recorded { entries, continuations } =
+            let Recorded { entries, continuations, moves } =
                 Recorder { timeline_writer, operations: &mut notes.operations, siblings }.record(
                     device,
                     &batch.events,
@@ -252,6 +253,7 @@ impl Phone {
                     wall_ms,
                 );
             continuations.into_iter().for_each(|it| notes.preferences.continue_in(it));
+            moves.into_iter().for_each(|(from, to)| self.note_move(from, to));
             self.changes.extend(self.siblings.take_change());
             for entry in entries {
                 if let Kind::Failed { reason, .. }
@@ -285,6 +287,17 @@ impl Phone {
             preferences: &mut self.notes.preferences,
         };
         self.siblings.advance(&mut self.device, store, now_ms)
+    }
+
+    /// A group's queued messages go on in another, under the same ids.
+    fn note_move(&mut self, from: GroupId, to: GroupId) {
+        let (Notes { correcting, albums, .. }, unsent) = (&mut self.notes, &mut self.files.unsent);
+        let moved = |group| if group == from { to } else { group };
+        let renamed = |group: String| group.parse().map_or(group, |it| moved(it).to_string());
+        *unsent =
+            take(unsent).into_iter().map(|((it, id), file)| ((moved(it), id), file)).collect();
+        *correcting = take(correcting).into_iter().map(|(it, id)| (renamed(it), id)).collect();
+        *albums = take(albums).into_iter().map(|(it, id, name)| (renamed(it), id, name)).collect();
     }
 
     fn note_entry(&mut self, position: Position, entry: &Entry) {

@@ -358,7 +358,12 @@ impl Forge<'_> {
             false => (full?, None),
         };
         let (group_info, tree) = (keys.group_info().to_bytes(), keys.public().export_tree());
-        let create = wire::Create { group, group_info: group_info.into(), tree: tree.into() };
+        let create = wire::Create {
+            group,
+            group_info: group_info.into(),
+            tree: tree.into(),
+            ..<_>::default()
+        };
         Some(Founding { create, keys, invitation })
     }
 }

@@ -66,6 +66,13 @@ impl Operations {
         self.0.get(&key(group, Operation::Message(id))).is_some_and(|it| it == RETRACTED)
     }
 
+    /// A group's operations go on in another, under the same ids.
+    pub fn note_move(&mut self, from: GroupId, to: GroupId) {
+        let (from, to) = (from.to_string(), to.to_string());
+        let renamed = |(key, purpose): (String, _)| (key.replace(&from, &to), purpose);
+        self.0 = std::mem::take(&mut self.0).into_iter().map(renamed).collect();
+    }
+
     /// Takes each new entry, and adds to one that tells of a failure.
     pub fn explain(&mut self, entry: &mut Entry) {
         let purpose = entry.ends.and_then(|operation| self.0.remove(&key(entry.group, operation)));

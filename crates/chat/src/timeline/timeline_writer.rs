@@ -140,6 +140,12 @@ impl TimelineWriter {
                 (time_ms, ends) = (at, (*via == Via::Founding).then_some(Operation::Creation));
                 Kind::Epoch { epoch, agreement, cause: self.cause(via, record, device, group) }
             }
+            &GroupEvent::Moved(to) => {
+                let moved = self.unsent.extract_if((group, 0)..=(group, u64::MAX), |_, _| true);
+                let moved = Vec::from_iter(moved.map(|((_, id), payload)| ((to, id), payload)));
+                self.unsent.extend(moved);
+                return None;
+            }
             GroupEvent::NotCreated(denial) => {
                 ends = Some(Operation::Creation);
                 Kind::Failed { reason: denial.to_string(), payload: None }

@@ -339,14 +339,15 @@ fn a_restart_goes_on_once_an_admin_who_never_fetched_the_group_has_connected() {
     assert!(ana.command(&["restart", "Dock"]).output().unwrap().status.success(), "it still waits");
 }
 
-/// Open bug BR4.
+/// Bug BR4.
 #[test]
-#[should_panic(expected = "it was refused")]
 fn a_direct_conversation_can_be_begun_without_a_lookup_after_a_restore() {
     let mut fleet = Fleet::start(1, "");
-    let [ana, ..] = dock(&fleet);
+    let [ana, _, eve] = dock(&fleet);
     lose_and_restore(&mut fleet, "people");
-    let sent = ana.command(&["send", "@eve", "hello", "--no-wait"]).output().unwrap();
-    let told = [sent.stderr, ana.command(&["status"]).output().unwrap().stderr].concat();
-    assert!(!String::from_utf8_lossy(&told).contains("start it again"), "it was refused");
+    ana.ok(&["send", "@eve", "hello", "--no-wait", "--once=first"]);
+    ana.ok(&["send", "@eve", "and again"]);
+    ana.ok(&["send", "@eve", "hello", "--once=first"]);
+    eve.expect("@ana", &["ana: hello", "ana: and again"]);
+    ana.expect("@eve", &["ana: hello", "ana: and again"]);
 }

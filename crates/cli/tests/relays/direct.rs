@@ -3,7 +3,8 @@
 use serde_json::json;
 
 use crate::fleet::{Fleet, eventually};
-use crate::member::Member;
+use crate::member::{Member, text};
+use crate::rollback::copy_and_launch;
 
 #[test]
 fn two_people_who_write_at_once_have_one_conversation_until_one_leaves() {
@@ -105,4 +106,25 @@ fn a_short_timeout_queues_a_message_to_somebody_whom_the_device_knows() {
     ada.ok(&["send", "@bram", "hello"]);
     fleet.end(0, "KILL");
     ada.fails(&["send", "@bram", "--timeout", "1s", "berth 4"], 4, "Do not repeat it");
+}
+
+/// Bugs RR1 and KA3. One image is put back twice, and each time the last conversation is lost.
+#[test]
+fn a_conversation_that_a_rollback_has_lost_never_begins_again_under_its_id() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|person| Member::enrol(&fleet, person, 0));
+    copy_and_launch(&mut fleet, &[0], "data", "backup");
+    fleet.await_ready(0);
+    let mut groups = vec![ada.ok(&["send", "@bram", "lost"])[0]["group"].clone()];
+    for (writer, reader, [to, from]) in
+        [(&bram, &ada, ["ada", "bram"]), (&ada, &bram, ["bram", "ada"])]
+    {
+        copy_and_launch(&mut fleet, &[0], "backup", "data");
+        fleet.await_ready(0);
+        let group = writer.ok(&["send", &format!("@{to}"), "are you there"])[0]["group"].clone();
+        assert!(!groups.contains(&group));
+        reader.expect(text(&group), &[format!("{from}: are you there")]);
+        assert_eq!(reader.ok(&["send", &format!("@{from}"), "yes"])[0]["group"], group);
+        groups.push(group);
+    }
 }

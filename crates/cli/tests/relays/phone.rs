@@ -186,7 +186,7 @@ impl Phone {
             (group.group_info().to_bytes().into(), group.public().export_tree().into());
         (self.group, self.cursor) = (Some(group), Some(0));
         self.line.send(vec![Follow { group: GROUP, next: 0, ..Follow::default() }.into()]);
-        self.ask(Create { group: GROUP, group_info, tree }, |it| {
+        self.ask(Create { group: GROUP, group_info, tree, ..<_>::default() }, |it| {
             matches!(it, Kind::Record(_)).then_some(())
         });
     }

@@ -10,6 +10,7 @@ use crate::CommandError;
 
 /// How long to wait for the directory, if the device knows the person without it.
 const LOOKUP: Duration = Duration::from_secs(3);
+const GLANCE: Duration = Duration::from_millis(20);
 
 impl Client {
     /// [Finds](Self::find_direct) it, and starts it or accepts it at once.
@@ -38,7 +39,22 @@ impl Client {
             },
         };
         let peer = listing.addressee(handle).map_err(CommandError::from)?;
-        self.run(move |it, now| it.find_direct(peer, Some(listing.direct_generation), now)).await
+        let generation = listing.direct_generation;
+        let find = || {
+            let peer = peer.clone();
+            self.run(move |it, now| {
+                let group = it.find_direct(peer, Some(generation), now)?;
+                Ok((group, it.may_move(group) && group.generation() != generation))
+            })
+        };
+        // An earlier start is about to move, or to turn out to have ended.
+        for _ in 0..LOOKUP.div_duration_f32(GLANCE) as u32 {
+            match find().await? {
+                (group, false) => return Ok(group),
+                (_, true) => super::handle::sleep(GLANCE).await,
+            }
+        }
+        Ok(find().await?.0)
     }
 
     /// The same with no lookup, if the device [knows](crate::Device::known_person) the person.

@@ -266,7 +266,7 @@ impl DeviceSession {
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = wall_ms();
             let Self { timeline_writer, operations, siblings, device, clock, .. } = self;
-            let Recorded { entries, continuations } =
+            let Recorded { entries, continuations, moves } =
                 Recorder { timeline_writer, operations, siblings }.record(
                     device,
                     &batch.events,
@@ -274,6 +274,7 @@ impl DeviceSession {
                     wall_ms,
                 );
             continuations.into_iter().try_for_each(|it| preferences::continue_in(store, it))?;
+            self.notes.extend(moves.into_iter().map(|(from, to)| Store::move_note(from, to)));
             self.note_ended_removals(store, &entries)?;
             batch.changes.extend(self.siblings.take_change());
             if self.operations != self.saved_operations {

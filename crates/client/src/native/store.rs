@@ -266,12 +266,27 @@ impl Store {
         Ok(found.pop().map(|(_, entry)| entry))
     }
 
+    /// The note which says that a direct conversation's queue has [moved](crate::GroupEvent::Moved).
+    pub(super) fn move_note(from: GroupId, to: GroupId) -> (String, u64) {
+        (format!("moved/{from}"), to.generation().into())
+    }
+
+    /// Where a group's operations end. A queue never moves to a group that has given one up.
+    fn moved_to(&self, group: GroupId) -> Result<GroupId, Error> {
+        let note = group.is_direct().then(|| self.note(&Self::move_note(group, group).0));
+        match note.transpose()?.flatten().map(|it| group.with_generation(it as u32)) {
+            Some(to) if to != group => self.moved_to(to),
+            _ => Ok(group),
+        }
+    }
+
     /// The entry that ended an operation, if one has.
     pub(super) fn ending(
         &self,
         group: GroupId,
         operation: Operation,
     ) -> Result<Option<Entry>, Error> {
+        let group = self.moved_to(group)?;
         let mut select =
             self.db.prepare_cached("SELECT * FROM timeline WHERE group_id = ? AND errand = ?")?;
         let terms = params![group.to_bytes(), code(operation)];

@@ -45,6 +45,8 @@ pub(crate) struct Conversations {
     /// The direct ones that have been [found](crate::Device::find_direct), and that nobody has started.
     /// Each has a blank group. Only its peer is saved.
     pub(crate) unstarted: BTreeSet<GroupId>,
+    /// For each direct one that the relays would not begin, the one that has taken its queue.
+    pub(crate) moves: BTreeMap<GroupId, GroupId>,
     /// The groups in which something of the user's has been saved since they last advanced.
     pub(crate) written: BTreeSet<GroupId>,
     /// The user's other devices, which leaving a direct one takes out too. This is not saved.

@@ -208,6 +208,10 @@ pub enum GroupEvent {
     },
     /// The device is making no progress in this group. The user should be told.
     Troubled(Trouble),
+    /// It is a direct conversation that never began, and its messages and intents go on in this other
+    /// generation, under the same ids. Rename whatever is kept about them: see
+    /// [`Device::moved_to`](crate::Device::moved_to). If this names the group itself, that has begun after all.
+    Moved(hawser_protocol::GroupId),
     /// There is news of its [restart](crate::GroupView::restart). Once, that is the group which has
     /// taken its place, and which should be given the user's preferences.
     RestartChanged(Option<hawser_protocol::GroupId>),

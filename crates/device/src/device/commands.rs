@@ -449,6 +449,7 @@ impl Device {
 
     /// One group.
     pub fn group(&self, id: GroupId) -> Option<GroupView<'_>> {
+        let id = self.moved_to(id);
         self.groups.get(&id).map(|group| group.view(id, &self.cx))
     }
 
@@ -487,7 +488,7 @@ impl Device {
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
         self.set_time(now_ms);
-        let (group, mut cx) = self.stir(id).ok_or(CommandError::UnknownGroup)?;
+        let (group, mut cx) = self.stir(self.moved_to(id)).ok_or(CommandError::UnknownGroup)?;
         if group.is_damaged() {
             let why =
                 format!("this group is set aside, as {}", crate::base::event::Trouble::Damaged);
@@ -507,7 +508,7 @@ impl Device {
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
         self.check_valid()?;
-        self.start_direct(id, now_ms)?;
+        self.start_direct(self.moved_to(id), now_ms)?;
         self.command(id, now_ms, |group, cx| run(group, cx).inspect(|_| group.begin_answer(cx)))
     }
 

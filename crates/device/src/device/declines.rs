@@ -76,6 +76,7 @@ impl Device {
     /// A direct conversation that is no request ends on all devices of both people. If this one has no
     /// seat there yet, it queues a leave.
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        let group = self.moved_to(group);
         if self.cx.conversations.unstarted.contains(&group) {
             self.forget_unstarted(group);
         } else if !self.command(group, now_ms, |group, cx| Ok(group.decline_start(cx)))? {

@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 
 use hawser_protocol::handle::selects;
-use hawser_protocol::wire::{LabelTexts, Policy, Reason, Refusal};
+use hawser_protocol::wire::{LabelTexts, Policy, Reason};
 use hawser_protocol::{AccountId, Denial, GroupId};
 
 use super::Device;
@@ -11,7 +11,7 @@ use crate::base::direct::DirectState;
 use crate::base::error::CommandError;
 use crate::base::intent::Intent;
 use crate::base::peer::Person;
-use crate::group::GroupView;
+use crate::group::{Group, GroupView};
 use crate::store::Key;
 
 impl Device {
@@ -34,7 +34,8 @@ impl Device {
     /// and until then the [groups](Self::groups) leave it out. If it is a request, it stays one.
     ///
     /// Give the [generation](crate::Listing::direct_generation) from a lookup, if there is a connection.
-    /// Otherwise the device may pick one that has ended unknown to it, and what is queued there fails.
+    /// Otherwise the device guesses. What is queued then [moves](Self::moved_to) if that generation has
+    /// never begun, and fails if it has ended.
     pub fn find_direct(
         &mut self,
         peer: Person,
@@ -52,7 +53,7 @@ impl Device {
         self.check_unblocked(&peer)?;
         self.forget_unstarted(GroupId::direct(pair, 0));
         let id = self.choose_generation(pair, generation)?;
-        if self.groups.get(&id).is_none_or(|it| it.is_blank() && !it.has_seats()) {
+        if self.is_vacant(id) {
             self.groups.insert(id, Box::default());
             self.cx.conversations.unstarted.insert(id);
         }
@@ -67,9 +68,8 @@ impl Device {
         if self.cx.conversations.unstarted.contains(&id) {
             self.check_valid()?;
             self.check_unblocked(&peer)?;
-            self.cx.conversations.unstarted.remove(&id);
-            let extensions = Policy::direct(&[self.account(), peer.account]).to_extensions();
-            self.create_with(id, extensions, &LabelTexts::default(), now_ms)?;
+            self.set_time(now_ms);
+            self.found_direct(id, &peer)?;
         }
         // The device that made it may have been lost before it added her.
         let Some(group) = self.groups.get(&id) else { return Ok(()) };
@@ -81,6 +81,17 @@ impl Device {
         }
         self.take_up_restart(id);
         Ok(())
+    }
+
+    /// Whether the device has nothing in this group, not even an offer.
+    pub(super) fn is_vacant(&self, id: GroupId) -> bool {
+        self.groups.get(&id).is_none_or(|it| it.is_blank() && !it.has_seats())
+    }
+
+    pub(super) fn found_direct(&mut self, id: GroupId, peer: &Person) -> Result<(), CommandError> {
+        self.cx.conversations.unstarted.remove(&id);
+        let extensions = Policy::direct(&[self.account(), peer.account]).to_extensions();
+        self.create_with(id, extensions, &LabelTexts::default(), self.cx.now_ms).map(drop)
     }
 
     fn check_unblocked(&self, peer: &Person) -> Result<(), Denial> {
@@ -128,19 +139,26 @@ impl Device {
         self.direct_with(handle).and_then(|it| it.direct_peer().cloned()).or_else(member)
     }
 
-    /// The latest generation that is open here and not known to be over, or else the first unused one.
+    /// The generation that is open here and not known to be over, or else the first unused one.
     fn choose_generation(
         &self,
         pair: [AccountId; 2],
         current: Option<u32>,
     ) -> Result<GroupId, Denial> {
-        let least = GroupId::direct(pair, current.unwrap_or(0));
-        let known = self.groups.range(*least.generations().start()..=least);
-        let known = Vec::from_iter(known.map(|(id, group)| group.view(*id, &self.cx)));
-        if let Some(open) = known.iter().find(|it| !has_ended(it)) {
-            return Ok(open.id());
+        let known = Vec::from_iter(self.groups.range(GroupId::direct(pair, 0).generations()));
+        let mut open = known.iter().filter(|(id, it)| !has_ended(&it.view(**id, &self.cx)));
+        let is_meant = |id: GroupId, group: &Group| match current {
+            // The relay that gave it may be behind, or have lost the later one.
+            Some(current) if id.generation() > current => !group.is_unanswered(),
+            Some(current) => id.generation() == current,
+            None => true,
+        };
+        // What is queued in one that may move must stay ahead.
+        let moving = open.clone().find(|(_, it)| it.may_move());
+        if let Some((id, _)) = moving.or_else(|| open.find(|(id, it)| is_meant(**id, it))) {
+            return Ok(**id);
         }
-        let first = current.or(known.first().map(|it| it.id().generation())).unwrap_or(0);
+        let first = current.or(known.first().map(|(id, _)| id.generation())).unwrap_or(0);
         let mut ids = (first..=u32::MAX).take(known.len() + 1).map(|it| GroupId::direct(pair, it));
         ids.find(|id| !self.groups.contains_key(id))
             .ok_or_else(|| Reason::TooLarge.because("that conversation cannot be started again"))
@@ -162,14 +180,6 @@ impl Device {
         }
     }
 
-    /// Whether a Create is put off until an earlier generation ends, which this device has since been
-    /// added to and is not leaving.
-    pub(super) fn awaits_end_in_vain(&self, refusal: &Refusal) -> bool {
-        let mut others =
-            self.groups.range(refusal.group.generations()).map(|(id, it)| it.view(*id, &self.cx));
-        refusal.reason() == Reason::Halted && others.any(|it| it.is_caught_up() && !has_ended(&it))
-    }
-
     /// Must come before a group advances. It saves who the other person is, so that the conversation keeps
     /// her name once she has left. A declined request keeps nothing.
     pub(super) fn prepare_direct(&mut self, id: GroupId) {
@@ -182,7 +192,7 @@ impl Device {
         }
     }
 
-    fn set_direct_peer(&mut self, id: GroupId, peer: Option<Person>) {
+    pub(super) fn set_direct_peer(&mut self, id: GroupId, peer: Option<Person>) {
         if self.cx.conversations.peers.remove(&id) != peer {
             self.cx.output.touch(Key::DirectPeer(id));
         }

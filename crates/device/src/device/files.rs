@@ -66,6 +66,7 @@ impl Device {
         let payload = payload(attachment);
         check_length(payload.len(), PAYLOAD_BYTES)?;
         let payload = self.disambiguate(group, payload);
+        let group = self.moved_to(group);
         self.write_in(group, now_ms, |state, cx| {
             let id = state.send(Content::Payload(payload.clone()), cx)?;
             for (index, ((digest, _), part)) in parts.into_iter().enumerate() {

@@ -403,10 +403,13 @@ impl Device {
             Subject::Claim if self.account.shares.is_asking(refusal.number) => {
                 return self.account.shares.handle_refusal(refusal, &mut self.cx);
             }
-            Subject::Create if self.awaits_end_in_vain(refusal) => {
-                let (reason, detail) =
-                    (Reason::Invalid.into(), "you two have another conversation already".into());
-                return self.handle_refusal(&Refusal { reason, detail, ..refusal.clone() });
+            Subject::Create if refusal.group.is_direct() => {
+                let Some(it) = self.handle_create_refusal(refusal) else { return };
+                return self.tell(it.group, |group, cx| group.handle_refusal(&it, cx));
+            }
+            Subject::Follow if refusal.reason() == Reason::RolledBack => {
+                self.tell(refusal.group, |group, cx| group.handle_refusal(refusal, cx));
+                return self.end_if_frozen(refusal.group);
             }
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
             _ => Some(refusal.group),

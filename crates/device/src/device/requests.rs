@@ -17,6 +17,7 @@ impl Device {
     /// It fails if the device is out of the group and has nothing left to accept there, so catch up
     /// first if it may have been added again.
     pub fn accept(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        let group = self.moved_to(group);
         self.start_direct(group, now_ms)?;
         self.command(group, now_ms, |group, _| {
             match group.is_over() && !group.consent.is_open() {
@@ -145,6 +146,8 @@ impl Device {
             return self.inbox.backlog.note_room();
         }
         self.cx.conversations.unstarted.remove(&id);
+        self.forget_move(id);
+        self.end_if_frozen(id);
         let is_left = self.is_ending_direct(id);
         let group = self.groups.entry(id).or_default();
         if group.handle_declined_seat(&seat, is_left, &mut self.cx.scope(id)) {

@@ -68,6 +68,7 @@ impl Device {
                 Key::Waiting => device.inbox.waiting = decode(value)?,
                 Key::Left(_) => return Err(LoadError::Damaged),
                 Key::Declines => device.declines = decode(value)?,
+                Key::Moved(id) => _ = device.cx.conversations.moves.insert(id, decode(value)?),
                 Key::Sweeps => device.declines.resume_sweeps(decode(value)?),
                 Key::DirectPeer(id) => {
                     drop(device.cx.conversations.peers.insert(id, decode(value)?))
@@ -181,6 +182,7 @@ impl Device {
             Key::Waiting => Some(encode(&self.inbox.waiting)),
             Key::Left(_) => None,
             Key::Declines => Some(encode(&self.declines)),
+            Key::Moved(id) => self.cx.conversations.moves.get(id).map(encode),
             Key::Sweeps => Some(encode(&self.declines.sweeps())),
             Key::DirectPeer(id) => self.cx.conversations.peers.get(id).map(encode),
             Key::Blocks => Some(self.blocks.save()),

@@ -115,6 +115,19 @@ impl Uploads {
         Some((&part.digest, &part.bytes))
     }
 
+    /// A group's messages go on in another, under the same ids.
+    pub(crate) fn move_all(&mut self, from: GroupId, to: GroupId, output: &mut DurableOutput) {
+        for parcel in self.parcels.iter_mut().filter(|it| it.group == from) {
+            parcel.group = to;
+            for (index, part) in parcel.parts.iter_mut().enumerate() {
+                (part.received, part.state) = (0, State::Unknown);
+                output.touch(Key::FilePart(from, parcel.message, index));
+                output.touch(Key::FilePart(to, parcel.message, index));
+            }
+        }
+        self.rewind();
+    }
+
     /// Drops the files of a group's messages that no longer need them.
     pub(crate) fn retain(
         &mut self,

@@ -14,6 +14,7 @@ use crate::world::{World, account};
 mod blocks;
 mod endings;
 mod first_words;
+mod generations;
 mod outsiders;
 
 const ANA: usize = 0;

@@ -7,9 +7,6 @@ use super::Sequencer;
 use crate::job::Founded;
 use crate::state::{Group, State};
 
-/// A device passes over the generations that it gave up making, but nobody may use the numbers up.
-const SKIPPED_GENERATIONS: u32 = 256;
-
 impl Sequencer {
     /// Whether a valid Create of a direct conversation may go on.
     pub(super) fn check_direct(
@@ -28,7 +25,18 @@ impl Sequencer {
             Ok(true) => self.check_unblocked(pair, creator).or(Err(Denial::blocked_in_direct()))?,
             Err(_) => {}
         }
-        check_generation(&self.state, id, creator)
+        check_generation(&self.state, id, creator, founded.may_move)
+    }
+
+    /// What to offer one of the two whose Create has the wrong generation. If hers has begun, it has
+    /// ended too, and what she had queued must not start the conversation again.
+    pub(super) fn generation_instead_of(&self, id: GroupId) -> Option<u32> {
+        let (state, generations) = (&self.state, self.state.generations(id));
+        let (current, own) =
+            (current_generation(state, id), generations.next_from(id.generation()));
+        let may_skip = !is_open(state, id) && own <= current + generations.most_skipped();
+        let instead = if may_skip { current.max(own) } else { current };
+        (state.group(id).is_none() && instead != id.generation()).then_some(instead)
     }
 
     /// Adds to the answer about one person what the asker needs to write to her.
@@ -40,8 +48,7 @@ impl Sequencer {
         };
         let first = GroupId::direct([person, list.account], 0);
         found.direct_generation = current_generation(&self.state, first);
-        found.is_direct_open = latest(&self.state, first)
-            .is_some_and(|it| it.0.generation() == found.direct_generation);
+        found.is_direct_open = is_open(&self.state, first);
         found.has_blocked = self.state.has_blocked(list.account, asker);
     }
 
@@ -56,24 +63,47 @@ impl Sequencer {
 /// The generation of this conversation that is open, or else the next.
 fn current_generation(state: &State, id: GroupId) -> u32 {
     match latest(state, id) {
-        Some((id, group)) => id.generation() + u32::from(has_ended(state, group)),
-        None => state.first_generation(id),
+        Some((id, group)) if !has_ended(state, group) => id.generation(),
+        ended => state.generations(id).next_from(ended.map_or(0, |it| it.0.generation() + 1)),
     }
 }
 
+fn is_open(state: &State, id: GroupId) -> bool {
+    latest(state, id).is_some_and(|(_, group)| !has_ended(state, group))
+}
+
 /// Whether one of its two people may make this generation, or wait for a seat in it.
-fn check_generation(state: &State, id: GroupId, creator: DeviceId) -> Result<(), Denial> {
-    let current = current_generation(state, id);
-    let open = latest(state, id).filter(|(id, _)| id.generation() == current);
-    match (id.generation().checked_sub(current), open) {
-        (Some(0), _) | (Some(..=SKIPPED_GENERATIONS), None) => Ok(()),
-        (None, _) => Err(Reason::Invalid.because("that conversation has ended; start it again")),
-        (_, None) => Err(Reason::Invalid.because("that is not the conversation's next generation")),
-        (_, Some((_, group))) if group.find_seat(creator).is_some() => {
-            Err(Reason::Halted.because("the last conversation has yet to end"))
+fn check_generation(
+    state: &State,
+    id: GroupId,
+    creator: DeviceId,
+    may_move: bool,
+) -> Result<(), Denial> {
+    let (asked, current) = (id.generation(), current_generation(state, id));
+    let ended = || Reason::Invalid.because("that conversation has ended; start it again");
+    match latest(state, id) {
+        _ if asked == current => return Ok(()),
+        Some((latest, _)) if asked <= latest.generation() => return Err(ended()),
+        Some((_, group)) if !has_ended(state, group) => {
+            return Err(match group.find_seat(creator) {
+                Some(_) => Reason::Halted.because("the last conversation has yet to end"),
+                None => Reason::Invalid.because(
+                    "you two have a conversation already; add this device from another of yours",
+                ),
+            });
         }
-        (_, Some(_)) => Err(Reason::Invalid
-            .because("you two have a conversation already; add this device from another of yours")),
+        _ => {}
+    }
+    let generations = state.generations(id);
+    let is_free = match may_move {
+        true => generations.next_from(asked) == asked,
+        // All that it has queued would fail, and a cold start may have been a mere power cut.
+        false => asked > current || state.restored_ms().is_none(),
+    };
+    match is_free && asked <= current + generations.most_skipped() {
+        true => Ok(()),
+        false if asked < current => Err(ended()),
+        false => Err(Reason::Invalid.because("that is not the conversation's next generation")),
     }
 }
 

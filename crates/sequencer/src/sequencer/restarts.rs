@@ -62,7 +62,8 @@ impl Sequencer {
         }
         if known.group.is_direct() {
             // This is the same whatever the two have done since, so it tells an outsider nothing.
-            let successor = known.group.with_generation(self.state.first_generation(known.group));
+            let first = self.state.generations(known.group).next_from(0);
+            let successor = known.group.with_generation(first);
             return Ok(Some(Answer::Permit(RestartPermit { successor, ..<_>::default() })));
         }
         if self.state.group(known.group).is_some() {

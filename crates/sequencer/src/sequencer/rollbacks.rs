@@ -7,6 +7,7 @@ use super::Sequencer;
 use crate::continuity::{Rollback, StampVerdict};
 use crate::decree::Decree;
 use crate::entry::Action;
+use crate::generations::share_slot;
 use crate::layout::ShardId;
 use crate::origin::Now;
 
@@ -38,7 +39,10 @@ impl Sequencer {
         // A branch in the log shows that the version is in force, though this node may have yet to hear so.
         let is_due = leadership.branch.map_or(self.versions.in_force >= V7, |(_, it)| it != mark);
         if is_due {
-            let id = key.branch_ids(mark).find(|it| !continuity.has_used(*it));
+            let parent = leadership.branch.map(|(id, _)| id);
+            let id = key.branch_ids(mark).find(|id| {
+                !continuity.has_used(*id) && !parent.is_some_and(|it| share_slot(it, *id))
+            });
             let id = id.expect("a log keeps only a few of all ids");
             (leadership.branch, leadership.time_tag) = (Some((id, mark)), None);
             // No two branches share a time.

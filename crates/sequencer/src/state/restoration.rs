@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::frozen::{FrozenGroup, GROUP_ITEMS};
 use super::{State, StateMachine};
 use crate::format::V15;
+use crate::generations::Generations;
 use crate::layout::ShardId;
 use crate::paged_map::PagedMap;
 use crate::phase::Phase;
@@ -183,13 +184,18 @@ impl State {
         (items.sum(), account.devices().len() * self.machines.len())
     }
 
-    /// The first generation of this direct conversation that the relays may take.
+    /// Those under which this direct conversation may begin.
     ///
-    /// Devices still hold the generations that were lost, and cannot enter a second group under one id.
-    /// No backup knows them all, so a restore goes on from a number that grows with the time.
-    pub(crate) fn first_generation(&self, id: GroupId) -> u32 {
-        let restoration = self.restoration(self.layout.group_shard(id));
-        restoration.backup.as_ref().map_or(0, |_| (restoration.began_ms / GENERATION_MS) as u32)
+    /// No backup knows the ones that were lost, so a restore goes on from a number that grows with the
+    /// time. A device of release 0.2.0 needs a conversation to be continued under a higher one.
+    pub(crate) fn generations(&self, id: GroupId) -> Generations {
+        let shard = self.layout.group_shard(id);
+        let restoration = self.restoration(shard);
+        let least = restoration.backup.as_ref().map(|_| restoration.began_ms / GENERATION_MS);
+        // A new cluster's mark is zero.
+        let branch =
+            self.shard(shard).continuity.branch().filter(|it| it.1 != 0 || least.is_some());
+        Generations { branch: branch.map(|(id, _)| id), least: least.unwrap_or(0) as u32 }
     }
 
     /// Whether this device of an account came from a backup.

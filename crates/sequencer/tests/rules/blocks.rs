@@ -62,7 +62,12 @@ fn a_group_cannot_be_founded_with_a_blocker_in_it() {
         block(&mut dock, 1, blocked);
         let group = dock.phones[0].mls();
         let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
-        let create = Create { group: GROUP, group_info: group_info.into(), tree: tree.into() };
+        let create = Create {
+            group: GROUP,
+            group_info: group_info.into(),
+            tree: tree.into(),
+            ..<_>::default()
+        };
         assert_eq!(dock.refusal(0, create), expected);
     }
 }

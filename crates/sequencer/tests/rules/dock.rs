@@ -58,7 +58,15 @@ impl Dock {
             phone.group = Some(deal.member(LeafIndex(leaf)));
         }
         let (group_info, tree) = (deal.group_info().to_bytes(), deal.public().export_tree());
-        dock.send(0, Create { group: GROUP, group_info: group_info.into(), tree: tree.into() });
+        dock.send(
+            0,
+            Create {
+                group: GROUP,
+                group_info: group_info.into(),
+                tree: tree.into(),
+                ..<_>::default()
+            },
+        );
         dock
     }
 

@@ -115,7 +115,8 @@ fn cluster() -> (Dock, Cluster, usize) {
     [0, 1, stolen].into_iter().for_each(|it| cluster.request(dock.id(it), dock.hello(it)));
     let group = dock.phones[0].mls();
     let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
-    let create = Create { group: GROUP, group_info: group_info.into(), tree: tree.into() };
+    let create =
+        Create { group: GROUP, group_info: group_info.into(), tree: tree.into(), ..<_>::default() };
     cluster.request(dock.id(0), create);
     assert_eq!(cluster.nodes[0].head(GROUP), Some(1));
     (dock, cluster, stolen)

@@ -28,7 +28,7 @@ fn new_group(dock: &mut Dock, phone: usize, number: usize) -> (GroupId, Group) {
 
 fn creation((group, keys): &(GroupId, Group)) -> Create {
     let (group_info, tree) = (keys.group_info().to_bytes(), keys.public().export_tree());
-    Create { group: *group, group_info: group_info.into(), tree: tree.into() }
+    Create { group: *group, group_info: group_info.into(), tree: tree.into(), ..<_>::default() }
 }
 
 #[test]

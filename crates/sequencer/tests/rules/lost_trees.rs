@@ -20,7 +20,7 @@ fn lose_checkpoints(dock: &mut Dock) -> std::collections::BTreeMap<u64, (u64, by
 fn tree_of(dock: &Dock, phone: usize) -> Create {
     let group = dock.phones[phone].mls();
     let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
-    Create { group: GROUP, group_info: group_info.into(), tree: tree.into() }
+    Create { group: GROUP, group_info: group_info.into(), tree: tree.into(), ..<_>::default() }
 }
 
 /// The phones that are asked for the tree in this time.
@@ -131,7 +131,12 @@ fn many_lost_checkpoints_delay_expiry_by_hours_on_disks_that_are_nearly_full() {
         let extensions = Policy::open().to_extensions();
         let group = Group::create(&id.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
         let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
-        let create = Create { group: id, group_info: group_info.into(), tree: tree.into() };
+        let create = Create {
+            group: id,
+            group_info: group_info.into(),
+            tree: tree.into(),
+            ..<_>::default()
+        };
         assert_eq!(dock.refusal(0, create), None);
         dock.node.wait(Duration::from_secs(1));
     }

@@ -53,7 +53,7 @@ impl Phone {
         let group = Group::create(&id.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
         let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
         self.group = Some(group);
-        Create { group: id, group_info: group_info.into(), tree: tree.into() }
+        Create { group: id, group_info: group_info.into(), tree: tree.into(), ..<_>::default() }
     }
 
     pub(crate) fn id(&self) -> DeviceId {

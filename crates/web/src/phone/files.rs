@@ -109,7 +109,7 @@ impl Phone {
     ) -> Result<(), Error> {
         let Sending { name, media_type, .. } = about;
         let [width, height] = [about.width, about.height].map(Option::unwrap_or_default);
-        let group = about.group.parse()?;
+        let group = self.device.moved_to(about.group.parse()?);
         let text = Text {
             body: about.text,
             file: Some(Attachment {

@@ -61,7 +61,12 @@ impl Device {
         let group_info = keys.group_info().to_bytes().into();
         Ok(Self {
             identity,
-            create: Create { group, group_info, tree: keys.public().export_tree().into() },
+            create: Create {
+                group,
+                group_info,
+                tree: keys.public().export_tree().into(),
+                ..<_>::default()
+            },
             cursor: 0,
             posted: 0,
             unanswered: VecDeque::new(),

@@ -64,7 +64,12 @@ impl Poster {
             };
             let keys = Deal::new(&order, trust, &mut rng)?.member(LeafIndex(0));
             let group_info = keys.group_info().to_bytes().into();
-            Ok(Create { group, group_info, tree: keys.public().export_tree().into() })
+            Ok(Create {
+                group,
+                group_info,
+                tree: keys.public().export_tree().into(),
+                ..<_>::default()
+            })
         };
         let uncreated = (0..groups).map(deal).collect::<anyhow::Result<_>>()?;
         let (groups, indexes, outbox, last_refusal) = Default::default();

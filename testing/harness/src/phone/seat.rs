@@ -279,6 +279,7 @@ impl Seat {
             | GroupEvent::Held { .. }
             | GroupEvent::Overtaken { .. }
             | GroupEvent::Troubled(_)
+            | GroupEvent::Moved(_)
             | GroupEvent::RestartChanged(_)
             | GroupEvent::Recovered
             | GroupEvent::Requested(_)

@@ -6,8 +6,8 @@ use hawser_client::{DirectState, GroupEvent, Outcome, Person, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, GroupId};
 
-use super::{People, account, valid_phones};
-use crate::violation::{Verdict, ensure};
+use super::{People, Wishes, account, valid_phones};
+use crate::violation::{Verdict, broken, ensure};
 use crate::world::World;
 
 impl People {
@@ -44,9 +44,35 @@ impl People {
         self.talk(world, phone, group).map(|()| group)
     }
 
+    /// Files what a phone had asked for in a generation that never began under the one that took its queue.
+    pub(crate) fn follow_moves(&mut self, world: &mut World) {
+        let Wishes { pairs, messages, starts, leaves, .. } = &mut self.wishes;
+        for (phone, from) in Vec::from_iter(starts.iter().map(|it| (it.0, it.1))) {
+            let to = world.phones[phone].device.moved_to(from);
+            if to == from || !world.phones[phone].device.is_account_settled() {
+                continue;
+            }
+            world.coverage.hit("people: a queue moves to another generation");
+            pairs.insert(to, pairs[&from]);
+            let span = (phone, from, 0)..=(phone, from, u64::MAX);
+            let moved = Vec::from_iter(messages.extract_if(span.clone(), |_, _| true));
+            // A crash may have undone one of them, whose id was then used in the other group.
+            moved
+                .into_iter()
+                .for_each(|(it, said)| _ = messages.entry((phone, to, it.2)).or_insert(said));
+            let moved = Vec::from_iter(starts.extract_if(span, |_| true));
+            starts.extend(moved.into_iter().map(|it| (phone, to, it.2)));
+            if leaves.remove(&(from, phone)) {
+                leaves.insert((to, phone));
+            }
+        }
+    }
+
     /// Whether it is a direct conversation that one of its people has asked to end, or that could not go on.
     pub(super) fn may_have_ended(&self, world: &World, group: GroupId) -> bool {
-        let Some(&[one, two]) = self.wishes.pairs.get(&group) else { return false };
+        let Some((_, &[one, two])) = self.wishes.pairs.range(group.generations()).next() else {
+            return false;
+        };
         let is_gone =
             |it| valid_phones(world).all(|phone| world.phones[phone].device.account() != it);
         self.wishes.leaves.iter().any(|it| it.0 == group)
@@ -58,7 +84,8 @@ impl People {
             })
     }
 
-    /// Whether this phone's addition of the other person was refused, so that it was to leave.
+    /// Whether this phone's start was refused, so that it was to leave: its addition of the other person,
+    /// or its Create. A repeat of that may still be saved, and she then never has a seat.
     fn has_failed_to_add(&self, world: &World, phone: usize, group: GroupId) -> bool {
         world.phones[phone].diary.seen_in(group).any(|(_, event)| match event {
             GroupEvent::Ended {
@@ -67,6 +94,11 @@ impl People {
             } => {
                 why.reason != Reason::NotAMember
                     && self.wishes.starts.contains(&(phone, group, *intent))
+            }
+            GroupEvent::NotCreated(_) => {
+                let me = world.phones[phone].device.account();
+                let mut others = world.phones.iter().filter(|it| it.device.account() != me);
+                !others.any(|it| world.ledger.was_member(group, it.device.id(), 1))
             }
             _ => false,
         })
@@ -102,7 +134,10 @@ impl People {
             for view in
                 views.filter(|it| it.direct_state().is_some_and(|it| it != DirectState::Ended))
             {
-                let (id, pair) = (view.id(), self.wishes.pairs[&view.id()]);
+                let id = view.id();
+                let Some((_, &pair)) = self.wishes.pairs.range(id.generations()).next() else {
+                    broken!(Answered, "phone {phone} has {id}, which nobody has asked for");
+                };
                 let first = *open.entry(GroupId::direct(pair, 0)).or_insert(id);
                 ensure!(first == id, Answered, "phone {phone} has {id} open beside {first}");
                 let mut shown = [device.account(), account(view.name())];
@@ -128,7 +163,9 @@ impl People {
             let (device, diary) = (&world.phones[phone].device, &world.phones[phone].diary);
             let mut fates = Vec::new();
             for (&group, pair) in &self.wishes.pairs {
-                let Some(view) = device.group(group) else { continue };
+                let Some(view) = device.group(group).filter(|it| it.id() == group) else {
+                    continue;
+                };
                 if view.unsent().next().is_some() {
                     ensure!(
                         view.awaits_other_device(),

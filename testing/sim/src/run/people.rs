@@ -25,6 +25,7 @@ pub(super) fn play(world: &mut World) -> Verdict {
     wake_all(world);
     settle(world, &mut operator, |world, operator| {
         is_quiet(world, operator)?;
+        people.follow_moves(world);
         people.check_one_for_each_pair(world)?;
         people.check_endings(world)?;
         People::check_shown(world).and_then(|()| people.check_seats(world))

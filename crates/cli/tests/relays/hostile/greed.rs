@@ -39,7 +39,10 @@ fn a_swollen_leaf_gets_into_no_tree_and_onto_no_shelf() {
     let keys = Group::create(&group.to_bytes(), policy, &swollen, &lax, &mut rand::rng()).unwrap();
     let (group_info, tree) =
         (keys.group_info().to_bytes().into(), keys.public().export_tree().into());
-    assert_eq!(quay.refusal(1, Create { group, group_info, tree }).reason(), Reason::TooLarge);
+    assert_eq!(
+        quay.refusal(1, Create { group, group_info, tree, ..<_>::default() }).reason(),
+        Reason::TooLarge
+    );
 }
 
 #[test]

@@ -199,7 +199,9 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
     let commit = keys.public().validate_commit(&built.commit, NO_PROPOSALS, now, &trust);
     keys.apply(&commit.unwrap(), Held { commits: &[built.pending], ..Held::default() }).unwrap();
     let (group_info, tree) = (keys.group_info().to_bytes(), keys.public().export_tree());
-    line.send(vec![Create { group, group_info: group_info.into(), tree: tree.into() }.into()]);
+    line.send(vec![
+        Create { group, group_info: group_info.into(), tree: tree.into(), ..<_>::default() }.into(),
+    ]);
     while !matches!(line.wait(), Some(Kind::Seat(_))) {}
     let asks: Vec<_> = spares.iter().map(|it| padded(&mallory, group, 1, it.device())).collect();
     asks.into_iter().for_each(|ask| line.send(vec![ask.into()]));

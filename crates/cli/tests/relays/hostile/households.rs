@@ -45,7 +45,8 @@ pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) ->
         };
         let deal = Deal::new(&order, &trust, &mut rand::rng()).unwrap();
         let (group_info, tree) = (deal.group_info().to_bytes(), deal.public().export_tree());
-        let create = Create { group, group_info: group_info.into(), tree: tree.into() };
+        let create =
+            Create { group, group_info: group_info.into(), tree: tree.into(), ..<_>::default() };
         eventually("a group", || {
             line.send(vec![create.clone().into()]);
             let outcome = std::iter::from_fn(|| line.next().ok()).find_map(|notice| match notice {

@@ -36,7 +36,7 @@ fn flood(quay: &mut Quay, attacker: usize) {
         keys.apply(&commit.unwrap(), Held { commits: &[built.pending], ..Held::default() })
             .unwrap();
         let (group_info, tree) = (keys.group_info().to_bytes(), keys.public().export_tree());
-        Create { group, group_info: group_info.into(), tree: tree.into() }
+        Create { group, group_info: group_info.into(), tree: tree.into(), ..<_>::default() }
     };
     let mut creates: Vec<Create> = (1..=PERSON_GROUPS as u64).map(create).collect();
     line.socket.get_ref().sock.set_read_timeout(Some(Duration::from_millis(1))).unwrap();

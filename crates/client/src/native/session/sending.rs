@@ -47,6 +47,7 @@ impl DeviceSession {
         key: Option<&str>,
         message: Outgoing,
     ) -> Result<(GroupId, MessageId), Error> {
+        let group = self.device.moved_to(group);
         if let Some(key) = key
             && let Some(first) = self.key_holder(store, group, key, |it| message.repeats(it))?
         {
@@ -82,10 +83,12 @@ impl DeviceSession {
         let mut others = self.device.groups_of(self.device.conversation(group));
         others.retain(|it| *it != group);
         for group in others.into_iter().chain([group]).rev() {
-            if let Some(id) = self.note(store, &note(group, key))?
-                && repeats::holds_key(&self.device, store, group, id, &is_same)?
-            {
-                return Ok(Some((group, id)));
+            for first in [group].into_iter().chain(self.device.moved_from(group)) {
+                if let Some(id) = self.note(store, &note(first, key))?
+                    && repeats::holds_key(&self.device, store, group, id, &is_same)?
+                {
+                    return Ok(Some((group, id)));
+                }
             }
         }
         Ok(None)

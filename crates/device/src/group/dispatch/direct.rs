@@ -4,19 +4,27 @@
 //! until it is offered a seat, and then gives up its own keys. It has encrypted nothing with those, so
 //! its outbox goes on as it is.
 
-use hawser_protocol::Denial;
 use hawser_protocol::wire::{CreationBody, Reason, Refusal, Seat, Subject};
+use hawser_protocol::{Denial, GroupId};
 
+use crate::base::consent::Consent;
 use crate::base::direct::DirectState;
-use crate::base::event::Failure;
+use crate::base::event::{Failure, GroupEvent};
 use crate::base::peer::Person;
 use crate::context::{Context, Scope};
 use crate::files::uploads::Clearance;
 use crate::group::Group;
-use crate::group::changes::intents::IntentKind;
+use crate::group::changes::intents::{IntentKind, Intents};
 use crate::group::membership::Membership;
 use crate::group::membership::member::Member;
 use crate::group::recovery::EpochRecovery;
+use crate::group::send::outbox::Outbox;
+
+/// All that the user has asked for in a conversation that has yet to begin.
+pub(crate) struct Queue {
+    outbox: Outbox,
+    intents: Intents,
+}
 
 impl Group {
     /// The other person, if the roll shows her.
@@ -58,15 +66,62 @@ impl Group {
         self.standing.member().filter(|it| it.metadata.creating && it.roster.is_direct())
     }
 
-    /// Takes a refusal of its Create or its Follow while it is making one. Returns whether that was all
-    /// there is to do.
+    pub(crate) fn is_starting_direct(&self) -> bool {
+        self.direct_founder().is_some()
+    }
+
+    /// Whether it is making one, and has yet to hear that the generation exists.
+    pub(crate) fn may_move(&self) -> bool {
+        self.is_starting_direct() && !self.awaits_direct_seat()
+    }
+
+    /// Whether the device has read some of its log, and no relay has shown on this connection that it has that.
+    pub(crate) fn is_unanswered(&self) -> bool {
+        self.roster().is_some() && !self.is_starting_direct() && !self.feed.has_head()
+    }
+
+    /// Whether a relay has just said that the log has lost what the device has read.
+    pub(crate) fn has_lost_log(&self) -> bool {
+        self.feed.is_refused()
+    }
+
+    /// Whether any id or number of a message or an intent has been used here.
+    pub(crate) fn has_had_queue(&self) -> bool {
+        !self.outbox.is_unused() || self.intents.last_id() > 0
+    }
+
+    /// Gives up making one, for another generation. Only a hidden trace of it stays.
+    pub(crate) fn give_up_start(&mut self, successor: GroupId, cx: &mut Scope) -> Queue {
+        let queue =
+            Queue { outbox: self.outbox.hand_over(cx), intents: self.intents.hand_over(cx) };
+        self.feed.unfollow(cx);
+        self.close(0, &Failure::Moot, cx);
+        self.retry();
+        self.consent = Consent::Withdrawn { hidden: true, confirmed: true };
+        cx.event(GroupEvent::Moved(successor));
+        queue
+    }
+
+    /// Takes what was queued in another generation. It must not have [had a queue](Self::has_had_queue).
+    pub(crate) fn take_queue(&mut self, Queue { outbox, intents }: Queue, cx: &mut Scope) {
+        self.outbox.take_over(outbox, cx);
+        self.intents = intents;
+        self.intents.touch_all(cx);
+        self.begin_answer(cx);
+    }
+
+    /// Takes a refusal of its Create or its Follow while it is making one, or of a frozen one's Ask.
+    /// Returns whether that was all there is to do.
     pub(in crate::group) fn direct_start_refused(
         &mut self,
         refusal: &Refusal,
         cx: &mut Scope,
     ) -> bool {
         if self.direct_founder().is_none() {
-            return false;
+            // The relays usually have nothing under a frozen one's id.
+            return cx.group.is_direct()
+                && self.has_lost_log()
+                && refusal.subject() == Subject::Ask;
         }
         match (refusal.subject(), refusal.reason(), self.standing.member_mut()) {
             (Subject::Create, Reason::GroupExists, Some(it)) => it.is_outrun = true,

@@ -64,7 +64,8 @@ impl Member {
     /// The group's public state, as a relay takes it.
     pub(in crate::group) fn creation(&self, group: GroupId) -> Create {
         let group_info = self.keys.group_info().to_bytes().into();
-        Create { group, group_info, tree: self.keys.public().export_tree().into() }
+        let tree = self.keys.public().export_tree().into();
+        Create { group, group_info, tree, may_move: group.is_direct() }
     }
 
     /// One that has just gained its keys.

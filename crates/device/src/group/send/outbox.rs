@@ -6,6 +6,7 @@
 //! therefore leave from the front, by the log's word, or all together when a commit has closed the
 //! window.
 
+mod handover;
 mod pending;
 
 use std::collections::VecDeque;

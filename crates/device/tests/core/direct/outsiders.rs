@@ -116,7 +116,7 @@ fn a_third_can_neither_make_their_conversation_nor_tell_whether_they_have_one() 
         let keys = keys_of_cy(&mut world, id, admins);
         let (group_info, tree) =
             (keys.group_info().to_bytes().into(), keys.public().export_tree().into());
-        probes.push(Create { group: id, group_info, tree }.into());
+        probes.push(Create { group: id, group_info, tree, ..<_>::default() }.into());
     }
     let answers =
         |world: &mut World| Vec::from_iter(probes.iter().map(|it| refusals(world, it.clone())));

@@ -2,11 +2,23 @@
 
 use super::Intents;
 use crate::base::intent::IntentId;
+use crate::context::Scope;
 use crate::store::{LoadError, Part, decode, encode};
 
 impl Intents {
     pub(in crate::group) fn resume(last_id: IntentId, is_failure_untold: bool) -> Self {
         Self { last_id, is_failure_untold, ..Self::default() }
+    }
+
+    /// Takes them all, for another group. None of their ids is given again here.
+    pub(in crate::group) fn hand_over(&mut self, cx: &mut Scope) -> Self {
+        self.touch_all(cx);
+        std::mem::replace(self, Self::resume(self.last_id, false))
+    }
+
+    pub(in crate::group) fn touch_all(&self, cx: &mut Scope) {
+        self.pending.iter().for_each(|it| cx.touch(Part::Intent(it.id)));
+        cx.touch(Part::Header);
     }
 
     pub(in crate::group) fn save(&self, part: &Part) -> Option<Vec<u8>> {
