@@ -57,7 +57,8 @@ impl App {
         let (timeline_writer, siblings) = (&mut self.writer, &mut self.siblings);
         let recorder =
             Recorder { timeline_writer, operations: &mut Operations::default(), siblings };
-        let Recorded { entries, continuations } = recorder.record(device, events, now_ms, now_ms);
+        let Recorded { entries, continuations, .. } =
+            recorder.record(device, events, now_ms, now_ms);
         continuations.into_iter().for_each(|it| self.preferences.continue_in(it));
         entries.into_iter().for_each(|entry| _ = self.history.push(entry));
     }
