@@ -3,6 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
 import { begin, box, GROUP } from "./pair";
+import { RELAYS } from "./harbor";
 import { test } from "./phone";
 
 test("two people have one direct conversation, which either can end and start again", async ({
@@ -102,6 +103,35 @@ test("tapping a name shows the other person nothing until a message is sent", as
   await bram.page.reload();
   await bram.say("Hello");
   await expect.poll(() => ada(["requests"])).toHaveLength(1);
+});
+
+test("a conversation begun with no signal goes on after the relays have started cold", async ({
+  harbor,
+  phone,
+}) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const ada = await harbor.member("ada");
+  await ada(["create", "Quay", "bram"]);
+  await bram.visit("Quay");
+  await bram.tap("Accept");
+
+  let guessed = "";
+  await bram.offline(async () => {
+    await Promise.all(RELAYS.map((name) => harbor.kill(name)));
+    RELAYS.forEach((name) => harbor.launch(name));
+    await Promise.all(RELAYS.map((name) => harbor.ready(name)));
+    await bram.visit("Write to someone");
+    await bram.page.getByRole("searchbox", { name: "Find people" }).fill("ada");
+    await bram.tap("ada");
+    await bram.say("On my way");
+    guessed = bram.page.url();
+  });
+  await expect(bram.page).not.toHaveURL(guessed);
+  await bram.say("At the gate");
+  await expect.poll(() => ada(["groups"])).toHaveLength(2);
+  await expect.poll(() => ada(["search", "@bram", "gate"])).toHaveLength(1);
+  expect(await ada(["search", "@bram", "way"])).toHaveLength(1);
+  await bram.reads(["On my way", "At the gate"]);
 });
 
 test("a direct message waits for someone who has yet to enrol", async ({ harbor, phone }) => {

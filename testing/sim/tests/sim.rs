@@ -123,7 +123,8 @@ fn each_pair_has_one_direct_conversation_and_loses_nothing_there() {
     let replay = "hawser-sim replay SEED --people --direct";
     assert!(failures.is_empty(), "`{replay}` tells the story: {failures:#?}");
     let fates = ["is saved", "fails", "waits"].map(|it| format!("a direct message {it}"));
-    for path in fates.iter().map(String::as_str).chain(["two phones start one conversation"]) {
+    let starts = ["two phones start one conversation", "a queue moves to another generation"];
+    for path in fates.iter().map(String::as_str).chain(starts) {
         assert!(
             coverage.hits(&format!("people: {path}")) >= 5,
             "too little of `{path}`:\n{coverage}"
