@@ -289,6 +289,7 @@ impl World {
                     let shown = phone.device.poll_event();
                     let same = shown.as_ref() == Some(&saved);
                     ensure!(same, Invariant, "phone {index} saved {saved:?}, but showed {shown:?}");
+                    phone.program.iter_mut().for_each(|it| it.handle_event(&saved));
                 }
             }
             PhoneStep::Frame(number, mut frame) => {
