@@ -7,7 +7,6 @@ use hawser_client::backup::{MAGIC, Restore};
 use hawser_client::earlier::Store;
 use hawser_client::history::{History, HistoryStore};
 use hawser_client::siblings::Siblings;
-use hawser_client::timeline::{Cause, Entry, Kind};
 use hawser_client::transcript::Transcript;
 use hawser_fuzz::cast::{self, NOW_MS};
 use hawser_protocol::GroupId;
@@ -29,15 +28,20 @@ fn seed() {
 /// How many messages it adds.
 fn take(data: &[u8]) -> Option<usize> {
     let (device, group) = (cast::member(Config::default()), GroupId::default());
-    let mut siblings = Siblings::with_room();
-    let kind = Kind::Epoch { epoch: 9, agreement: [0; 32], cause: Cause::Founded };
-    siblings.note(&device, &[], &[Entry { group, time_ms: NOW_MS, ends: None, kind }], NOW_MS);
+    let mut siblings = Siblings::for_new_device();
     let (mut history, mut preferences) = (History::new("ana"), Default::default());
     history.make_room();
     let store = &mut HistoryStore { history: &mut history, preferences: &mut preferences };
     let mut restore = |store: &mut HistoryStore| {
-        let mut restore = Restore::open_unstretched(data, device.account()).ok()?;
-        restore.advance(&device, &mut siblings, store).unwrap().map(|it| it.added)
+        let (mut restore, file) = Restore::unstretched(device.account(), data);
+        loop {
+            if let Some(range) = restore.poll_read() {
+                restore.handle_read(&file[range.start as usize..range.end as usize]).ok()?;
+            }
+            if let Some(it) = restore.advance(&device, &mut siblings, store, NOW_MS).unwrap() {
+                return Some(it.added);
+            }
+        }
     };
     let added = restore(store)?;
     restore(store);
@@ -45,7 +49,7 @@ fn take(data: &[u8]) -> Option<usize> {
     let items = store.page(group, u64::MAX).unwrap().map_or(Vec::new(), |(_, items)| items);
     assert!(items.is_sorted_by(|a, b| a.position < b.position));
     assert!(items.iter().filter_map(|it| it.said()).all(|it| it.expires_ms.is_none()));
-    let mut transcript = Transcript::new(device.group(group).unwrap());
+    let mut transcript = Transcript::new(&device, &siblings, group).unwrap();
     while !transcript.advance(store).unwrap() {}
     let (text, count) = transcript.finish();
     assert_eq!(text.lines().filter(|it| !it.starts_with("    | ")).count(), count + 1);
@@ -54,8 +58,12 @@ fn take(data: &[u8]) -> Option<usize> {
 }
 
 libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| {
-    // With its whole salt, a file would cost a stretching.
-    assert!(Restore::open(&[MAGIC, &data[..data.len().min(32)]].concat(), "").is_err());
+    // The same bytes as a file's own.
+    let (file, account) = ([MAGIC, data].concat(), Default::default());
+    let mut restore = Restore::unstretched_of(account, file.len() as u64);
+    while let Some(range) = restore.poll_read()
+        && restore.handle_read(&file[range.start as usize..range.end as usize]).is_ok()
+    {}
     drop(Siblings::load(Some(data)));
     take(data);
 });

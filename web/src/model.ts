@@ -161,7 +161,8 @@ export interface Commands {
   beginRestore(_: { file: Blob; passphrase: string }): void;
   beginExport(_: In): void;
   /** Goes on with it, and once it is done says how many messages it has dealt with. */
-  step(_: object): { added: number; leftOut: number } | null;
+  step(_: object): { messages: number; omissions: string[] } | null;
+  /** The file's next bytes. */
   takeMade(_: object): Bytes;
   dismissPassedOver(_: object): void;
   name(_: { name: string }): void;

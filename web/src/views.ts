@@ -144,6 +144,10 @@ peer: string | null, name: string,
  */
 unverifiedName: string | null, status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed",
 /**
+ * Whether the device has only its earlier messages, and has never been in it.
+ */
+historyOnly: boolean,
+/**
  * Set if a stranger added this device, until the user answers.
  */
 request: GroupRequest | null,
@@ -234,6 +238,10 @@ peer: string | null, name: string,
  * What whoever added this device calls the group, if no admin has signed that.
  */
 unverifiedName: string | null, status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed",
+/**
+ * Whether the device has only its earlier messages, and has never been in it.
+ */
+historyOnly: boolean,
 /**
  * Set if a stranger added this device, until the user answers.
  */

@@ -2,6 +2,7 @@
 
 import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
+import type { Harbor } from "./harbor";
 import { begin, GROUP } from "./pair";
 import { type Phone, test } from "./phone";
 
@@ -97,4 +98,90 @@ test("a backup brings the history to a recovered phone", async ({ harbor, phone 
   await next.visit(GROUP);
   await expect(next.saved().first()).toHaveText("Berth 4");
   await expect(next.page.getByText("Regretted")).toHaveCount(0);
+});
+
+/** Ada shows a request, a group that has removed her, an ended conversation and a group of one. */
+async function withEndings(harbor: Harbor, browser: Phone) {
+  const { ada, eve } = await begin(harbor, browser);
+  const steward = await harbor.member("steward");
+  await steward(["create", "Notices", "ada"]);
+  await steward(["send", "Notices", "Meeting at six"]);
+  await eve(["send", GROUP, "Berth 4"]);
+  await eve(["send", "@ada", "A threat"]);
+  await ada.reads(["Berth 4"]);
+  await eve(["remove", GROUP, "ada"]);
+  await eve(["leave", "@ada"]);
+  await ada.visit("New group");
+  await ada.page.getByLabel("Name", { exact: true }).fill("My notes");
+  await ada.tap(/^Create/);
+  await ada.say("Locker 1234");
+  await showsAll(ada);
+  return { ada, eve };
+}
+
+async function showsAll(who: Phone) {
+  for (const [name, words] of [
+    ["Notices", "Meeting at six"],
+    [GROUP, "Berth 4"],
+    [/^eve/, "A threat"],
+    ["My notes", "Locker 1234"],
+  ] as const) {
+    await who.visit(name);
+    await who.reads([words]);
+  }
+}
+
+async function backUp(who: Phone, path: string, saying: string) {
+  await who.visit("You and your devices");
+  await who.tap("Back up your messages");
+  await who.page.getByLabel("Passphrase, of").fill(PASSPHRASE);
+  await who.page.getByLabel("The same again").fill(PASSPHRASE);
+  writeFileSync(path, await downloaded(who, "Save the backup"));
+  await who.sees(saying);
+  await who.tap("Done");
+}
+
+async function restore(who: Phone, path: string, saying: string | RegExp) {
+  await who.visit("You and your devices");
+  await who.tap("Restore a backup");
+  await who.page.getByLabel("Backup file").setInputFiles(path);
+  await who.page.getByLabel("Its passphrase").fill(PASSPHRASE);
+  await who.tap("Restore");
+  await who.sees(saying);
+  await who.tap("Done");
+}
+
+// Bugs XF1 and XF2.
+test("a backup brings back requests, ended chats and a group of one", async ({ harbor, phone }) => {
+  const { ada, eve } = await withEndings(harbor, await phone());
+  const [code, file] = [await harbor.invite("ada", undefined, "--recovery"), `${harbor.dir}/file`];
+  await backUp(ada, file, "Saved 4 messages");
+
+  const next = await (await phone()).join(code);
+  await restore(next, file, "Restored 4 messages.");
+  await next.page.reload();
+  await showsAll(next);
+  await next.sees("This device has only this group’s earlier messages");
+  await next.manage("My notes");
+  await next.tap("Delete this group here");
+  await next.tap("Delete it");
+  await expect(next.page.getByRole("link", { name: "My notes" })).toHaveCount(0);
+  await restore(next, file, 'This leaves out 1 message of "My notes", as you deleted its messages');
+
+  await eve(["add", GROUP, "ada"]);
+  await eve(["send", GROUP, "Welcome back"]);
+  await next.visit(GROUP);
+  await next.reads(["Berth 4", "Welcome back"]);
+});
+
+// Bug XF1.
+test("a link brings requests and ended chats", async ({ harbor, phone }) => {
+  const permissions = ["clipboard-read", "clipboard-write"];
+  const { ada } = await withEndings(harbor, await phone({ permissions }));
+  await ada.visit("You and your devices");
+  await ada.tap("Link a device");
+  await ada.tap("Copy the link instead");
+  await ada.sees("Copied");
+  const link = await ada.page.evaluate(() => navigator.clipboard.readText());
+  await showsAll(await (await phone()).join(await ada.readPasscode(link)));
 });

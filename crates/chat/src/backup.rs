@@ -1,35 +1,31 @@
 //! A file of one person's [history](crate::earlier), under a passphrase, for when her phone is lost.
 //!
-//! After [`MAGIC`], a version and a salt come *chunks*: her account, each parcel, and an empty one. Each
-//! is its length in four bytes and then AES-256-GCM, with its index as the nonce, under a key from
-//! Argon2id. So none can be changed, moved or dropped unseen.
+//! It holds her account, and then the parcels of every conversation that the device shows. It is written
+//! and read a parcel at a time, so it can be of any size.
 
-use std::collections::VecDeque;
+mod file;
 
-use aes_gcm::{AeadInOut, Aes256Gcm, KeyInit};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
 use hawser_device::{CommandError, Device};
 use hawser_protocol::{AccountId, GroupId};
-use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use crate::earlier::{Imported, Parcel, Store};
+use crate::earlier::{
+    Imported, Obstacle, Omission, Outstanding, Packing, Parcel, Store, queued_deletions,
+};
 use crate::siblings::Siblings;
 use crate::timeline::Position;
+use file::{Key, Reader, Writer};
 
-/// The largest file, as all of one is checked in memory before any of it is used.
-pub const FILE_BYTES: usize = 512 << 20;
 /// The fewest characters in a passphrase. Whoever has the file can guess at leisure.
 pub const PASSPHRASE_CHARS: usize = 12;
 
 /// What a file begins with.
 pub const MAGIC: &[u8] = b"hawser history\n";
-const VERSION: u8 = 1;
-/// Argon2id's second recommended setting in RFC 9106.
-const MEMORY_KIB: u32 = 64 << 10;
-const PASSES: u32 = 3;
-const LANES: u32 = 4;
-const LENGTH_BYTES: usize = 4;
-const TAG_BYTES: usize = 16;
+/// How many added messages are looked for at once, to see whether the storage limit has taken them.
+const RECOUNT: usize = 256;
 
 /// Random bytes, which must be new for each file.
 pub type Salt = [u8; 32];
@@ -44,9 +40,6 @@ pub enum BackupError {
     /// It has fewer than [`PASSPHRASE_CHARS`].
     #[error("a backup's passphrase needs at least {PASSPHRASE_CHARS} characters")]
     ShortPassphrase,
-    /// It is or would be over [`FILE_BYTES`].
-    #[error("a backup can be at most {} MiB", FILE_BYTES >> 20)]
-    TooLarge,
     /// It does not begin as one does.
     #[error("that file is not a backup of Hawser's messages")]
     NotABackup,
@@ -59,198 +52,240 @@ pub enum BackupError {
     /// It is not as it was written.
     #[error("that backup is cut short or damaged, so nothing was taken from it")]
     Damaged,
+    /// It was whole when it was checked, and is not now.
+    #[error("that backup changed while it was being restored, so only part of it was taken")]
+    Changed,
     /// Its account is not the device's.
     #[error("that backup is of another account")]
     OtherAccount,
     /// The device keeps no positions for earlier history.
     #[error(
-        "only a new device can take a backup, and not an account's first or one that an earlier version set up"
+        "an earlier version set this device up with no place for a backup's messages. Link a new device from this one, such as another folder or browser profile, and restore there. That one gets this one's messages too"
     )]
     NoRoom,
 }
 
 /// A backup that is being made. The history may change between its steps.
 pub struct Backup {
-    key: Key,
-    file: Vec<u8>,
-    /// The groups that are left, each with the position from which on it has been written.
-    groups: VecDeque<(GroupId, Position)>,
+    writer: Writer,
+    /// What is left, in the order of the groups' turns.
+    groups: VecDeque<(GroupId, Outstanding)>,
     messages: usize,
 }
 
 impl Backup {
-    /// For every conversation that the device shows. Stretching the passphrase takes a moment, and 64 MiB.
-    pub fn new(device: &Device, passphrase: &str, salt: Salt) -> Result<Self, BackupError> {
+    /// Stretching the passphrase takes a moment, and 64 MiB.
+    pub fn new(
+        device: &Device,
+        siblings: &Siblings,
+        passphrase: &str,
+        salt: Salt,
+    ) -> Result<Self, BackupError> {
         device.check_valid()?;
         if passphrase.chars().count() < PASSPHRASE_CHARS {
             return Err(BackupError::ShortPassphrase);
         }
-        let (mut key, mut file) =
-            (Key::new(passphrase, &salt), [MAGIC, &[VERSION], &salt].concat());
-        key.seal(device.account().to_bytes().into(), &mut file);
-        let groups = device.groups().map(|it| (it.id(), Position::MAX)).collect();
-        Ok(Self { key, file, groups, messages: 0 })
+        let mut writer = Writer::new(Key::new(passphrase, &salt), &salt);
+        writer.write(device.account().to_bytes().into());
+        let groups = siblings.intake().groups(device).into_iter();
+        let groups = groups.map(|id| (id, Outstanding::before(Position::MAX))).collect();
+        Ok(Self { writer, groups, messages: 0 })
     }
 
-    /// Writes a parcel. Returns whether it is time to [finish](Self::finish).
+    /// Writes a parcel. Once the file is complete, it returns how many messages that holds, and must
+    /// not be called again.
     pub fn advance<S: Store>(
         &mut self,
         device: &Device,
         siblings: &Siblings,
         store: &mut S,
-    ) -> Result<bool, S::Error> {
-        let Some(&(id, before)) = self.groups.front() else { return Ok(true) };
-        let mut next = 0;
-        if let Some(group) = device.group(id) {
-            let mut parcel;
-            (parcel, next) = Parcel::gather(store, group, before, |_| true)?;
-            if before == Position::MAX {
-                parcel.deletions = siblings.intake().deletions(id);
-            }
-            self.messages += parcel.messages.iter().filter(|it| !it.is_deleted()).count();
-            if !parcel.is_empty() {
-                self.key.seal(parcel.to_bytes(), &mut self.file);
-            }
+    ) -> Result<Option<usize>, S::Error> {
+        let Some(&(group, ref outstanding)) = self.groups.front() else {
+            self.writer.write(Vec::new());
+            return Ok(Some(self.messages));
+        };
+        let undecided = queued_deletions(device.group(group));
+        let packing = Packing { group, has_messages: true, undecided };
+        let (mut parcel, rest) = outstanding.next(store, &packing)?;
+        if !parcel.is_empty() {
+            parcel.title = Some(siblings.intake().title(device, group));
+            self.messages += parcel.count();
+            self.writer.write(parcel.to_bytes());
         }
         self.groups.pop_front();
-        self.groups.extend((next > 0).then_some((id, next)));
-        Ok(self.groups.is_empty() || self.file.len() > FILE_BYTES)
+        self.groups.extend(rest.has_more_than(&packing.undecided).then_some((group, rest)));
+        Ok(None)
     }
 
-    /// The file, and how many messages it holds.
-    pub fn finish(mut self) -> Result<(Vec<u8>, usize), BackupError> {
-        self.key.seal(Vec::new(), &mut self.file);
-        match self.file.len() <= FILE_BYTES {
-            true => Ok((self.file, self.messages)),
-            false => Err(BackupError::TooLarge),
-        }
+    /// The file's next bytes. Take them after each step.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.writer.output)
     }
 }
 
-/// A backup that has been found whole, and is being taken in. One that is cut short can be begun again.
+/// A backup that is being taken in. One that is cut short can be begun again.
+///
+/// It reads the file twice: first to check all of it, so that a bad one changes nothing. Give it whatever
+/// [`Self::poll_read`] asks for, and otherwise call [`Self::advance`].
 pub struct Restore {
     account: AccountId,
-    parcels: VecDeque<Vec<u8>>,
+    file_bytes: u64,
+    stage: Stage,
+    has_asked: bool,
     imported: Imported,
+    /// The records of the messages that have been added under a storage limit, and may yet go.
+    added: BTreeMap<GroupId, BTreeSet<u64>>,
+}
+
+enum Stage {
+    /// It has no passphrase if it is a fuzzer's.
+    Opening(Option<Zeroizing<String>>),
+    ReadingAccount(Reader),
+    /// With a reader that is still at the first parcel.
+    Checking(Reader, Reader),
+    Taking(Reader, Option<Box<Parcel>>),
 }
 
 impl Restore {
-    /// Opens a file, and checks all of it.
-    pub fn open(file: &[u8], passphrase: &str) -> Result<Self, BackupError> {
-        if file.len() > FILE_BYTES {
-            return Err(BackupError::TooLarge);
-        }
-        let rest = file.strip_prefix(MAGIC).ok_or(BackupError::NotABackup)?;
-        let (salt, chunks) = match rest.split_first() {
-            Some((&VERSION, rest)) => rest.split_first_chunk().ok_or(BackupError::Damaged)?,
-            Some(_) => return Err(BackupError::LaterVersion),
-            None => return Err(BackupError::Damaged),
-        };
-        Self::open_chunks(chunks, Key::new(passphrase, salt))
-    }
-
-    /// Checks that it is for this device. If so, the device asks its siblings what has been deleted since.
-    pub fn begin(
-        &self,
+    /// For a file of this length.
+    pub fn new(
         device: &Device,
-        siblings: &mut Siblings,
-        now_ms: u64,
-    ) -> Result<(), BackupError> {
+        siblings: &Siblings,
+        file_bytes: u64,
+        passphrase: &str,
+    ) -> Result<Self, BackupError> {
         device.check_valid()?;
-        if self.account != device.account() {
-            return Err(BackupError::OtherAccount);
-        } else if !siblings.has_room() {
+        if !siblings.has_room() {
             return Err(BackupError::NoRoom);
         }
-        siblings.ask_for_deletions(device, now_ms);
+        Ok(Self::with(device.account(), file_bytes, Some(Zeroizing::new(passphrase.into()))))
+    }
+
+    /// For fuzzers, which can afford no stretching and could forge no tag: a file with these bytes as
+    /// its one parcel, and what opens that.
+    #[doc(hidden)]
+    pub fn unstretched(account: AccountId, parcel: &[u8]) -> (Self, Vec<u8>) {
+        let mut writer = Writer::new(Key::unstretched(&[0; 32]), &[0; 32]);
+        [&account.to_bytes(), parcel, &[]].into_iter().for_each(|it| writer.write(it.into()));
+        (Self::unstretched_of(account, writer.output.len() as u64), writer.output)
+    }
+
+    /// The same for any file, whose salt is then its key.
+    #[doc(hidden)]
+    pub fn unstretched_of(account: AccountId, file_bytes: u64) -> Self {
+        Self::with(account, file_bytes, None)
+    }
+
+    /// The bytes of the file that it is waiting for.
+    pub fn poll_read(&self) -> Option<Range<u64>> {
+        match &self.stage {
+            Stage::Opening(_) => Some(Reader::opening(self.file_bytes)),
+            Stage::Taking(_, Some(_)) => None,
+            Stage::ReadingAccount(it) | Stage::Checking(it, _) | Stage::Taking(it, None) => {
+                it.poll_read()
+            }
+        }
+    }
+
+    /// Takes those. The first call stretches the passphrase. An error ends the restore.
+    pub fn handle_read(&mut self, bytes: &[u8]) -> Result<(), BackupError> {
+        match &mut self.stage {
+            Stage::Opening(words) => {
+                let key = |salt: &Salt| match words {
+                    Some(words) => Key::new(words, salt),
+                    None => Key::unstretched(salt),
+                };
+                self.stage = Stage::ReadingAccount(Reader::new(bytes, self.file_bytes, key)?);
+            }
+            Stage::ReadingAccount(reader) => {
+                if reader.handle_read(bytes)?.ok_or(BackupError::Damaged)?
+                    != self.account.to_bytes()
+                {
+                    return Err(BackupError::OtherAccount);
+                }
+                self.stage = Stage::Checking(reader.clone(), reader.clone());
+            }
+            Stage::Checking(reader, first) => {
+                if read_parcel(reader, bytes)?.is_none() {
+                    self.stage = Stage::Taking(first.clone(), None);
+                }
+            }
+            Stage::Taking(reader, parcel) => {
+                *parcel = read_parcel(reader, bytes).map_err(|_| BackupError::Changed)?;
+            }
+        }
         Ok(())
     }
 
-    /// Takes a parcel in, once it has [begun](Self::begin). After the last, it says what became of them all.
+    /// Takes in the parcel that it has read. After the last, it says what became of them all. The store
+    /// must be within its limit at each call. A backup cannot know of later deletions, so this also has
+    /// the device ask its siblings for those.
     pub fn advance<S: Store>(
         &mut self,
         device: &Device,
         siblings: &mut Siblings,
         store: &mut S,
+        now_ms: u64,
     ) -> Result<Option<Imported>, S::Error> {
-        if let Some(parcel) = self.parcels.front().and_then(|it| Parcel::from_bytes(it)) {
-            let Imported { added, left_out } = siblings.import(device, store, &parcel)?;
-            self.imported.added += added;
-            self.imported.left_out += left_out;
+        if self.poll_read().is_some() {
+            return Ok(None);
+        } else if !std::mem::replace(&mut self.has_asked, true) {
+            siblings.ask_for_deletions(device.siblings(), now_ms);
+            return Ok(None);
         }
-        self.parcels.pop_front();
-        Ok(self.parcels.is_empty().then_some(self.imported))
+        self.recount(device, siblings, store)?;
+        let Stage::Taking(_, held @ Some(_)) = &mut self.stage else {
+            return Ok(Some(self.imported.clone()));
+        };
+        let is_limited = store.storage()?.limit_bytes.is_some();
+        let parcel = held.as_ref().expect("it has just been matched");
+        let (group, outcome) = (parcel.group, siblings.import(device, store, parcel, now_ms)?);
+        *held = None;
+        self.imported.added += outcome.added.len();
+        if is_limited {
+            self.added.entry(group).or_default().extend(outcome.added);
+        }
+        for (reason, count) in outcome.left_out {
+            let name = siblings.intake().title(device, group).name;
+            self.imported.leave_out(Omission { group, name, reason, count });
+        }
+        Ok(None)
     }
 
-    /// For fuzzers, which can afford no stretching and could forge no tag: opens bytes as a file's
-    /// chunks, and then as its one parcel.
-    #[doc(hidden)]
-    pub fn open_unstretched(bytes: &[u8], account: AccountId) -> Result<Self, BackupError> {
-        let key = || Key { cipher: Aes256Gcm::new(&[0; 32].into()), index: 0 };
-        Self::open_chunks(bytes, key()).or_else(|_| {
-            let (mut sealer, mut chunks) = (key(), Vec::new());
-            for chunk in [&account.to_bytes(), bytes, &[]] {
-                sealer.seal(chunk.into(), &mut chunks);
-            }
-            Self::open_chunks(&chunks, key())
-        })
+    fn with(account: AccountId, file_bytes: u64, passphrase: Option<Zeroizing<String>>) -> Self {
+        let (stage, (imported, added)) = (Stage::Opening(passphrase), Default::default());
+        Self { account, file_bytes, stage, has_asked: false, imported, added }
     }
 
-    fn open_chunks(mut chunks: &[u8], mut key: Key) -> Result<Self, BackupError> {
-        let account = key.open(&mut chunks)?.ok_or(BackupError::WrongPassphrase)?;
-        let account = AccountId::from_bytes(account.try_into().map_err(|_| BackupError::Damaged)?);
-        let mut parcels = VecDeque::new();
-        loop {
-            match key.open(&mut chunks)? {
-                Some(end) if end.is_empty() && chunks.is_empty() => break,
-                Some(parcel) if Parcel::from_bytes(&parcel).is_some() => parcels.push_back(parcel),
-                _ => return Err(BackupError::Damaged),
+    /// Counts as left out what the storage limit has taken again. It takes each group's oldest first.
+    fn recount<S: Store>(
+        &mut self,
+        device: &Device,
+        siblings: &Siblings,
+        store: &mut S,
+    ) -> Result<(), S::Error> {
+        for (&group, added) in &mut self.added {
+            let mut length = 1;
+            loop {
+                let oldest = Vec::from_iter(added.iter().take(length).copied());
+                let count =
+                    store.messages(group, &oldest)?.iter().take_while(|it| it.is_none()).count();
+                oldest[..count].iter().for_each(|it| _ = added.remove(it));
+                let (name, reason) = (siblings.intake().title(device, group).name, Obstacle::Limit);
+                self.imported.added -= count;
+                self.imported.leave_out(Omission { group, name, reason, count });
+                if count < length {
+                    break;
+                }
+                length = RECOUNT;
             }
         }
-        Ok(Self { account, parcels, imported: Imported::default() })
+        Ok(())
     }
 }
 
-/// A file's key, and the index of its next chunk.
-struct Key {
-    cipher: Aes256Gcm,
-    index: u64,
-}
-
-impl Key {
-    fn new(passphrase: &str, salt: &Salt) -> Self {
-        let words = Zeroizing::new(String::from_iter(passphrase.nfkc()));
-        let (cost, mut key) =
-            (argon2::Params::new(MEMORY_KIB, PASSES, LANES, None), Zeroizing::new([0; 32]));
-        argon2::Argon2::from(cost.expect("the costs are in range"))
-            .hash_password_into(words.as_bytes(), salt, &mut key[..])
-            .expect("the lengths are in range");
-        Self { cipher: Aes256Gcm::new((&*key).into()), index: 0 }
-    }
-
-    fn nonce(&mut self) -> [u8; 12] {
-        let mut nonce = [0; 12];
-        nonce[4..].copy_from_slice(&self.index.to_be_bytes());
-        self.index += 1;
-        nonce
-    }
-
-    fn seal(&mut self, mut chunk: Vec<u8>, file: &mut Vec<u8>) {
-        let nonce = self.nonce();
-        file.extend(((chunk.len() + TAG_BYTES) as u32).to_be_bytes());
-        let sealed = self.cipher.encrypt_in_place((&nonce).into(), MAGIC, &mut chunk);
-        sealed.expect("a chunk is far shorter than GCM's limit");
-        file.extend(chunk);
-    }
-
-    /// Takes the next chunk. It is `None` if it is all there and does not open.
-    fn open(&mut self, chunks: &mut &[u8]) -> Result<Option<Vec<u8>>, BackupError> {
-        let (length, rest) =
-            chunks.split_first_chunk::<LENGTH_BYTES>().ok_or(BackupError::Damaged)?;
-        let split = rest.split_at_checked(u32::from_be_bytes(*length) as usize);
-        let (sealed, rest) = split.ok_or(BackupError::Damaged)?;
-        let (mut chunk, nonce) = (sealed.to_vec(), self.nonce());
-        *chunks = rest;
-        Ok(self.cipher.decrypt_in_place((&nonce).into(), MAGIC, &mut chunk).ok().map(|()| chunk))
-    }
+/// `None` at the file's end.
+fn read_parcel(reader: &mut Reader, bytes: &[u8]) -> Result<Option<Box<Parcel>>, BackupError> {
+    let parse = |chunk: Vec<u8>| Parcel::from_bytes(&chunk).ok_or(BackupError::Damaged);
+    Ok(reader.handle_read(bytes)?.map(parse).transpose()?.map(Box::new))
 }

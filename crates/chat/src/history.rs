@@ -8,6 +8,7 @@
 //! with the rest, so no transaction has to hold all the segments that one batch of entries touches.
 
 mod earlier;
+mod ledger;
 mod limit;
 mod reminders;
 mod search;
@@ -19,13 +20,14 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_device::LoadError;
-use hawser_device::internal::{decode, encode};
+use hawser_device::internal::encode;
 use hawser_protocol::GroupId;
 
 use crate::conversation::{self, Clock, Conversation, Item, Timer};
 use crate::preferences::Unread;
 use crate::timeline::{Entry, Kind, Position};
 pub use earlier::HistoryStore;
+use ledger::Pages;
 pub use reminders::FailedEdit;
 use reminders::Reminders;
 pub use search::Search;
@@ -63,6 +65,11 @@ pub struct History {
     newest: Position,
     queue: VecDeque<(Position, Entry)>,
     is_queue_dirty: bool,
+    pages: Pages,
+    /// Whether a step of earlier history is waiting for segments. None is evicted until it has them all.
+    is_gathering: bool,
+    /// The limit that [`Self::trim`] was last given.
+    limit_bytes: Option<u64>,
     /// Whether [`Self::trim`] has more to do.
     is_trimming: bool,
     /// The sizes of the copies of files that go only with their messages, and the times that are
@@ -113,7 +120,7 @@ impl History {
         head: &[u8],
         summaries: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(), LoadError> {
-        (self.newest, self.next_id, self.queue) = decode(head)?;
+        ((self.newest, self.next_id, self.queue), self.pages) = stored::read_head(head)?;
         for bytes in summaries {
             let (id, summary) = stored::read_summary(bytes.as_ref())?;
             self.groups.entry(summary.group).or_default().push(id);
@@ -130,9 +137,11 @@ impl History {
         bytes: &[u8],
         clock: impl Into<Clock>,
     ) -> Result<(), LoadError> {
-        let &Summary { group, read, .. } = self.summaries.get(&id).ok_or(LoadError::Damaged)?;
-        self.resident.insert(id, stored::read_segment(bytes, group, read)?);
         self.clean.push_back((id, bytes.len()));
+        let Some(&Summary { group, read, .. }) = self.summaries.get(&id) else {
+            return self.pages.supply(id, bytes);
+        };
+        self.resident.insert(id, stored::read_segment(bytes, group, read)?);
         self.expire(id, clock.into());
         Ok(())
     }
@@ -194,6 +203,7 @@ impl History {
         touched.into_iter().for_each(|id| self.settle(id));
         Vec::from_iter(self.resident.keys().copied()).iter().for_each(|id| self.expire(*id, clock));
         result?;
+        self.advance_ledger()?;
         // Last segments come first, as the list of groups shows them.
         for id in Vec::from_iter(self.groups.values().filter_map(|ids| ids.last().copied())) {
             let summary = &self.summaries[&id];
@@ -214,7 +224,7 @@ impl History {
             || !self.dirty.is_empty()
             || lasts.any(|id| self.summaries[id].latest.is_none());
         let expiries = self.summaries.values().filter_map(|summary| summary.due_ms(self.clock));
-        expiries.chain(is_late.then_some(0)).min()
+        expiries.chain(self.pages.poll_timeout()).chain(is_late.then_some(0)).min()
     }
 
     /// The segments that have changed since they were saved, each group's oldest first.
@@ -236,17 +246,25 @@ impl History {
             self.summaries.entry(id).and_modify(|it| it.bytes = counted.unwrap_or(0));
             changes.segments.push((id, bytes));
         }
+        for (id, bytes) in self.pages.take_changes() {
+            self.clean.retain(|it| it.0 != id);
+            self.clean.push_back((id, bytes.len()));
+            changes.segments.push((id, Some(bytes)));
+        }
         for id in std::mem::take(&mut self.revised) {
             changes.summaries.push((id, self.summaries.get(&id).map(|it| encode(&(id, it)))));
         }
         if std::mem::take(&mut self.is_queue_dirty) {
-            changes.head = Some(encode(&(self.newest, self.next_id, &self.queue)));
+            changes.head = Some(encode(&(self.newest, self.next_id, &self.queue, &self.pages)));
         }
         let mut held: usize = self.clean.iter().map(|(_, bytes)| bytes).sum();
+        let is_gathering = std::mem::take(&mut self.is_gathering);
         while held > CACHE_BYTES
+            && !is_gathering
             && let Some((id, bytes)) = self.clean.pop_front()
         {
             self.resident.remove(&id);
+            self.pages.evict(id);
             held -= bytes;
         }
         changes
@@ -390,7 +408,10 @@ impl History {
         }
         if let Kind::Declined { .. } = entry.kind {
             // It erases backwards, until it meets something to keep.
+            self.pages.note_erased(group);
+            self.is_queue_dirty = true;
             while let Some(&id) = self.ids(group).last() {
+                self.note_removed(id, Position::MAX)?;
                 self.segment_mut(id)?.push(position, entry.clone());
                 touched.remove(&id);
                 let is_kept = !self.resident[&id].items().is_empty();
@@ -402,7 +423,9 @@ impl History {
             return Ok(());
         }
         if let Some(record) = conversation::amended_record(entry) {
-            let Some(id) = self.holder(group, record)? else { return Ok(()) };
+            let holder = self.holder(group, record)?;
+            self.pages.unmerged.note_amendment(entry, holder.is_some(), self.clock.now_ms);
+            let Some(id) = holder else { return Ok(()) };
             let segment = self.resident.get_mut(&id).expect("a holder is resident");
             if let Some(mention) = segment.push_change(position, entry.clone(), &self.me) {
                 self.mentioned.insert(group);
@@ -420,12 +443,15 @@ impl History {
             self.reminders(id).failed_edits.insert(position, edit);
             touched.insert(id);
         }
+        self.discard_imported(entry, touched)?;
         let last = self.ids(group).last().copied();
         let id =
             last.unwrap_or_else(|| self.insert(0, Summary { group, ..<_>::default() }, vec![]));
-        let item = self.segment_mut(id)?.push(position, entry.clone());
+        let segment = self.resident.get_mut(&id).ok_or_else(|| Missing(vec![id]))?;
+        let said = segment.push(position, entry.clone()).and_then(Item::said);
+        said.inspect(|it| self.pages.unmerged.note_message(group, it));
         // A later entry in the queue may be looking for this one.
-        let record = item.and_then(|item| item.said()?.record);
+        let record = said.and_then(|it| it.record);
         self.summaries.entry(id).and_modify(|it| it.cover(record));
         if let Some(timer) = Timer::on_arrival(entry, self.clock) {
             self.segment_mut(id)?.set_timer(position, timer);
@@ -485,7 +511,11 @@ impl History {
         let Summary { group, read, bytes, .. } = self.summaries[&id];
         let (read, is_last) = (read.max(self.floor()), self.ids(group).last() == Some(&id));
         let earlier = self.ids(group).iter().take_while(|it| **it != id);
-        let before = earlier.filter_map(|it| self.summaries[it].highest()).max();
+        // Earlier history that fills a gap has higher records than what the device read before that.
+        let is_own = self.resident[&id].items()[0].position > self.floor();
+        let alike =
+            earlier.map(|it| &self.summaries[it]).filter(|it| !is_own || it.first > self.floor());
+        let before = alike.filter_map(Summary::highest).max();
         let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, is_last);
         let reminders = std::mem::take(self.reminders(id)).within(&self.resident[&id], &self.me);
         self.summaries.insert(id, Summary { reminders, bytes, ..summary });

@@ -26,6 +26,11 @@ impl Storage {
         self.limit_bytes.is_none_or(|limit| bytes <= limit / 4)
     }
 
+    /// Whether what the limit has taken would only go again if it came back.
+    pub(crate) fn is_full(self) -> bool {
+        self.limit_bytes.is_some_and(|limit| self.used_bytes >= limit - limit / 16)
+    }
+
     /// How far it is over the limit.
     pub fn excess_bytes(self) -> u64 {
         self.used_bytes.saturating_sub(self.limit_bytes.unwrap_or(u64::MAX))

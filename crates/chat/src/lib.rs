@@ -16,6 +16,7 @@ pub mod earlier;
 pub mod history;
 mod history_limit;
 pub mod people_list;
+mod plain_text;
 pub mod preferences;
 pub mod recorder;
 #[cfg(any(test, feature = "samples"))]

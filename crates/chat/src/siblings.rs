@@ -10,14 +10,16 @@ mod orders;
 mod released;
 mod spans;
 
+use std::collections::BTreeMap;
+
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, LoadError, Received, Via};
 use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::earlier::{Imported, Intake, Parcel, Store, needs_room};
-use crate::timeline::Entry;
+use crate::earlier::{Intake, Outcome, Parcel, Store, Title};
+use crate::timeline::{Entry, Kind};
 use channel::{Channels, Note};
 use inbox::Inbox;
 use marks::Marks;
@@ -75,15 +77,9 @@ impl Siblings {
     /// The key of its pair among the device's. [`Device::load`] must not be given that one.
     pub const KEY: &[u8] = b"siblings";
 
-    /// For a device that has just been made. If it [has room](Self::has_room), the driver must count the
-    /// device's entries from above the [floor](crate::earlier::FLOOR).
-    pub fn new(device: &Device) -> Self {
-        if needs_room(device) { Self::with_room() } else { Self::default() }
-    }
-
-    /// The same, whatever the device.
-    #[doc(hidden)]
-    pub fn with_room() -> Self {
+    /// For a device that has just been made. The driver must count that device's entries from above the
+    /// [floor](crate::earlier::FLOOR).
+    pub fn for_new_device() -> Self {
         let mut siblings = Self { is_changed: true, ..Self::default() };
         siblings.intake.has_room = true;
         siblings
@@ -100,9 +96,15 @@ impl Siblings {
         }
     }
 
-    /// Whether the device can take earlier history.
+    /// Whether the device can take earlier messages. One that an earlier release set up may not.
     pub fn has_room(&self) -> bool {
         self.intake.has_room
+    }
+
+    /// The conversations of which the device has only earlier history. It has never had a seat there, so
+    /// they are not among [its groups](Device::groups), and can only be read.
+    pub fn seatless(&self, device: &Device) -> BTreeMap<GroupId, Title> {
+        self.intake.seatless(device)
     }
 
     /// The pair to save, if that has changed.
@@ -111,10 +113,10 @@ impl Siblings {
         is_changed.then(|| (Self::KEY.into(), Some(encode(&(VERSION, &*self)))))
     }
 
-    /// Sends another of the person's devices each group's history once it has a seat there, and from now
-    /// on shares read marks and mutes with it. Only the user may ask for this.
+    /// Sends another of the person's devices the history of every conversation, and from now on
+    /// shares read marks and mutes with it. Only the user may ask for this.
     pub fn give_history(&mut self, device: &Device, to: DeviceId, now_ms: u64) {
-        self.orders.place(device, to, Scope::Everything, now_ms);
+        self.orders.place(to, Scope::Everything, self.intake.groups(device), now_ms);
         self.wake();
     }
 
@@ -125,9 +127,9 @@ impl Siblings {
         self.wake();
     }
 
-    /// The user has erased a group's messages here, so no earlier one is taken any more.
-    pub fn handle_cleared(&mut self, group: GroupId) {
-        self.intake.close(group);
+    /// The user has erased a group's messages here, so no parcel brings those back.
+    pub fn handle_cleared(&mut self, device: &Device, group: GroupId) {
+        self.intake.erase(device, group);
         self.marks.handle_cleared(group);
         self.is_changed = true;
     }
@@ -161,11 +163,17 @@ impl Siblings {
 
     /// Takes a batch's events, and the entries that were written for them.
     pub fn note(&mut self, device: &Device, events: &[Event], entries: &[Entry], now_ms: u64) {
+        let mut has_gap = false;
         for entry in entries {
-            self.is_changed |= self.intake.note(entry, now_ms) | self.orders.note(entry);
-            if self.marks.note(entry) {
+            self.is_changed |= self.intake.note(entry);
+            // Any member can send what cannot be decrypted, and an answer costs a pass over the history.
+            has_gap |= matches!(entry.kind, Kind::Gap { .. });
+            if self.orders.note(device, entry, now_ms) | self.marks.note(entry) {
                 self.wake();
             }
+        }
+        if has_gap {
+            self.ask_for_deletions(channel::linked(device), now_ms);
         }
         for event in events {
             let Event::Group(group, event) = event else { continue };
@@ -211,7 +219,7 @@ impl Siblings {
             return Ok(());
         }
         self.due_ms = Some(0);
-        self.is_changed |= self.intake.expire(now_ms);
+        self.is_changed |= self.intake.file(store)?;
         if device.check_valid().is_err() {
             self.due_ms = None;
             return Ok(());
@@ -244,7 +252,7 @@ impl Siblings {
         let is_valid = device.check_valid().is_ok();
         Exchange {
             sending: is_valid && (self.orders.has_work(device) || is_uploading()),
-            receiving: is_valid && self.inbox.has_work(device, &self.intake),
+            receiving: is_valid && self.inbox.has_work(device),
             lost: self.losses > 0,
         }
     }
@@ -252,9 +260,7 @@ impl Siblings {
     /// Whether the device has yet to read or apply something that its siblings have sent.
     pub fn is_behind(&self, device: &Device) -> bool {
         device.check_valid().is_ok()
-            && (self.due_ms == Some(0)
-                || self.inbox.has_work(device, &self.intake)
-                || channel::is_behind(device))
+            && (self.due_ms == Some(0) || self.inbox.has_work(device) || channel::is_behind(device))
     }
 
     /// Whether it has anything left to tell them that can go now.
@@ -263,11 +269,9 @@ impl Siblings {
             && (self.due_ms == Some(0) || self.orders.has_work(device) || channel::is_busy(device))
     }
 
-    /// Asks every sibling which messages have been deleted, as a backup cannot know of later deletions.
-    pub(crate) fn ask_for_deletions(&mut self, device: &Device, now_ms: u64) {
-        for sibling in device.siblings() {
-            self.orders.place(device, sibling, Scope::Question, now_ms);
-        }
+    /// Asks these siblings which messages have been deleted.
+    pub(crate) fn ask_for_deletions(&mut self, siblings: Vec<DeviceId>, now_ms: u64) {
+        siblings.into_iter().for_each(|it| self.orders.place(it, Scope::Question, [], now_ms));
         self.wake();
     }
 
@@ -280,9 +284,15 @@ impl Siblings {
         device: &Device,
         store: &mut S,
         parcel: &Parcel,
-    ) -> Result<Imported, S::Error> {
-        self.is_changed |= !parcel.deletions.is_empty();
-        self.intake.import(device, store, parcel)
+        now_ms: u64,
+    ) -> Result<Outcome, S::Error> {
+        self.is_changed |= self.intake.file(store)?;
+        let outcome = self.intake.import(device, store, parcel)?;
+        self.is_changed |= outcome.is_changed;
+        if self.orders.pass_on(device, (parcel.group, None), &outcome, now_ms) {
+            self.wake();
+        }
+        Ok(outcome)
     }
 
     fn work<S: Store>(
@@ -292,7 +302,7 @@ impl Siblings {
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
         self.channels.replace_lost(device, turn);
-        self.inbox.advance(device, store, &mut self.intake, turn)?;
+        self.inbox.advance(device, store, (&mut self.intake, &mut self.orders), turn)?;
         self.marks.advance(device, store, turn)?;
         self.orders.advance(device, store, (&self.intake, &mut self.channels), turn)
     }
@@ -301,13 +311,14 @@ impl Siblings {
         let (from, me) = (received.sender, device.id());
         match Note::parse(&received.payload) {
             _ if received.author.account != device.account() => {}
-            Some(Note::Parcel { to, group, file }) if to == me && self.intake.has_room => {
+            Some(Note::Parcel { to, group, file }) if to == me => {
                 let is_listed = self.inbox.push((channel, received), group, file, now_ms);
                 self.losses += usize::from(!is_listed);
             }
             Some(Note::WhatIsDeleted { to }) if to == me => {
-                self.orders.place(device, from, Scope::Deletions, now_ms);
+                self.orders.place(from, Scope::Deletions, self.intake.groups(device), now_ms);
             }
+            Some(Note::Answered { to }) if to == me => self.orders.handle_answered(from),
             Some(Note::Marks(marks)) => {
                 self.marks.hear(from, marks, channel::spans_in(&received.payload));
             }

@@ -3,30 +3,26 @@
 //! Only a message's first line begins in the first column, and all that is not the sender's own word
 //! comes before its first colon and space. So no sender can make up a line, or drive a terminal.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
-use hawser_device::GroupView;
+use hawser_device::Device;
 use hawser_protocol::GroupId;
 
 use crate::conversation::Item;
 use crate::earlier::{Store, queued_deletions};
+pub use crate::plain_text::line;
+use crate::siblings::Siblings;
 use crate::timeline::{LATEST_MS, Position};
 
 /// What each further line of a message begins with.
 const CONTINUATION: &str = "\n    | ";
 
-/// Untrusted text, made safe for one line.
-pub fn line(text: &str) -> String {
-    let turns = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    text.replace('\t', " ").replace(|it: char| it.is_control() || turns(it), "\u{fffd}")
-}
-
 /// One that is being written. It leaves out deleted and disappearing messages.
 pub struct Transcript {
     group: GroupId,
     name: String,
-    doomed: BTreeMap<u64, bool>,
+    doomed: BTreeSet<u64>,
     /// The messages from here on have been written.
     before: Position,
     /// Newest first.
@@ -34,17 +30,22 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    /// For all that the device has of a group.
-    pub fn new(group: GroupView) -> Self {
-        let (name, doomed) = (line(group.name()), queued_deletions(group));
-        Self { group: group.id(), name, doomed, before: Position::MAX, messages: Vec::new() }
+    /// For all that the device has of a group, if it shows that.
+    pub fn new(device: &Device, siblings: &Siblings, group: GroupId) -> Option<Self> {
+        let view = device.group(group);
+        let name = match view {
+            Some(it) => line(it.name()),
+            None => line(&siblings.seatless(device).remove(&group)?.name),
+        };
+        let (doomed, before) = (queued_deletions(view), Position::MAX);
+        Some(Self { group, name, doomed, before, messages: Vec::new() })
     }
 
     /// Reads a page. Returns whether it is time to [finish](Self::finish).
     pub fn advance<S: Store>(&mut self, store: &mut S) -> Result<bool, S::Error> {
         let Some((first, items)) = store.page(self.group, self.before)? else { return Ok(true) };
         let is_doomed = |it: &Item| {
-            it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains_key(&it))
+            it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
         };
         self.messages.extend(items.iter().rev().filter(|it| !is_doomed(it)).filter_map(message));
         self.before = first;

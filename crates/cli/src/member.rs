@@ -27,6 +27,7 @@ mod requests;
 mod restart;
 mod restored;
 mod roster;
+mod seatless;
 mod send;
 mod session;
 mod showing;

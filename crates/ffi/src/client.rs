@@ -145,9 +145,15 @@ impl Client {
 // Groups and members.
 #[uniffi::export]
 impl Client {
-    /// Every group that the device knows, requests and those that it has left included.
+    /// Every group that the device knows, with requests, those that it has left, and those of which it
+    /// has only earlier messages.
     pub async fn groups(&self) -> Result<Vec<Group>> {
-        call(self.0.inspect(|device| device.groups().map(Group::from).collect())).await
+        let seatless = call(self.0.seatless()).await?;
+        let list = |device: &Device| {
+            let seatless = seatless.into_iter().filter(|it| device.group(it.0).is_none());
+            device.groups().map(Group::from).chain(seatless.map(Group::from)).collect()
+        };
+        call(self.0.inspect(list)).await
     }
 
     /// Everybody in a group: each device, and then each person who has none there, with an empty

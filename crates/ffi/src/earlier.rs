@@ -29,8 +29,11 @@ pub struct Exchange {
 pub struct Restored {
     /// How many are new to it.
     pub added: u64,
-    /// How many it cannot take, mostly as it is not in their groups, or not yet.
+    /// How many it has not taken, or has not kept.
     pub left_out: u64,
+    /// Which those are and why, in a sentence for each group and reason.
+    #[uniffi(default = [])]
+    pub omissions: Vec<String>,
 }
 
 #[uniffi::export]
@@ -71,10 +74,12 @@ impl Client {
         Ok(call(self.0.back_up(&passphrase)).await?.0)
     }
 
-    /// Takes a backup into a new device, for the groups that it is in. Repeat it as more of them appear.
+    /// Takes in the messages of a backup that the device lacks. Call `catch_up` first. A conversation that
+    /// it is not in is among `groups` as removed, until it is added there.
     pub async fn restore(&self, backup: Vec<u8>, passphrase: String) -> Result<Restored> {
         let imported = call(self.0.restore(backup, &passphrase)).await?;
-        Ok(Restored { added: imported.added as u64, left_out: imported.left_out as u64 })
+        let omissions = imported.omissions.iter().map(ToString::to_string).collect();
+        Ok(Restored { added: imported.added as u64, left_out: imported.left_out as u64, omissions })
     }
 
     /// A group's messages as plain text, but for deleted and disappearing ones.

@@ -1,5 +1,6 @@
 //! A group, as this device knows it.
 
+use hawser_client::earlier::Title;
 use hawser_client::{
     GroupView, Peer, Status as GroupStatus, UnverifiedRejoin, agreement_code, view,
 };
@@ -98,7 +99,7 @@ pub enum GroupStatus {
     Rejoining,
     /// It sends nothing until a member that it knew has vouched for the group, or the user confirms.
     Unconfirmed,
-    /// It has left, or been removed.
+    /// It has left or been removed, or has only the group's earlier messages.
     Removed,
 }
 
@@ -109,6 +110,28 @@ pub struct UnverifiedRejoin {
     pub number: u32,
     /// The members that the device did not know there. They would read what it sends.
     pub strangers: Vec<Peer>,
+}
+
+impl From<(GroupId, Title)> for Group {
+    fn from((id, Title { name, .. }): (GroupId, Title)) -> Self {
+        Self {
+            id,
+            name,
+            is_direct: id.is_direct(),
+            topic: String::new(),
+            status: GroupStatus::Removed,
+            devices: 0,
+            unsent: 0,
+            requested_by: None,
+            unverified_rejoin: None,
+            epoch: None,
+            verification_code: None,
+            wait: None,
+            rules: None,
+            may_restart: false,
+            restart: None,
+        }
+    }
 }
 
 impl From<GroupView<'_>> for Group {

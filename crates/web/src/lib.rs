@@ -74,11 +74,9 @@ impl Core {
             Err(_) => code.parse()?,
         };
         let device = Device::enrol(&invitation, config(region), seed.try_into()?)?;
-        let siblings = Siblings::new(&device);
+        let siblings = Siblings::for_new_device();
         let mut phone = Phone::new(device, Notes::new(region), siblings, now_ms as u64);
-        if phone.siblings.has_room() {
-            phone.history.make_room();
-        }
+        phone.history.make_room();
         Ok(Self(phone, FrameQueue::default()))
     }
 
@@ -139,17 +137,22 @@ impl Core {
         Ok(self.0.begin_backup(passphrase, salt.try_into()?)?)
     }
 
-    /// Begins to take a backup in, if it is whole.
-    pub fn begin_restore(
-        &mut self,
-        file: &[u8],
-        passphrase: &str,
-        now_ms: f64,
-    ) -> Result<(), JsError> {
-        Ok(self.0.begin_restore(file, passphrase, now_ms as u64)?)
+    /// Begins to take in a backup of this length.
+    pub fn begin_restore(&mut self, file_bytes: f64, passphrase: &str) -> Result<(), JsError> {
+        Ok(self.0.begin_restore(file_bytes as u64, passphrase)?)
     }
 
-    /// The backup or export that has just been made.
+    /// Where the part of that file begins and ends which the next step needs.
+    pub fn poll_backup_read(&self) -> Option<Vec<f64>> {
+        self.0.poll_backup_read().map(|it| vec![it.start as f64, it.end as f64])
+    }
+
+    /// Takes that part.
+    pub fn handle_backup_read(&mut self, bytes: &[u8]) -> Result<(), JsError> {
+        Ok(self.0.handle_backup_read(bytes)?)
+    }
+
+    /// What has been made of a backup or an export since this was last called.
     pub fn take_made(&mut self) -> Result<Vec<u8>, JsError> {
         Ok(self.0.take_made()?)
     }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_client::earlier::Title;
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
 use hawser_client::view::{Enclosure, Notice, People, REACTIONS, RowBody, Rules};
@@ -29,18 +30,19 @@ const QUIET_STEPS: usize = 1;
 
 pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
     let device = &phone.device;
-    let latest = |group: &GroupView| {
-        let item = phone.history.latest(group.id());
-        let is_new = matches!(group.status(), Status::Creating | Status::Joining);
-        Reverse(item.map_or(if is_new { u64::MAX } else { 0 }, |item| item.time_ms))
-    };
     // A group that has been left is listed for as long as it has anything to show.
     let is_gone = |it: &GroupView| {
         phone.notes.deleted.contains(it.id())
             || (it.status() == Status::Removed && phone.history.is_empty(it.id()))
     };
-    let mut groups: Vec<_> = device.groups().filter(|it| !is_gone(it)).collect();
-    groups.sort_by_cached_key(latest);
+    let seated = device.groups().filter(|it| !is_gone(it)).map(|it| summary(phone, it));
+    let seatless = phone.siblings.seatless(device).into_iter();
+    let seatless = seatless.map(|(id, title)| Ok(seatless_summary(phone, id, title)));
+    let mut groups = seated.chain(seatless).collect::<Result<Vec<_>, _>>()?;
+    groups.sort_by_key(|it| {
+        let is_new = [Status::Creating, Status::Joining].map(Status::name).contains(&it.status);
+        Reverse(it.last.as_ref().map_or(if is_new { u64::MAX } else { 0 }, |it| it.time_ms))
+    });
     let copies_bytes: u64 = phone.counted_copies().iter().map(|(_, bytes)| bytes).sum();
     Ok(Overview {
         person: device.person().into(),
@@ -68,7 +70,7 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
             copies_bytes,
             limit_bytes: phone.notes.limit_bytes,
         },
-        groups: groups.into_iter().map(|group| summary(phone, group)).collect::<Result<_, _>>()?,
+        groups,
     })
 }
 
@@ -99,6 +101,7 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
         direct: group.direct_state().map(DirectState::name),
         peer: group.direct_peer().map(|it| it.account.to_string()),
         status: group.status().name(),
+        history_only: false,
         request: group.request().map(|it| GroupRequest {
             account: it.adder.account.to_string(),
             from: it.adder.person,
@@ -121,13 +124,35 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
     })
 }
 
+/// That of a conversation of which the device has only earlier messages.
+fn seatless_summary(phone: &Phone, id: GroupId, Title { name, peer }: Title) -> Summary {
+    let (me, queued) = (phone.device.person(), Queued::of(&phone.device, id));
+    Summary {
+        id: id.to_string(),
+        name: if name.is_empty() { "Earlier messages".into() } else { name },
+        direct: id.is_direct().then(|| DirectState::Ended.name()),
+        peer: peer.map(|it| it.account.to_string()),
+        status: Status::Removed.name(),
+        history_only: true,
+        last: phone.history.latest(id).map(|item| rows::row(item, None, &queued, me)),
+        ..Summary::default()
+    }
+}
+
 fn next_group(device: &Device, group: GroupView) -> Option<GroupId> {
     let next = device.group(group.has_ended().then(|| device.current_group(group.id()))?)?;
     (!next.has_ended() && next.request().is_none()).then(|| next.id())
 }
 
 pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing> {
-    let Some(group) = phone.device.group(id) else { return Ok(None) };
+    let Some(group) = phone.device.group(id) else {
+        return Ok(phone.siblings.seatless(&phone.device).remove(&id).map(|title| Group {
+            summary: seatless_summary(phone, id, title),
+            departed: true,
+            read: phone.history.floor(),
+            ..Group::default()
+        }));
+    };
     let (preferences, people) = (phone.notes.preferences.get(id), people(group));
     let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
     // The chat marks its count of unread messages, which includes the mentions that have been seen.
@@ -295,7 +320,9 @@ pub(crate) fn groups_named(phone: &Phone, words: &str) -> Value {
         let given = group.direct_peer().and_then(|it| phone.notes.display_names.get(&it.person));
         given.into_iter().chain([group.name()]).any(|it| search_key(it).contains(&words))
     });
-    named.map(|it| it.id().to_string()).collect()
+    let mut seatless = phone.siblings.seatless(&phone.device);
+    seatless.retain(|_, it| search_key(&it.name).contains(&words));
+    named.map(|it| it.id()).chain(seatless.into_keys()).map(|it| it.to_string()).collect()
 }
 
 /// What the user is to judge of an unconfirmed group.

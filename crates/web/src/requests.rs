@@ -405,7 +405,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Clear { group } => {
             phone.history.clear(group.parse()?);
-            phone.siblings.handle_cleared(group.parse()?);
+            phone.siblings.handle_cleared(&phone.device, group.parse()?);
             phone.device.discard_flood(group.parse()?, now_ms);
             phone.notes.deleted.handle_cleared(&phone.device, group.parse()?);
             phone.notes.abandoned.review(&phone.device, &phone.history, group.parse()?);
@@ -540,7 +540,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::BeginExport { group } => phone.begin_export(group.parse()?)?.into(),
-        Request::Step {} => phone.advance_job()?,
+        Request::Step {} => phone.advance_job(now_ms)?,
         Request::DismissName {} => {
             phone.notes.name_refusal = None;
             Value::Null

@@ -134,7 +134,7 @@ pub(crate) struct OwnDevice {
 }
 
 /// A line of the list of groups.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Summary {
@@ -154,6 +154,8 @@ pub(crate) struct Summary {
         )
     )]
     pub(crate) status: &'static str,
+    /// Whether the device has only its earlier messages, and has never been in it.
+    pub(crate) history_only: bool,
     /// Set if a stranger added this device, until the user answers.
     pub(crate) request: Option<GroupRequest>,
     /// Why this group alone is making no progress.
@@ -194,7 +196,7 @@ pub(crate) struct GroupRequest {
 }
 
 /// The group that is open.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Group {

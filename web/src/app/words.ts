@@ -13,6 +13,8 @@ export const LIFETIMES = [
   [604_800, "1 week"],
 ] as const;
 
+export const HISTORY_ONLY =
+  "This device has only this group’s earlier messages. It gets new ones once it is added.";
 export const LEAVING = "You are leaving this group. The relays have yet to confirm it.";
 
 /** The service worker runs a new build only once no tab has the old one. */

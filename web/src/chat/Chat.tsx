@@ -14,7 +14,7 @@ import { hasKeyboard, useArrival } from "../app/focus";
 import { usePeerName } from "../app/names";
 import { useClearing } from "../app/notifications";
 import { isAdmin, isIn, isLeaveQueued, may } from "../app/rights";
-import { count, LEAVING, title } from "../app/words";
+import { count, HISTORY_ONLY, LEAVING, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
@@ -170,6 +170,10 @@ export function Chat({ me, group, at, isHit }: Props) {
         <Restarted group={group} />
       ) : group.direct === "ended" ? (
         <DirectEnd me={me} group={group} />
+      ) : group.historyOnly ? (
+        <p className="closed">
+          <UserX /> {HISTORY_ONLY}
+        </p>
       ) : !isIn(group) ? (
         <p className="closed alarm" role="alert">
           <UserX /> You are no longer in this group. You keep what you have, but cannot read or send

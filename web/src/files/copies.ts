@@ -14,7 +14,7 @@ export async function obtain(group: string, position: number): Promise<Bytes> {
 }
 
 /** Hands a file to the browser's downloads, under a type that it will never open as a page. */
-export function download(name: string, bytes: Bytes) {
+export function download(name: string, bytes: Bytes | Blob) {
   const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
   Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);

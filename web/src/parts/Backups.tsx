@@ -9,22 +9,18 @@ import type { Group, Overview } from "../model";
 import { Confirm, Sheet } from "./Sheet";
 import { attempt, toast } from "./Toasts";
 
-/** As `FILE_BYTES` in crates/chat/src/backup.rs. A larger file is not even read. */
-const FILE_MIB = 512;
-
 const today = () => new Date().toISOString().slice(0, 10);
 
-async function finish() {
-  for (;;) {
-    const counts = await call("step", {});
-    if (counts) return counts;
-  }
-}
-
 async function save(name: string) {
-  const { added } = await finish();
-  download(name, await call("takeMade", {}));
-  return `Saved ${count(added, "message")}.`;
+  // A browser keeps large blobs on its disk.
+  const parts: Blob[] = [];
+  for (;;) {
+    const done = await call("step", {});
+    parts.push(new Blob([await call("takeMade", {})]));
+    if (!done) continue;
+    download(name, new Blob(parts));
+    return `Saved ${count(done.messages, "message")}.`;
+  }
 }
 
 export function Exchange({ me }: { me: Overview }) {
@@ -59,11 +55,9 @@ export function Backups({ me }: { me: Overview }) {
       <button className="item" onClick={() => setOpen("backup")}>
         <HardDriveDownload /> Back up your messages
       </button>
-      {me.canRestore && (
-        <button className="item" onClick={() => setOpen("restore")}>
-          <ArchiveRestore /> Restore a backup
-        </button>
-      )}
+      <button className="item" onClick={() => setOpen("restore")}>
+        <ArchiveRestore /> Restore a backup
+      </button>
       {open === "backup" && (
         <Job title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
           <p>
@@ -75,12 +69,21 @@ export function Backups({ me }: { me: Overview }) {
           <Passphrase name="again" label="The same again" isNew />
         </Job>
       )}
-      {open === "restore" && (
+      {open === "restore" && !me.canRestore && (
+        <Sheet title="Restore a backup" onClose={close}>
+          <p>
+            An earlier version set this device up with no place for a backup’s messages. Choose
+            “Link a device”, open the link in another browser, and restore there. That one gets this
+            one’s messages too.
+          </p>
+        </Sheet>
+      )}
+      {open === "restore" && me.canRestore && (
         <Job title="Restore a backup" verb="Restore" run={restore} onClose={close}>
           <p>
-            This brings back the messages of the groups that are on this device now. One that was
-            deleted after the backup was made, and before this device joined, comes back too unless
-            another of your devices knows of that.
+            This brings back the messages that this device lacks, even of groups that it is not in.
+            One that was deleted after the backup was made, and before this device joined, comes
+            back too unless another of your devices knows of that.
           </p>
           <label className="field">
             Backup file
@@ -102,11 +105,13 @@ async function backUp(form: FormData) {
 
 async function restore(form: FormData) {
   const file = form.get("file") as File;
-  if (file.size > FILE_MIB * 2 ** 20) throw new Error(`a backup can be at most ${FILE_MIB} MiB`);
   await call("beginRestore", { file, passphrase: form.get("passphrase") as string });
-  const { added, leftOut } = await finish();
-  const rest = ` This leaves out ${count(leftOut, "message")}. If a group is not on this device yet, or is a request, restore again once that is settled.`;
-  return `Restored ${count(added, "message")}.${leftOut > 0 ? rest : ""}`;
+  for (;;) {
+    const done = await call("step", {});
+    if (!done) continue;
+    const restored = `Restored ${count(done.messages, "message")}.`;
+    return [restored, ...done.omissions.map(sentence)].join(" ");
+  }
 }
 
 function Passphrase({ name, label, isNew }: { name: string; label: string; isNew?: boolean }) {

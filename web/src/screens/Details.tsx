@@ -5,7 +5,7 @@ import { drafts } from "../app/drafts";
 import { usePeerName } from "../app/names";
 import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
 import { go } from "../app/route";
-import { count, LEAVING, LIFETIMES } from "../app/words";
+import { count, HISTORY_ONLY, LEAVING, LIFETIMES } from "../app/words";
 import { trays } from "../files/trays";
 import type { Group, Overview, Rule } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -146,6 +146,8 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
             </Confirm>
           </div>
         </>
+      ) : group.historyOnly && !direct ? (
+        <p className="banner calm">{HISTORY_ONLY}</p>
       ) : (
         <p className="banner alarm">
           {direct ? "This conversation has ended." : "You are no longer in this group."}

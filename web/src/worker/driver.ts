@@ -53,6 +53,8 @@ export class Driver {
   private awaited = new Map<string, string[]>();
   /** The search that has more to read. */
   private search: Call | null = null;
+  /** The file that is being restored. */
+  private backup = new Blob();
   private wake = () => {};
   private takeLog = (_: Sealed[]) => {};
 
@@ -237,9 +239,11 @@ export class Driver {
       }
       if (name === "beginRestore") {
         const { file, passphrase } = args as Args<"beginRestore">;
-        core.begin_restore(new Uint8Array(await file.arrayBuffer()), passphrase, now());
+        core.begin_restore(file.size, passphrase);
+        this.backup = file;
         return [done];
       }
+      if (name === "step") await this.readBackup(core);
       if (name === "takeMade") return [{ ...done, value: core.take_made() }];
       const ask = () => core.call(JSON.stringify({ [name]: args }), now());
       // A search may read all of history, so everything else gets turns meanwhile.
@@ -254,6 +258,13 @@ export class Driver {
     } catch (error) {
       return [{ ...done, error: explain(error) }];
     }
+  }
+
+  private async readBackup(core: Core) {
+    const range = core.poll_backup_read();
+    if (!range) return;
+    const part = this.backup.slice(range[0], range[1]);
+    core.handle_backup_read(new Uint8Array(await part.arrayBuffer()));
   }
 
   /** Asks again as the segments that are missing are supplied, at most so often. */

@@ -1,289 +1,308 @@
 //! Deciding what a device takes of a parcel.
 //!
-//! It takes only messages of epochs before its first seat, which it can never read itself. A deletion
-//! wins whichever comes first, and otherwise the later in the log does.
+//! It takes every message that it lacks, whatever the group's state, and counts each that it cannot.
+//! A deletion wins whichever comes first, and otherwise the later in the log does. A parcel is only
+//! a sibling's word, so it changes a message that the device has read itself only if the device has
+//! missed part of the log since. Otherwise a thief of one device could wipe all the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use bytes::Bytes;
-use hawser_device::{Device, Peer};
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Text};
+use hawser_device::{Device, GroupView, NAME_BYTES, Person, Status};
+use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::overtaken::Overtaken;
-use super::parcel::{Content, Deletion, Earlier, Parcel, Written};
-use super::{FLOOR, Store, is_open};
-use crate::conversation::{Item, MessageView};
-use crate::timeline::{Entry, Kind, LATEST_MS, Message, Position};
-
-/// Each group has so many positions, one for each record.
-const GROUP_POSITIONS: u64 = 1 << 32;
-/// A message that was on its way when the device was seated is logged after some that the device can
-/// read. It is taken if it is within so many records of the first of those.
-const STRAGGLER_RECORDS: u64 = 1024;
-
-/// What became of some earlier messages. Those that the device had already are in neither count.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Imported {
-    /// How many are new to it.
-    pub added: usize,
-    /// How many it cannot take. It is not in their group, has erased that group's messages or has no room,
-    /// or they were edited and the new words are gone.
-    pub left_out: usize,
-}
+use super::ledger::{Deletion, Ledger, Page};
+use super::omission::Obstacle;
+use super::parcel::{Content, Earlier, Parcel, Title};
+use super::plan::{Plan, is_own};
+use super::store::{FLOOR, GROUP_POSITIONS, Insertion, Store, pages, position_of};
+use crate::conversation::Item;
+use crate::timeline::{Entry, Kind, Position};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Intake {
     pub(crate) has_room: bool,
-    groups: BTreeMap<GroupId, Beginning>,
+    pub(super) groups: BTreeMap<GroupId, Known>,
+    /// What an earlier release kept here, until the store has it.
+    pub(super) unfiled: Ledger,
 }
 
-/// Where a device's own reading of a group began.
-#[derive(Serialize, Deserialize)]
-struct Beginning {
-    /// The position of record 0.
-    base: Position,
-    /// The first epoch that it entered, or 0 once it is to take nothing more.
-    epoch: u64,
-    /// The lowest record of a message that it has read.
-    first_read: u64,
-    overtaken: Overtaken,
+/// What the store does not say of a group.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Known {
+    /// The first record of the device's last gap, or 0.
+    gap: u64,
+    /// The record after the last message that has been imported.
+    end: u64,
+    /// The user has erased the messages before this record.
+    erased_before: u64,
+    title: Title,
+}
+
+/// What a parcel came to.
+#[derive(Default)]
+pub(crate) struct Outcome {
+    /// The records of the messages with words that were added.
+    pub(crate) added: Vec<u64>,
+    pub(crate) left_out: BTreeMap<Obstacle, usize>,
+    /// The positions among which anything was added.
+    pub(crate) positions: Range<Position>,
+    /// The records of the messages that were here, and have a new edit or reaction.
+    pub(crate) amended: Vec<u64>,
+    /// Those whose deletion is news.
+    pub(crate) deleted: BTreeSet<u64>,
+    /// Those that came with words, although the device knows them to be deleted.
+    pub(crate) undeleted: Vec<u64>,
+    /// Whether the intake itself has changed.
+    pub(crate) is_changed: bool,
 }
 
 impl Intake {
-    /// Takes each of the device's own entries. Returns whether it has changed.
-    pub(crate) fn note(&mut self, entry: &Entry, now_ms: u64) -> bool {
-        match (&entry.kind, self.groups.get_mut(&entry.group)) {
-            (&Kind::Epoch { epoch, .. }, None) if self.has_room => {
-                let base = (self.groups.len() as u64 + 1) * GROUP_POSITIONS;
-                let (epoch, overtaken) = (if base < FLOOR { epoch } else { 0 }, <_>::default());
-                let beginning = Beginning { base, epoch, first_read: u64::MAX, overtaken };
-                self.groups.insert(entry.group, beginning).is_none()
-            }
-            (Kind::Message(message), Some(it)) if it.epoch > 0 => it.note(message, now_ms),
-            (Kind::Declined { .. }, _) => self.close(entry.group),
-            _ => false,
-        }
+    /// Takes each of the device's own entries. Returns whether it tells of records that were missed.
+    pub(crate) fn note(&mut self, entry: &Entry) -> bool {
+        let (Kind::Gap { from, .. } | Kind::Undecryptable { record: from, .. }) = entry.kind else {
+            return false;
+        };
+        let gap = &mut self.groups.entry(entry.group).or_default().gap;
+        *gap = from.max(*gap);
+        true
     }
 
-    /// The user has erased a group's messages, and none is to come back.
-    pub(crate) fn close(&mut self, group: GroupId) -> bool {
-        self.groups.get_mut(&group).map(|it| it.epoch = 0).is_some()
+    /// The user has erased a group's messages, and none of them is to come back.
+    pub(crate) fn erase(&mut self, device: &Device, group: GroupId) {
+        let known = self.groups.entry(group).or_default();
+        let cursor = device.group(group).map_or(0, |it| it.cursor());
+        known.erased_before = known.erased_before.max(known.end).max(cursor);
     }
 
-    /// Returns whether it has erased anything.
-    pub(crate) fn expire(&mut self, now_ms: u64) -> bool {
-        self.groups.values_mut().fold(false, |any, it| it.overtaken.expire(now_ms) | any)
+    /// Gives the store what an earlier release kept here. Returns whether there was any.
+    pub(crate) fn file<S: Store>(&mut self, store: &mut S) -> Result<bool, S::Error> {
+        let Some((group, _)) = self.unfiled.peek() else { return Ok(false) };
+        store.insert(group, Insertion { ledger: self.unfiled.clone(), ..<_>::default() })?;
+        self.unfiled = Ledger::default();
+        Ok(true)
     }
 
-    /// Whether a group's parcels can be taken now.
-    pub(crate) fn is_ready(&self, device: &Device, group: GroupId) -> bool {
-        self.groups.contains_key(&group)
-            && device.group(group).is_some_and(|it| is_open(device, it))
+    /// Every group of which the store may have anything.
+    pub(crate) fn groups(&self, device: &Device) -> BTreeSet<GroupId> {
+        device.groups().map(|it| it.id()).chain(self.groups.keys().copied()).collect()
     }
 
-    /// The deletions that it has read of messages that it may never have had.
-    pub(crate) fn deletions(&self, group: GroupId) -> Vec<Deletion> {
-        self.groups
-            .get(&group)
-            .into_iter()
-            .flat_map(|it| &it.overtaken.deletions)
-            .copied()
-            .collect()
+    /// The conversations that have messages here, and of which the device knows nothing.
+    pub(crate) fn seatless(&self, device: &Device) -> BTreeMap<GroupId, Title> {
+        let shown = self.groups.iter().filter(|(_, it)| it.end > it.erased_before);
+        let seatless = shown.filter(|(id, _)| device.group(**id).is_none());
+        seatless.map(|(id, it)| (*id, it.title.clone())).collect()
     }
 
-    /// Doing this again has no further effect. It changes only if the parcel has `deletions`.
+    pub(crate) fn title(&self, device: &Device, group: GroupId) -> Title {
+        let own = device.group(group).map(Title::of).filter(|it| !it.name.is_empty());
+        own.or_else(|| Some(self.groups.get(&group)?.title.clone())).unwrap_or_default()
+    }
+
+    /// Doing this again has no further effect.
     pub(crate) fn import<S: Store>(
         &mut self,
         device: &Device,
         store: &mut S,
         parcel: &Parcel,
-    ) -> Result<Imported, S::Error> {
-        let (group, is_ready) = (parcel.group, self.is_ready(device, parcel.group));
-        let Some(beginning) = self.groups.get_mut(&group).filter(|_| is_ready) else {
-            let left_out = parcel.messages.iter().filter(|it| !it.is_deleted()).count();
-            return Ok(Imported { added: 0, left_out });
+    ) -> Result<Outcome, S::Error> {
+        self.import_as(Standing::of(device, parcel.group), store, parcel)
+    }
+
+    pub(super) fn import_as<S: Store>(
+        &mut self,
+        Standing { account, seat, is_declined }: Standing,
+        store: &mut S,
+        parcel: &Parcel,
+    ) -> Result<Outcome, S::Error> {
+        let group = parcel.group;
+        if group.is_own_channel() {
+            return Ok(Outcome::default());
+        }
+        let known = self.groups.get(&group).cloned().unwrap_or_default();
+        let base = base(store, group)?.filter(|_| self.has_room);
+        let mut import = Import {
+            plan: Plan { group, base: base.unwrap_or(0), insertion: Insertion::default() },
+            obstacle: match base {
+                _ if is_declined => Some(Obstacle::Declined),
+                base => base.is_none().then_some(Obstacle::NoRoom),
+            },
+            trimmed_to: if store.storage()?.is_full() { store.trimmed_to(group)? } else { 0 },
+            seat,
+            deletions: parcel.deletions.iter().copied().collect(),
+            known,
+            outcome: Outcome::default(),
         };
-        beginning.import(store, parcel)
+        import.run(store, parcel)?;
+        let Import { plan, mut known, mut outcome, .. } = import;
+        if !plan.insertion.is_empty() {
+            store.insert(group, plan.insertion)?;
+        }
+        known.retitle(account, parcel);
+        outcome.is_changed = self.groups.insert(group, known.clone()) != Some(known);
+        Ok(outcome)
     }
 }
 
-impl Beginning {
-    fn note(&mut self, message: &Message, now_ms: u64) -> bool {
-        // The device's own has no record if that expired unread, and is then later than any earlier one.
-        let record = message.record.unwrap_or(GROUP_POSITIONS - 1);
-        let is_first = record < self.first_read;
-        self.first_read = self.first_read.min(record);
-        let Some(payload) = Payload::parse(&message.payload) else { return is_first };
-        let traits = payload.traits();
-        let is_kept = traits.target.is_some_and(|it| {
-            it.record < if traits.erases(it.record) { self.end() } else { self.first_read }
+impl Known {
+    /// Release `598afa08` wrote no titles, but a direct conversation's is among its senders.
+    fn retitle(&mut self, me: AccountId, parcel: &Parcel) {
+        let mut others = parcel.messages.iter().map(|it| &it.sender);
+        let other = others.find(|it| parcel.group.is_direct() && it.account != me);
+        let found = other.filter(|_| self.title.name.is_empty()).map(|it| Title {
+            name: it.person.clone(),
+            peer: Some(Person { account: it.account, person: it.person.clone() }),
         });
-        if is_kept {
-            self.overtaken.note(&message.sender, record, &payload, now_ms);
-            self.epoch = if self.overtaken.is_overfull() { 0 } else { self.epoch };
+        let is_sound = |it: &Title| (1..=NAME_BYTES).contains(&it.name.len());
+        if let Some(mut title) = parcel.title.clone().filter(is_sound).or(found) {
+            title.peer.take_if(|_| !parcel.group.is_direct());
+            self.title = title;
         }
-        is_first || is_kept
     }
+}
 
-    /// No message is taken from this record on.
-    fn end(&self) -> u64 {
-        self.first_read.saturating_add(STRAGGLER_RECORDS).min(GROUP_POSITIONS)
+/// The position of a group's record 0, unless all are taken.
+fn base<S: Store>(store: &mut S, group: GroupId) -> Result<Option<Position>, S::Error> {
+    let position = match store.earlier_position(Some(group))? {
+        Some(position) => position,
+        None => store.earlier_position(None)?.unwrap_or(0) + GROUP_POSITIONS,
+    };
+    Ok(Some(position_of(0, position)).filter(|it| *it < FLOOR))
+}
+
+/// How the device stands in a parcel's group.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Standing {
+    pub(super) account: AccountId,
+    pub(super) seat: Option<Seat>,
+    pub(super) is_declined: bool,
+}
+
+/// Where a device that follows a group began to, and how far it has come.
+#[derive(Clone, Copy)]
+pub(super) struct Seat {
+    pub(super) epoch: u64,
+    pub(super) cursor: u64,
+}
+
+impl Standing {
+    fn of(device: &Device, id: GroupId) -> Self {
+        let group = device.group(id);
+        let followed = group.filter(|it| it.status() != Status::Removed && !it.is_rolled_back());
+        let seat =
+            |it: GroupView| Some(Seat { epoch: it.seated_in(device.id())?, cursor: it.cursor() });
+        Self {
+            account: device.account(),
+            seat: followed.and_then(seat),
+            is_declined: group.is_some() && device.groups().all(|it| it.id() != id),
+        }
     }
+}
 
-    fn import<S: Store>(&mut self, store: &mut S, parcel: &Parcel) -> Result<Imported, S::Error> {
-        let group = parcel.group;
-        let offered = BTreeMap::from_iter(parcel.messages.iter().map(|it| (it.record, it)));
-        let mut records = Vec::from_iter(offered.keys().copied());
-        records.extend(parcel.deletions.iter().map(|it| it.record));
-        records.sort_unstable();
-        records.dedup();
-        let (had, trimmed) = (store.messages(group, &records)?, store.trimmed_to(group)?);
-        parcel.deletions.iter().for_each(|it| _ = self.overtaken.delete(*it));
-        let mut plan = Plan { group, base: self.base, entries: BTreeMap::new(), erasures: vec![] };
-        let mut imported = Imported::default();
-        for (record, item) in records.into_iter().zip(had) {
-            match (item.as_ref().and_then(|it| Some((it, it.said()?))), offered.get(&record)) {
-                (Some((item, _)), _) if item.position > FLOOR => {}
-                (Some((item, said)), offer) => self.update(item, said, offer.copied(), &mut plan),
-                // The device reads those itself, and may since have let them disappear.
-                (None, Some(it)) if self.epoch > 0 && it.epoch >= self.epoch => {}
-                (None, Some(it)) => {
-                    let fits =
-                        self.epoch > 0 && record < self.end() && self.base + record > trimmed;
-                    match fits.then(|| self.add(it, &mut plan)).flatten() {
-                        Some(has_words) => imported.added += usize::from(has_words),
-                        None => imported.left_out += usize::from(!it.is_deleted()),
-                    }
-                }
-                (None, None) => {}
+/// One parcel's way into the store.
+struct Import {
+    plan: Plan,
+    /// What keeps all of the group's messages out.
+    obstacle: Option<Obstacle>,
+    trimmed_to: Position,
+    seat: Option<Seat>,
+    deletions: BTreeSet<Deletion>,
+    known: Known,
+    outcome: Outcome,
+}
+
+impl Import {
+    fn run<S: Store>(&mut self, store: &mut S, parcel: &Parcel) -> Result<(), S::Error> {
+        let offers = BTreeMap::from_iter(parcel.messages.iter().map(|it| (it.record, it)));
+        let records = offers.keys().copied().chain(self.deletions.iter().map(|it| it.record));
+        let records = BTreeSet::from_iter(records.filter(|it| *it < GROUP_POSITIONS));
+        let records = Vec::from_iter(records);
+        let pages = pages(store, parcel.group, &records)?;
+        for (item, record) in store.messages(parcel.group, &records)?.into_iter().zip(records) {
+            let (offer, page) = (offers.get(&record).copied(), &pages[&Page::first_record(record)]);
+            let has_remains =
+                item.as_ref().and_then(Item::said).is_some_and(|it| it.words.is_deleted());
+            if let Some(offer) = offer.filter(|it| it.deletion().is_none())
+                && (has_remains
+                    || Deletion::among(page.deletions(), record, offer.sender.account).is_some())
+            {
+                self.outcome.undeleted.push(record);
+            }
+            match item {
+                Some(item) => self.update(&item, offer, page),
+                None => self.add(record, offer, page),
             }
         }
-        store.insert(group, plan.entries.into_iter().chain(plan.erasures).collect())?;
-        Ok(imported)
+        Ok(())
     }
 
-    /// Plans a message that the device lacks. Returns whether it still has words, or `None` if its last
-    /// words are not known.
-    fn add(&self, message: &Earlier, plan: &mut Plan) -> Option<bool> {
-        let &Earlier { record, epoch, time_ms, ref sender, ref content } = message;
-        let at = Origin { record, epoch: Some(epoch), time_ms, sender };
-        let written = match (content, self.overtaken.deletion(record, sender.account)) {
-            (Content::Text(written), None) => written,
-            (content, deletion) => {
-                let by_admin = match content {
-                    Content::Deleted { by_admin } => *by_admin,
-                    Content::Text(_) => deletion.is_some_and(|it| it.by.is_none()),
-                };
-                plan.push(at, record, deletion_of(record, by_admin));
-                return Some(false);
+    fn add(&mut self, record: u64, offer: Option<&Earlier>, page: &Page) {
+        let listed = self.deletions.range(Deletion { record, by: None }..);
+        let listed = listed.take_while(|it| it.record == record).copied();
+        for deletion in listed.chain(offer.and_then(Earlier::deletion)) {
+            if !page.deletions().contains(&deletion)
+                && !deletion.by.is_some_and(|it| page.has_forgotten(it))
+            {
+                self.plan.insertion.ledger.delete(self.plan.group, deletion);
+                self.outcome.deleted.insert(record);
             }
-        };
-        let edit = self.overtaken.edit(record, sender.account);
-        let edit = match edit.filter(|it| it.record > written.edited_in) {
-            Some(edit) => Some((edit.record, edit.words.as_ref()?.0.clone())),
-            None => None,
-        };
-        let Written { body, reply_to, file, .. } = (**written).clone();
-        let text = Text { body, reply_to: reply_to.unwrap_or(0), lifetime_s: 0, file };
-        plan.push(at, record, worded(text.into(), written));
-        plan.amend(at, written, 0, |_| true);
-        edit.into_iter().for_each(|(record, payload)| plan.push(at, record, payload));
-        for (record, person, payload) in self.overtaken.responses(record) {
-            plan.push(Origin { sender: &named(person), ..at }, record, payload.clone());
         }
-        Some(true)
+        let Some(offer) = offer else { return };
+        let deletion = offer.deletion().or(self.deletion(record, offer.sender.account, page));
+        let added = match self.obstacle {
+            Some(obstacle) => Err(obstacle),
+            None if record < self.known.erased_before => Err(Obstacle::Erased),
+            None if self.plan.base + record <= self.trimmed_to => Err(Obstacle::Limit),
+            None => self.plan.add(offer, deletion, page).ok_or(Obstacle::Outdated),
+        };
+        match added {
+            Ok(has_words) => {
+                self.outcome.added.extend(has_words.then_some(record));
+                self.known.end = self.known.end.max(record + 1);
+                let (position, positions) = (self.plan.base + record, &mut self.outcome.positions);
+                *positions =
+                    if positions.end == 0 { position } else { positions.start }..position + 1;
+            }
+            Err(_) if deletion.is_some() => {}
+            Err(obstacle) => *self.outcome.left_out.entry(obstacle).or_default() += 1,
+        }
     }
 
-    /// Plans what an offer adds to an earlier message that the device has.
-    fn update(&self, item: &Item, said: &MessageView, offer: Option<&Earlier>, plan: &mut Plan) {
-        let (Some(record), Some(_), sender) = (said.record, said.text(), &said.sender) else {
+    fn update(&mut self, item: &Item, offer: Option<&Earlier>, page: &Page) {
+        let Some((said, record)) = item.said().and_then(|it| Some((it, it.record?))) else {
             return;
         };
-        let at = Origin { record, epoch: said.epoch, time_ms: item.time_ms, sender };
-        let offer = offer.filter(|it| it.sender.account == sender.account).map(|it| &it.content);
-        match (offer, self.overtaken.deletion(record, sender.account)) {
-            (Some(&Content::Deleted { by_admin }), _) => plan.erase(at, by_admin),
-            (_, Some(deletion)) => plan.erase(at, deletion.by.is_none()),
-            (Some(Content::Text(written)), None) => {
-                // A store keeps a message's reactions in the order of their positions.
-                let last = said.reacted_in().map(|(_, record)| record).max().unwrap_or(0);
-                let is_new = |record| last < record && record < self.first_read;
-                plan.amend(at, written, said.edited_in(), is_new);
+        let mut end = u64::MAX;
+        if !is_own(item) {
+            self.known.end = self.known.end.max(record + 1);
+        } else if let Some(seat) = self.seat {
+            if said.epoch >= Some(seat.epoch) && record >= self.known.gap {
+                return;
             }
-            (None, None) => {}
+            end = seat.cursor;
         }
-    }
-}
-
-/// The entries for a store.
-struct Plan {
-    group: GroupId,
-    base: Position,
-    entries: BTreeMap<Position, Entry>,
-    erasures: Vec<(Position, Entry)>,
-}
-
-/// A message, whose time and epoch stand in for those of its amendments.
-#[derive(Clone, Copy)]
-struct Origin<'a> {
-    record: u64,
-    epoch: Option<u64>,
-    time_ms: u64,
-    sender: &'a Peer,
-}
-
-impl Plan {
-    fn entry(&self, at: Origin, record: Option<u64>, payload: Bytes) -> Entry {
-        let message = Message { sender: at.sender.clone(), record, epoch: at.epoch, payload };
-        let time_ms = at.time_ms.min(LATEST_MS);
-        Entry { group: self.group, time_ms, ends: None, kind: Kind::Message(message) }
-    }
-
-    fn push(&mut self, at: Origin, record: u64, payload: Bytes) {
-        if (at.record..GROUP_POSITIONS).contains(&record) {
-            let entry = self.entry(at, Some(record), payload);
-            self.entries.entry(self.base + record).or_insert(entry);
-        }
-    }
-
-    /// Plans a message's edit if that is later than `edited_in`, and some of its reactions.
-    fn amend(
-        &mut self,
-        at: Origin,
-        written: &Written,
-        edited_in: u64,
-        is_wanted: impl Fn(u64) -> bool,
-    ) {
-        if written.edited_in > edited_in.max(at.record) {
-            let edit = worded(Payload::edit(at.record, &written.body), written);
-            self.push(at, written.edited_in, edit);
-        }
-        for (record, person, emoji) in &written.reactions {
-            if *record > at.record && is_wanted(*record) {
-                let reaction = Payload::reaction(at.record, emoji).to_bytes();
-                self.push(Origin { sender: &named(person), ..at }, *record, reaction);
+        let author = said.sender.account;
+        let offer = offer.filter(|it| it.sender.account == author);
+        let deletion = offer.and_then(Earlier::deletion).or(self.deletion(record, author, page));
+        match (deletion, offer.map(|it| &it.content)) {
+            _ if said.text().is_none() => {}
+            (Some(deletion), _) => {
+                self.plan.erase(item, deletion);
+                self.outcome.deleted.insert(record);
             }
+            (None, Some(Content::Text(written))) => {
+                self.outcome.amended.extend(self.plan.update(item, written, end).then_some(record));
+            }
+            (None, _) => {}
         }
     }
 
-    fn erase(&mut self, at: Origin, by_admin: bool) {
-        let entry = self.entry(at, None, deletion_of(at.record, by_admin));
-        self.erasures.push((self.base + at.record, entry));
+    /// A deletion in the ledger or the parcel that counts for this author's message.
+    fn deletion(&self, record: u64, author: AccountId, page: &Page) -> Option<Deletion> {
+        [page.deletions(), &self.deletions]
+            .iter()
+            .find_map(|it| Deletion::among(it, record, author))
     }
-}
-
-fn worded(payload: Payload, written: &Written) -> Bytes {
-    Payload { not_mentioned: written.not_mentioned.clone(), ..payload }.to_bytes()
-}
-
-fn deletion_of(record: u64, by_admin: bool) -> Bytes {
-    if by_admin { Payload::admin_deletion(record) } else { Payload::deletion(record) }.to_bytes()
-}
-
-/// A conversation keeps only the handle of someone who has reacted.
-fn named(person: &str) -> Peer {
-    Peer { device: <_>::default(), account: <_>::default(), person: person.into() }
 }

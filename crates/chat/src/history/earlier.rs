@@ -1,15 +1,17 @@
 //! A history as the [store](crate::earlier::Store) that earlier messages are taken from and put into.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use hawser_protocol::GroupId;
 
-use super::{History, Missing, Summary};
+use super::{History, Missing, SegmentId, Summary};
+use crate::Storage;
 use crate::conversation::{Body, Conversation, Item, amended_record};
-use crate::earlier::{FLOOR, Store};
+use crate::earlier::{FLOOR, Insertion, Page, Store};
 use crate::history_limit::trimmed_gap;
 use crate::preferences::{GroupPreferences, Line, PreferenceTable};
-use crate::timeline::{Entry, Position};
+use crate::timeline::{Entry, Kind, Message, Position};
 
 /// A history, with the preferences that its driver keeps.
 pub struct HistoryStore<'a> {
@@ -30,44 +32,118 @@ impl History {
         if self.newest >= FLOOR { FLOOR } else { 0 }
     }
 
-    fn insert_earlier(
+    pub(super) fn advance_ledger(&mut self) -> Result<(), Missing> {
+        self.pages.advance((&mut self.next_id, &mut self.is_queue_dirty), self.clock.now_ms)
+    }
+
+    /// Tells the ledger of a segment's messages up to a position, which are about to go.
+    pub(super) fn note_removed(&mut self, id: SegmentId, end: Position) -> Result<(), Missing> {
+        let items = self.resident.get(&id).ok_or_else(|| Missing(vec![id]))?.items();
+        for said in items.iter().filter(|it| it.position <= end).filter_map(Item::said) {
+            self.pages.unmerged.note_removed(self.summaries[&id].group, said);
+        }
+        self.is_queue_dirty |= !self.pages.unmerged.is_empty();
+        Ok(())
+    }
+
+    /// Makes way for a message that the device has now read itself.
+    pub(super) fn discard_imported(
         &mut self,
-        group: GroupId,
-        entries: Vec<(Position, Entry)>,
+        entry: &Entry,
+        touched: &mut BTreeSet<SegmentId>,
     ) -> Result<(), Missing> {
+        let Kind::Message(Message { record: Some(record), .. }) = entry.kind else { return Ok(()) };
+        let (ids, floor) = (self.ids(entry.group), self.floor());
+        let is_earlier = |id: &SegmentId| (1..=floor).contains(&self.summaries[id].first);
+        let earlier = &ids[..ids.partition_point(is_earlier)];
+        let highest = earlier.iter().rev().find_map(|id| self.summaries[id].highest());
+        if Some(record) <= highest
+            && let Some(id) = self.holder(entry.group, record)?
+            && let Some(position) = self.resident[&id].message(record).map(|it| it.position)
+            && position <= floor
+        {
+            if touched.remove(&id) {
+                self.settle(id);
+            }
+            self.discard(entry.group, position)?;
+        }
+        Ok(())
+    }
+
+    /// The segment with the message in each of these records. It looks at each summary only once.
+    fn holders(&self, group: GroupId, records: &[u64]) -> Result<Vec<Option<SegmentId>>, Missing> {
+        let wanted = BTreeSet::from_iter(records.iter().copied());
+        let covered = |id: &SegmentId| {
+            let Summary { records, late, .. } = &self.summaries[id];
+            let within = records.iter().flat_map(|&(low, high)| wanted.range(low..=high));
+            within.chain(late.iter().filter(|it| wanted.contains(it)))
+        };
+        let ids = self.ids(group).iter().filter(|id| covered(id).next().is_some());
+        self.require(ids.clone().copied())?;
+        let mut holders = BTreeMap::new();
+        for id in ids {
+            let held = covered(id).filter(|it| self.resident[id].message(**it).is_some());
+            holders.extend(held.map(|it| (*it, *id)));
+        }
+        Ok(records.iter().map(|it| holders.get(it).copied()).collect())
+    }
+
+    fn insert_earlier(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Missing> {
+        let Insertion { earlier, appended, deletions, mut ledger } = insertion;
         let (mut fresh, mut amendments) = (Conversation::new(group), Vec::new());
-        for (position, entry) in entries {
-            match amended_record(&entry).filter(|it| fresh.message(*it).is_none()) {
-                Some(record) => amendments.push((self.holder(group, record)?, position, entry)),
-                None => _ = fresh.push(position, entry),
+        for (position, entry) in earlier {
+            match amended_record(&entry).is_some_and(|it| fresh.message(it).is_none()) {
+                true => amendments.push((position, entry)),
+                false => _ = fresh.push(position, entry),
             }
         }
+        let newest = self.newest + appended.len() as u64;
+        amendments.extend((self.newest + 1..).zip(appended));
+        amendments.extend(deletions.into_iter().map(|it| (0, it)));
+        let targets = amendments.iter().map(|it| amended_record(&it.1).unwrap_or_default());
+        let holders = self.holders(group, &Vec::from_iter(targets))?;
         let mut additions = BTreeMap::<_, Vec<Item>>::new();
         for item in fresh.into_items() {
+            item.said().inspect(|it| ledger.note_message(group, it));
             let ids = self.ids(group);
             let id = ids.get(self.place(group, item.position)).or(ids.last());
             additions.entry(id.copied()).or_default().push(item);
         }
         self.require(additions.keys().flatten().copied())?;
         let mut touched = BTreeSet::new();
-        for (id, position, entry) in amendments {
+        for (id, (position, entry)) in holders.into_iter().zip(amendments) {
             let Some(id) = id else { continue };
+            ledger.note_amendment(&entry, true, self.clock.now_ms);
             self.segment_mut(id)?.push(position, entry);
             touched.insert(id);
         }
-        for (id, mut items) in additions {
+        for (id, items) in additions {
             let id =
                 id.unwrap_or_else(|| self.insert(0, Summary { group, ..<_>::default() }, vec![]));
             let mut segment = self.resident.remove(&id).expect("it has been required");
             self.erased.extend(segment.take_erasures().into_iter().map(|(position, _)| position));
-            items.retain(|it| segment.item(it.position).is_none());
-            items.extend(segment.into_items());
-            items.sort_by_key(|it| it.position);
+            let (said, notices) =
+                segment.into_items().into_iter().partition(|it| it.said().is_some());
+            // Of two items for one position, the later of these stays.
+            let all = [notices, items, said].into_iter().flatten().map(|it| (it.position, it));
+            let items = BTreeMap::from_iter(all).into_values().collect();
             self.resident.insert(id, Conversation::from_items(group, items));
             touched.insert(id);
         }
         touched.into_iter().for_each(|id| self.settle(id));
+        self.pages.unmerged.extend(ledger);
+        (self.newest, self.is_queue_dirty) = (newest, true);
         Ok(())
+    }
+}
+
+impl HistoryStore<'_> {
+    /// Keeps what has been supplied in memory, if more is missing.
+    fn gather<T>(
+        &mut self,
+        step: impl FnOnce(&mut History) -> Result<T, Missing>,
+    ) -> Result<T, Missing> {
+        step(self.history).inspect_err(|_| self.history.is_gathering = true)
     }
 }
 
@@ -79,25 +155,55 @@ impl Store for HistoryStore<'_> {
         group: GroupId,
         before: Position,
     ) -> Result<Option<(Position, Vec<Item>)>, Missing> {
-        let History { summaries, .. } = &*self.history;
-        let found = self.history.ids(group).iter().rfind(|id| summaries[id].first < before);
-        let Some(id) = found else { return Ok(None) };
-        let items = self.history.segment(*id)?.items().iter().take_while(|it| it.position < before);
-        Ok(Some((summaries[id].first, items.cloned().collect())))
+        self.gather(|history| {
+            let found = history.ids(group).iter().rfind(|id| history.summaries[id].first < before);
+            let Some(id) = found else { return Ok(None) };
+            let items = history.segment(*id)?.items().iter().take_while(|it| it.position < before);
+            Ok(Some((history.summaries[id].first, items.cloned().collect())))
+        })
     }
 
     fn messages(&mut self, group: GroupId, records: &[u64]) -> Result<Vec<Option<Item>>, Missing> {
-        records.iter().map(|it| Ok(self.history.message(group, *it)?.cloned())).collect()
+        self.gather(|history| {
+            let holders = history.holders(group, records)?.into_iter().zip(records);
+            Ok(holders
+                .map(|(id, record)| history.resident[&id?].message(*record).cloned())
+                .collect())
+        })
+    }
+
+    fn ledger(
+        &mut self,
+        group: GroupId,
+        range: RangeInclusive<u64>,
+    ) -> Result<Option<(u64, Page)>, Missing> {
+        self.gather(|history| {
+            history.advance_ledger()?;
+            history.pages.first(group, range)
+        })
+    }
+
+    fn earlier_position(&mut self, group: Option<GroupId>) -> Result<Option<Position>, Missing> {
+        let History { groups, summaries, .. } = &*self.history;
+        let groups = groups.iter().filter(|it| group.is_none_or(|group| *it.0 == group));
+        let firsts = groups.filter_map(|(_, ids)| Some(summaries[ids.first()?].first));
+        Ok(firsts.filter(|it| *it <= self.history.floor()).max())
+    }
+
+    fn storage(&mut self) -> Result<Storage, Missing> {
+        Ok(Storage { used_bytes: self.history.size_bytes(), limit_bytes: self.history.limit_bytes })
     }
 
     fn trimmed_to(&mut self, group: GroupId) -> Result<Position, Missing> {
-        let Some(first) = self.history.ids(group).first() else { return Ok(0) };
-        let (items, gap) = (self.history.segment(*first)?.items(), Body::Notice(trimmed_gap()));
-        Ok(items.iter().rfind(|it| it.body == gap).map_or(0, |it| it.position))
+        self.gather(|history| {
+            let Some(first) = history.ids(group).first() else { return Ok(0) };
+            let (items, gap) = (history.segment(*first)?.items(), Body::Notice(trimmed_gap()));
+            Ok(items.iter().find(|it| it.body == gap).map_or(0, |it| it.position))
+        })
     }
 
-    fn insert(&mut self, group: GroupId, entries: Vec<(Position, Entry)>) -> Result<(), Missing> {
-        self.history.insert_earlier(group, entries)
+    fn insert(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Missing> {
+        self.gather(|history| history.insert_earlier(group, insertion))
     }
 
     fn lines(

@@ -65,6 +65,7 @@ impl History {
     pub fn trim(&mut self, limit_bytes: u64) -> Result<(), Missing> {
         let used_bytes = self.size_bytes() + self.last_copies.values().sum::<u64>();
         self.is_trimming = used_bytes > limit_bytes;
+        self.limit_bytes = Some(limit_bytes).filter(|it| *it != u64::MAX);
         // A segment's size is known once it has been saved.
         if !self.is_trimming || !self.dirty.is_empty() {
             return Ok(());
@@ -78,6 +79,11 @@ impl History {
             self.delete_first(id, count);
         }
         Ok(())
+    }
+
+    /// Whether it may be over that limit still.
+    pub fn is_trimming(&self) -> bool {
+        self.is_trimming || (self.limit_bytes.is_some() && !self.dirty.is_empty())
     }
 
     /// Each group's first segment that has anything to delete.
@@ -128,6 +134,7 @@ impl History {
         let (group, gap) = (self.summaries[&id].group, Body::Notice(trimmed_gap()));
         let end = self.resident[&id].items()[count - 1].position;
         for id in self.with_previous(id) {
+            self.note_removed(id, end).expect("it has been required");
             let mut items = self.resident.remove(&id).expect("it has been required").into_items();
             items.retain_mut(|item| {
                 if item.position > end || is_spared(item) {

@@ -1,16 +1,27 @@
 //! Segments and summaries as bytes. Each ends with what release 0.1.0 did not store: the timers of
 //! unshown messages, whom messages only seem to mention, their extras, reminders and sizes.
 
+use std::collections::VecDeque;
+
 use hawser_device::LoadError;
 use hawser_device::internal::{decode, encode};
 use hawser_protocol::GroupId;
 
-use super::{Reminders, SegmentId, Summary};
+use super::{Pages, Reminders, SegmentId, Summary};
 use crate::conversation::{Body, Conversation, Item, Timer};
-use crate::timeline::Position;
+use crate::timeline::{Entry, Position};
 
 /// What an item is taken to need, in a segment whose size release 0.1.0 did not note.
 const RELEASED_ITEM_BYTES: u64 = 200;
+
+/// The newest position, the next segment's id, and the queue.
+type Head = (Position, SegmentId, VecDeque<(Position, Entry)>);
+
+/// Until after release `598afa08`, a head ended without a ledger.
+pub(super) fn read_head(bytes: &[u8]) -> Result<(Head, Pages), LoadError> {
+    let (head, rest) = postcard::take_from_bytes(bytes).map_err(|_| LoadError::Damaged)?;
+    Ok((head, if rest.is_empty() { Pages::default() } else { decode(rest)? }))
+}
 
 pub(super) fn write_segment(segment: &Conversation) -> Vec<u8> {
     let timers = segment.items().iter().filter_map(|it| Some((it.position, it.said()?.timer()?)));
@@ -87,7 +98,7 @@ mod tests {
     use hawser_protocol::wire::Payload;
 
     use super::*;
-    use crate::timeline::{Entry, Kind, Message};
+    use crate::timeline::{Kind, Message};
 
     #[test]
     fn a_kinds_extras_are_stored_and_go_with_their_message() {

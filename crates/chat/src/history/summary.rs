@@ -16,7 +16,7 @@ pub(super) struct Summary {
     pub(super) first: Position,
     pub(super) last: Position,
     /// The lowest and the highest of its messages' records that are above all of earlier segments.
-    /// So no two segments' ranges overlap, however messages are delayed.
+    /// So delayed messages make no ranges overlap. Only those of earlier history may overlap others.
     pub(super) records: Option<(u64, u64)>,
     /// Its other messages' records, in order.
     pub(super) late: Vec<u64>,

@@ -1,5 +1,7 @@
 //! A history against one conversation that is held whole, and what it keeps in memory.
 
+mod earlier;
+
 use hawser_device::internal::DeviceRng;
 use hawser_protocol::wire::Payload;
 

@@ -25,6 +25,10 @@ pub(super) enum Note {
         to: DeviceId,
     },
     Marks(Vec<(GroupId, Mark)>),
+    /// All the parcels that answer that device's question have been sent.
+    Answered {
+        to: DeviceId,
+    },
 }
 
 /// How the person has set a group. Two are merged by taking the greater of each field.
@@ -78,8 +82,7 @@ impl Channels {
         if let Some(channel) = with(device, to) {
             return Some(channel.id());
         }
-        // A device is listed before it has key packages. Its seat in any group shows that it has them.
-        device.groups().find(|it| it.is_staying(to))?;
+        can_add(device, to).then_some(())?;
         let retry_ms = self.0.entry(to).or_default();
         if usable(device).any(|it| it.intents().next().is_some()) || is_behind(device) {
             return None;
@@ -115,6 +118,18 @@ pub(super) fn usable(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
 
 pub(super) fn with(device: &Device, sibling: DeviceId) -> Option<GroupView<'_>> {
     usable(device).find(|it| it.is_staying(sibling))
+}
+
+/// The siblings that are in a channel with it.
+pub(super) fn linked(device: &Device) -> Vec<DeviceId> {
+    device.siblings().into_iter().filter(|it| with(device, *it).is_some()).collect()
+}
+
+/// A device is listed before it has key packages. An order to share groups with it waits for those.
+pub(super) fn can_add(device: &Device, sibling: DeviceId) -> bool {
+    device.siblings().contains(&sibling)
+        && (device.shared_with(sibling).is_some()
+            || device.groups().any(|it| it.is_staying(sibling)))
 }
 
 pub(super) fn is_behind(device: &Device) -> bool {

@@ -1,17 +1,18 @@
 //! Fetching the parcels that siblings have sent, and taking them in.
 //!
-//! A parcel stays listed until it is in the store, so a crash only has it fetched again. It waits for
-//! the device's seat in its group, and is dropped if its sender has been revoked by then, as a thief may have
-//! made it up. One that was sent while this device was new is not, as an old phone is revoked just then.
+//! A parcel stays listed until it is in the store, so a crash only has it fetched again. It waits until
+//! the device has read what it can of that group itself, and is dropped if its sender has been revoked by then, as a
+//! thief may have made it up. One that was sent while this device was new is not, as an old phone is revoked just then.
 
 use bytes::Bytes;
-use hawser_device::{Device, FetchError, FetchId, Received};
+use hawser_device::{Device, FetchError, FetchId, GroupView, Received, Status};
 use hawser_protocol::limits::{DAY_MS, DEFAULT_RETENTION_MS};
 use hawser_protocol::wire::Attachment;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::Turn;
+use super::orders::Orders;
 use crate::earlier::{Intake, Parcel, Store};
 
 /// How many are fetched at once.
@@ -73,15 +74,15 @@ impl Inbox {
         own.map(|it| it.stage = Stage::Fetched(result.clone().ok())).is_some()
     }
 
-    pub(super) fn has_work(&self, device: &Device, intake: &Intake) -> bool {
-        self.0.iter().any(|it| it.is_ready(device, intake))
+    pub(super) fn has_work(&self, device: &Device) -> bool {
+        self.0.iter().any(|it| it.is_from_listed(device))
     }
 
     pub(super) fn advance<S: Store>(
         &mut self,
         device: &mut Device,
         store: &mut S,
-        intake: &mut Intake,
+        (intake, orders): (&mut Intake, &mut Orders),
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
         if self.0.is_empty() {
@@ -98,13 +99,13 @@ impl Inbox {
         };
         let is_over = |it: &mut Waiting| is_void(it) || it.until_ms < now_ms;
         for it in Vec::from_iter(self.0.extract_if(.., is_over)) {
-            turn.losses += usize::from(intake.is_ready(device, it.group));
+            turn.losses += 1;
             turn.note_step();
             if let Stage::Fetching(id) = it.stage {
                 device.cancel_fetch(id);
             }
         }
-        let ready = (0..self.0.len()).filter(|at| self.0[*at].is_ready(device, intake));
+        let ready = (0..self.0.len()).filter(|at| self.0[*at].is_ready(device));
         let ready = Vec::from_iter(ready.take(FETCHES));
         for at in &ready {
             let it = &mut self.0[*at];
@@ -117,7 +118,11 @@ impl Inbox {
         let Stage::Fetched(file) = &self.0[at].stage else { return Ok(()) };
         let opened = file.as_ref().and_then(|it| device.open_from_sibling(it));
         match opened.and_then(|it| Parcel::from_bytes(&it)) {
-            Some(parcel) => _ = intake.import(device, store, &parcel)?,
+            Some(parcel) => {
+                let outcome = intake.import(device, store, &parcel)?;
+                orders.pass_on(device, (parcel.group, Some(self.0[at].from)), &outcome, now_ms);
+                turn.losses += usize::from(outcome.left_out.keys().any(|it| it.is_loss()));
+            }
             None => turn.losses += 1,
         }
         self.0.remove(at);
@@ -127,7 +132,19 @@ impl Inbox {
 }
 
 impl Waiting {
-    fn is_ready(&self, device: &Device, intake: &Intake) -> bool {
-        intake.is_ready(device, self.group) && device.device_list().device(self.from).is_some()
+    fn is_from_listed(&self, device: &Device) -> bool {
+        device.device_list().device(self.from).is_some()
     }
+
+    fn is_ready(&self, device: &Device) -> bool {
+        self.is_from_listed(device) && !device.group(self.group).is_some_and(is_catching_up)
+    }
+}
+
+/// Whether the device is about to read more of a group, by which it will know what it has missed.
+fn is_catching_up(group: GroupView) -> bool {
+    matches!(group.status(), Status::Joining | Status::Member | Status::Rejoining)
+        && !(group.is_caught_up() || group.is_set_aside() || group.awaits_other_device())
+        && group.request().is_none()
+        && group.trouble().is_none()
 }

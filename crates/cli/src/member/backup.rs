@@ -1,14 +1,15 @@
 //! `hawser backup`, `restore` and `export`.
 
 use std::fs::File;
-use std::io::Read;
-use std::path::PathBuf;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use hawser_client::backup::FILE_BYTES;
+use hawser_client::backup::MAGIC;
 use serde_json::json;
 
-use super::files::write_new;
+use super::files::{begin_new, finish_new, write_new};
 use super::naming::Which;
 use super::options::backup_passphrase;
 use super::session::Session;
@@ -29,36 +30,53 @@ pub(super) async fn back_up(Backup { file }: Backup, session: &Session) -> Resul
     check_free(&file)?;
     let passphrase = backup_passphrase(true)?;
     session.freshen().await?;
-    let (bytes, messages) = session.client.back_up(&passphrase).await?;
-    save(file, &bytes, messages, session)
+    let mut draft = begin_new(&file).with_context(|| cannot_save(&file))?;
+    let write = |bytes: &[u8]| draft.write_all(bytes).with_context(|| cannot_save(&file));
+    let messages = session.client.back_up_to(&passphrase, write).await?;
+    finish_new(draft, &file).with_context(|| cannot_save(&file))?;
+    say_saved(&file, messages, session)
 }
 
-/// Take the messages of a backup into this new device, for the groups that it is in
+/// Take in the messages of a backup that this device lacks
 ///
-/// It can be run again as more groups add this device. A message that was deleted after the backup, and
-/// before this device joined, comes back unless another of your devices has read that deletion.
+/// A conversation that this device is not in can be read, and goes on once it adds this device. A message
+/// that was deleted after the backup, and before this device joined, comes back unless another of your
+/// devices has read that deletion.
 #[derive(clap::Args)]
 pub(crate) struct Restore {
     /// What `hawser backup` or the app wrote
     file: PathBuf,
 }
 
-pub(super) async fn restore(Restore { file }: Restore, session: &Session) -> Result<()> {
-    let mut bytes = Vec::new();
-    let read =
-        File::open(&file).and_then(|it| it.take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
-    read.map_err(|error| usage(format!("cannot read {}: {error}", file.display())))?;
+pub(super) async fn restore(Restore { file: path }: Restore, session: &Session) -> Result<()> {
+    let cannot_read = |error| usage(format!("cannot read {}: {error}", path.display()));
+    let (mut file, file_bytes) = open_seekable(&path).map_err(cannot_read)?;
     let passphrase = backup_passphrase(false)?;
     session.freshen().await?;
-    let imported = session.client.restore(bytes, &passphrase).await?;
-    if imported.left_out > 0 {
-        eprintln!(
-            "hawser: this leaves out {}. If a group has yet to add this device, or is a request here, run this again once that is settled",
-            count(imported.left_out, "message")
-        );
-    }
+    let read = |range| read_range(&mut file, range).map_err(cannot_read);
+    let imported = session.client.restore_from(file_bytes, &passphrase, read).await?;
+    imported.omissions.iter().for_each(|it| eprintln!("hawser: {it}"));
     let object = json!({ "added": imported.added, "left_out": imported.left_out });
     session.say(object, format!("Restored {}.", count(imported.added, "message")))
+}
+
+/// A file and its length. A backup is read twice, so one that comes through a pipe is copied first.
+fn open_seekable(path: &Path) -> io::Result<(File, u64)> {
+    let mut file = File::open(path)?;
+    if file.metadata()?.is_file() {
+        return file.seek(SeekFrom::End(0)).map(|length| (file, length));
+    }
+    // What does not begin as a backup may have no end.
+    let (mut copy, mut start) = (tempfile::tempfile()?, Vec::new());
+    (&mut file).take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    let rest = file.take(if start == MAGIC { u64::MAX } else { 0 });
+    io::copy(&mut start.chain(rest), &mut copy).map(|length| (copy, length))
+}
+
+fn read_range(file: &mut File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.seek(SeekFrom::Start(range.start))?;
+    file.read_exact(&mut bytes).map(|()| bytes)
 }
 
 /// Write a group's messages to a text file, but for deleted and disappearing ones
@@ -75,19 +93,23 @@ pub(super) async fn export(Export { which, file }: Export, session: &Session) ->
     let group = which.find_to_read(session).await?;
     session.freshen().await?;
     let (text, messages) = session.client.transcript(group).await?;
-    save(file, text.as_bytes(), messages, session)
+    write_new(&file, text.as_bytes()).with_context(|| cannot_save(&file))?;
+    say_saved(&file, messages, session)
 }
 
-fn check_free(file: &std::path::Path) -> Result<()> {
+fn check_free(file: &Path) -> Result<()> {
     match file.symlink_metadata() {
         Ok(_) => Err(usage(format!("{} exists already", file.display()))),
         Err(_) => Ok(()),
     }
 }
 
-fn save(file: PathBuf, bytes: &[u8], messages: usize, session: &Session) -> Result<()> {
+fn cannot_save(file: &Path) -> String {
+    format!("cannot save to {}", file.display())
+}
+
+fn say_saved(file: &Path, messages: usize, session: &Session) -> Result<()> {
     let path = file.display().to_string();
-    write_new(&file, bytes).with_context(|| format!("cannot save to {path}"))?;
     let text = format!("Saved {} in {path}", count(messages, "message"));
     session.say(json!({ "path": path, "messages": messages }), text)
 }

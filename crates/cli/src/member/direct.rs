@@ -6,6 +6,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
 
 use super::json as shape;
+use super::seatless;
 use super::session::{SHORT_TIMEOUT, Session};
 use super::text::{self, short};
 use crate::exit::usage;
@@ -41,7 +42,10 @@ pub(super) async fn open(person: &str, waits: bool, session: &Session) -> Result
 
 /// The open conversation with this person, or else the last.
 pub(super) async fn find(person: &str, session: &Session) -> Result<GroupId> {
-    let found = known(person, session).await?;
+    let found = match known(person, session).await? {
+        None => seatless::direct_with(person, session).await?,
+        found => found,
+    };
     found.ok_or_else(|| usage(format!("you have no direct conversation with \"{person}\"")))
 }
 

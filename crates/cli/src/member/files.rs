@@ -153,11 +153,20 @@ fn write_in(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<PathBuf> {
 
 /// Follows no link, replaces nothing, and gives the name only to a whole file.
 pub(super) fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = begin_new(path)?;
+    draft.write_all(bytes)?;
+    finish_new(draft, path)
+}
+
+/// The same in two steps, for a file that is written piece by piece.
+pub(super) fn begin_new(path: &Path) -> io::Result<NamedTempFile> {
     if path.symlink_metadata().is_ok() {
         return Err(io::ErrorKind::AlreadyExists.into());
     }
-    let mut draft = NamedTempFile::with_prefix_in("hawser-partial-", path.with_file_name(""))?;
-    draft.write_all(bytes)?;
+    NamedTempFile::with_prefix_in("hawser-partial-", path.with_file_name(""))
+}
+
+pub(super) fn finish_new(draft: NamedTempFile, path: &Path) -> io::Result<()> {
     draft.as_file().sync_all()?;
     Ok(draft.persist_noclobber(path).map(drop)?)
 }

@@ -12,6 +12,7 @@ use serde_json::json;
 use super::awaited;
 use super::json as shape;
 use super::naming::matching;
+use super::seatless;
 use super::session::Session;
 use super::text::{self, BOLD, count, line, names, short, table};
 use crate::exit::{in_part, usage};
@@ -92,6 +93,10 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     };
     let mut groups: Vec<_> =
         session.client.inspect(move |it| it.groups().map(describe).collect()).await?;
+    for (id, title) in session.client.seatless().await? {
+        let (row, object) = seatless::describe(id, &title);
+        groups.push((row, id, object));
+    }
     groups.sort_by(|one, two| one.0.cmp(&two.0));
     let mut rows = Vec::new();
     for ([name, id, status, devices, epoch], group, mut object) in groups {

@@ -13,7 +13,7 @@ use hawser_protocol::text::fold;
 use super::question::agrees;
 use super::session::Session;
 use super::text::{line, names};
-use super::{direct, offline};
+use super::{direct, offline, seatless};
 use crate::exit::{Stop, usage};
 
 #[derive(clap::Args)]
@@ -144,6 +144,7 @@ impl Which {
 
     async fn pick(&self, session: &Session) -> Result<GroupId> {
         let group = self.pick_to_read(session).await?;
+        session.view(group, |_| ()).await?;
         if self.is_id_of(group) || group.is_direct() {
             return Ok(group);
         }
@@ -164,7 +165,10 @@ impl Which {
         if let Some(person) = direct::person_in(&self.group, session).await? {
             return direct::find(person, session).await;
         }
-        let found = self.stored(session).await?;
+        let mut found = self.stored(session).await?;
+        if found.is_empty() {
+            found = seatless::matching(&self.group, |it| self.is_id_of(it), session).await?;
+        }
         session.named.set(found.first().copied());
         let name = &self.group;
         if !found.iter().any(|it| self.is_id_of(*it))

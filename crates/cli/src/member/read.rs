@@ -219,5 +219,5 @@ pub(super) async fn unsent(session: &Session, group: GroupId) -> Result<Vec<Stri
         };
         group.unsent().map(|(id, bytes)| line((id, &bytes[..]))).collect()
     };
-    session.view(group, lines).await
+    Ok(session.view_if_seated(group, lines).await?.unwrap_or_default())
 }

@@ -9,14 +9,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_client::native::{CatchUp, Client, Error, Mark, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Kind, Operation};
-use hawser_client::{Device, GroupView, HandleSet, Status, Wait};
+use hawser_client::{CommandError, Device, GroupView, HandleSet, Status, Wait};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::options::{Options, passphrase};
-use crate::exit::{Stop, is_queued};
+use crate::exit::{Stop, is_queued, usage};
+
+const SEATLESS: &str =
+    "this device has only that conversation's earlier messages, and is not in it";
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
@@ -82,7 +85,23 @@ impl Session {
         group: GroupId,
         look: impl FnOnce(GroupView) -> T + Send + 'static,
     ) -> Result<T> {
-        Ok(self.client.inspect_group(group, look).await?)
+        self.view_if_seated(group, look).await?.ok_or_else(|| usage(SEATLESS))
+    }
+
+    /// The same, or `None` if the device has only its earlier messages.
+    pub(super) async fn view_if_seated<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        look: impl FnOnce(GroupView) -> T + Send + 'static,
+    ) -> Result<Option<T>> {
+        match self.client.inspect_group(group, look).await {
+            Err(Error::Command(CommandError::UnknownGroup))
+                if self.client.seatless().await?.contains_key(&group) =>
+            {
+                Ok(None)
+            }
+            seen => Ok(Some(seen?)),
+        }
     }
 
     /// Waits for the answer to a question, which changes nothing.
@@ -159,7 +178,8 @@ impl Session {
 
     /// Tells the user if a group may be out of date, or cannot send, for a reason of its own.
     pub(super) async fn warn(&self, group: GroupId) -> Result<()> {
-        if let Some(warning) = self.view(group, super::text::warning).await? {
+        let warning = self.view_if_seated(group, super::text::warning).await?;
+        if let Some(warning) = warning.unwrap_or(Some(SEATLESS.into())) {
             eprintln!("hawser: {warning}");
         }
         Ok(())

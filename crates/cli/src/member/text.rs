@@ -253,8 +253,14 @@ pub(super) fn time(time_ms: u64) -> String {
 /// What to call a group. Only a direct conversation's title begins with `@`.
 pub(super) fn title(group: GroupView) -> String {
     let unverified = |name| format!("{} (name not verified)", line(name));
-    match group.unverified_name().map_or_else(|| line(group.name()), unverified) {
-        title if group.direct_peer().is_some() => format!("@{title}"),
+    let name = group.unverified_name().map_or_else(|| line(group.name()), unverified);
+    marked(name, group.direct_peer().is_some())
+}
+
+/// A name that no group's can pass for a direct conversation's.
+pub(super) fn marked(name: String, is_direct: bool) -> String {
+    match name {
+        title if is_direct => format!("@{title}"),
         title if fold(&title).trim_start().starts_with('@') => format!("group {title}"),
         title => title,
     }

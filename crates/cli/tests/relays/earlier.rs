@@ -1,6 +1,7 @@
 //! History on a new device, and what a person's devices share, from the command line.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
 use serde_json::{Value, json};
@@ -11,8 +12,12 @@ use crate::member::{Member, text};
 const PASSPHRASE: &str = "tide tables for may";
 
 /// The words of each message as it now reads, or `-`.
-fn reads(member: &Member) -> Vec<String> {
-    let found = member.ok(&["search", "Quay", "-n", "1000000"]);
+pub(crate) fn reads(member: &Member) -> Vec<String> {
+    reads_in(member, "Quay")
+}
+
+pub(crate) fn reads_in(member: &Member, group: &str) -> Vec<String> {
+    let found = member.ok(&["search", group, "-n", "1000000"]);
     found.iter().map(|it| it["text"].as_str().unwrap_or("-").into()).collect()
 }
 
@@ -22,6 +27,21 @@ fn record(member: &Member, words: &str) -> String {
 
 fn with_passphrase(member: &Member, passphrase: &str, args: &[&str]) -> Output {
     member.command(args).env("HAWSER_BACKUP_PASSPHRASE", passphrase).output().unwrap()
+}
+
+/// Makes a backup, which must hold so many messages.
+pub(crate) fn back_up(member: &Member, messages: usize) -> PathBuf {
+    let file = member.home.with_extension("backup");
+    let made = with_passphrase(member, PASSPHRASE, &["backup", file.to_str().unwrap()]);
+    assert_eq!(serde_json::from_slice::<Value>(&made.stdout).unwrap()["messages"], messages);
+    file
+}
+
+/// What it prints, or null, and what it says besides.
+pub(crate) fn restore(member: &Member, file: &Path) -> (Value, String) {
+    let output = with_passphrase(member, PASSPHRASE, &["restore", file.to_str().unwrap()]);
+    let printed = serde_json::from_slice(&output.stdout).ok().filter(|_| output.status.success());
+    (printed.unwrap_or_default(), String::from_utf8_lossy(&output.stderr).into())
 }
 
 /// Ada's group with Bram, both of whom have written there.

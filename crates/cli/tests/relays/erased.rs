@@ -191,7 +191,8 @@ fn a_storage_limit_leaves_a_gap_for_a_reader_below_the_cut() {
         ada.ok(&["send", "Quay", words]);
     }
 
-    let left = bram.ok(&["read", "Quay", "--after=10"]);
+    let tenth = hawser_client::earlier::FLOOR + 10;
+    let left = bram.ok(&["read", "Quay", &format!("--after={tenth}")]);
     assert_eq!((&left[0]["kind"], &left[1]["kind"]), (&"gap".into(), &"message".into()));
     assert_eq!(bram.ok(&["read", "Quay", "--after", &left[0]["position"].to_string()]), left[1..]);
     assert!(bram.ok(&["storage"])[0]["used_bytes"].as_u64().unwrap() <= 1_000_000);

@@ -4,6 +4,7 @@
 
 mod backups;
 mod conversations;
+mod history;
 mod people;
 mod requests;
 mod room;

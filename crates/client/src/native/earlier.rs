@@ -1,12 +1,14 @@
 //! History for a new device: from a sibling or from a backup. And a conversation as text.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_chat::backup::{Backup, Restore};
-use hawser_chat::earlier::Imported;
+use hawser_chat::earlier::{Imported, Title};
 use hawser_chat::siblings::{Exchange, Siblings};
 use hawser_chat::transcript::Transcript;
-use hawser_device::Device;
+use hawser_device::{CommandError, Device};
 use hawser_protocol::wire::Invitation;
 use hawser_protocol::{DeviceId, GroupId};
 use zeroize::Zeroizing;
@@ -71,36 +73,74 @@ impl Client {
         self.wait_while(Siblings::is_behind).await
     }
 
+    /// See [`Siblings::seatless`].
+    pub async fn seatless(&self) -> Result<BTreeMap<GroupId, Title>, Error> {
+        self.handle.command(|session, _| Ok(session.siblings.seatless(&session.device))).await
+    }
+
     /// A [backup](hawser_chat::backup) of the history, and how many messages it holds.
     pub async fn back_up(&self, passphrase: &str) -> Result<(Vec<u8>, usize), Error> {
+        let mut file = Vec::new();
+        let write = |bytes: &[u8]| {
+            file.extend(bytes);
+            Ok::<_, Error>(())
+        };
+        self.back_up_to(passphrase, write).await.map(|messages| (file, messages))
+    }
+
+    /// The same, but it gives `write` the file piece by piece, and holds none of it.
+    pub async fn back_up_to<E: From<Error>>(
+        &self,
+        passphrase: &str,
+        mut write: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<usize, E> {
         let words = Zeroizing::new(passphrase.to_owned());
-        let mut backup = self.inspect(move |it| Backup::new(it, &words, random())).await??;
+        let beginning = self.handle.command(move |session, _| {
+            Ok(Backup::new(&session.device, &session.siblings, &words, random())?)
+        });
+        let (mut backup, mut messages) = (beginning.await?, None);
         loop {
+            write(&backup.take_output())?;
+            if let Some(messages) = messages {
+                return Ok(messages);
+            }
             let step = self.handle.command(move |session, store| {
                 let store = &mut EarlierStore::new(store, session.device.person());
                 Ok((backup.advance(&session.device, &session.siblings, store)?, backup))
             });
-            match step.await? {
-                (true, whole) => return Ok(whole.finish()?),
-                (false, part) => backup = part,
-            }
+            (messages, backup) = step.await?;
         }
     }
 
-    /// Takes in a backup's messages, for the groups that the device is in now. It can be repeated, as when
-    /// more of them have seated it. A file that is not whole changes nothing.
+    /// Takes in the messages of a backup that the device lacks. [Catch up](Self::catch_up) first. It can be
+    /// repeated, and a file that is not whole changes nothing.
     pub async fn restore(&self, file: Vec<u8>, passphrase: &str) -> Result<Imported, Error> {
+        let read = |it: Range<u64>| Ok(file[it.start as usize..it.end as usize].to_vec());
+        self.restore_from(file.len() as u64, passphrase, read).await
+    }
+
+    /// The same for a file of this length, of which it asks `read` for a piece at a time.
+    pub async fn restore_from<E: From<Error>>(
+        &self,
+        file_bytes: u64,
+        passphrase: &str,
+        mut read: impl FnMut(Range<u64>) -> Result<Vec<u8>, E>,
+    ) -> Result<Imported, E> {
         let words = Zeroizing::new(passphrase.to_owned());
-        let opening = self.handle.command(move |session, _| {
-            let (restore, now_ms) = (Restore::open(&file, &words)?, session.now_ms());
-            restore.begin(&session.device, &mut session.siblings, now_ms)?;
-            Ok(restore)
+        let beginning = self.handle.command(move |session, _| {
+            Ok(Restore::new(&session.device, &session.siblings, file_bytes, &words)?)
         });
-        let mut restore = opening.await?;
+        let mut restore = beginning.await?;
         loop {
+            let bytes = restore.poll_read().map(&mut read).transpose()?;
             let step = self.handle.command(move |session, store| {
-                let store = &mut EarlierStore::new(store, session.device.person());
-                Ok((restore.advance(&session.device, &mut session.siblings, store)?, restore))
+                bytes.map_or(Ok(()), |it| restore.handle_read(&it))?;
+                let (store, now_ms) =
+                    (&mut EarlierStore::new(store, session.device.person()), session.now_ms());
+                Ok((
+                    restore.advance(&session.device, &mut session.siblings, store, now_ms)?,
+                    restore,
+                ))
             });
             match step.await? {
                 (Some(imported), _) => return Ok(imported),
@@ -111,7 +151,11 @@ impl Client {
 
     /// A group's messages as [text](hawser_chat::transcript), and how many there are.
     pub async fn transcript(&self, group: GroupId) -> Result<(String, usize), Error> {
-        let mut transcript = self.inspect_group(group, Transcript::new).await?;
+        let beginning = self.handle.command(move |session, _| {
+            let transcript = Transcript::new(&session.device, &session.siblings, group);
+            Ok(transcript.ok_or(CommandError::UnknownGroup)?)
+        });
+        let mut transcript = beginning.await?;
         loop {
             let step = self.handle.read(move |store| {
                 Ok((transcript.advance(&mut EarlierStore::new(store, ""))?, transcript))

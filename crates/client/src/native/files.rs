@@ -7,6 +7,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use hawser_chat::earlier::check_seat_for_files;
 use hawser_chat::preferences::Lifetime;
 use hawser_chat::timeline::{Operation, Position};
 use hawser_protocol::GroupId;
@@ -124,12 +125,13 @@ impl Client {
         if let Some(part) = self.handle.read(move |store| store.copy(position, index)).await? {
             return Ok(part.into());
         }
+        self.inspect(move |it| check_seat_for_files(it, group)).await??;
         let file = file.clone();
         let asking = self.handle.ask(move |session, reply| {
             let now_ms = session.now_ms();
             let id = session.device.fetch_parts(group, file, index..index + 1, now_ms);
             Question::Fetch(
-                id.expect("a stored message's group is known, and its file sound"),
+                id.expect("its group is known, and a stored message's file is sound"),
                 reply,
             )
         });

@@ -94,10 +94,9 @@ impl DeviceSession {
     ) -> Result<(), Error> {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
         if let (true, Some(mut batch)) = (store.is_empty()?, device.poll_batch()) {
-            let mut siblings = Siblings::new(&device);
-            let mut notes = Notes::from([(REGION.into(), region.into())]);
-            notes.extend(siblings.has_room().then(|| (FLOOR.into(), earlier::FLOOR)));
-            batch.changes.extend(siblings.take_change());
+            let notes =
+                Notes::from([(REGION.into(), region.into()), (FLOOR.into(), earlier::FLOOR)]);
+            batch.changes.extend(Siblings::for_new_device().take_change());
             store.save(batch.changes, Vec::new(), device.person(), &notes, Clock::default())?;
         }
         Ok(())

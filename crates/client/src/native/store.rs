@@ -8,6 +8,7 @@ mod copies;
 mod damage;
 mod earlier;
 mod index;
+mod ledger;
 mod limit;
 mod messages;
 mod migration;
@@ -218,6 +219,7 @@ impl Store {
         let mut editor = TimelineEditor::new(self);
         editor.append(entries, me, clock)?;
         editor.finish()?;
+        self.expire_ledger(clock.now_ms)?;
         notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
         if is_copy {
             set_note(&tx, RESTORED, 1)?;

@@ -3,6 +3,8 @@
 mod app;
 mod apps;
 mod backups;
+mod carrying;
+mod deletions;
 mod marks;
 
 use hawser_chat::conversation::Item;

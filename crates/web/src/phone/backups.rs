@@ -1,6 +1,8 @@
 //! Making a backup or an export, and taking a backup in. The page asks for each step, so that the worker
 //! saves between them, and holds only a few segments.
 
+use std::ops::Range;
+
 use hawser_client::CommandError;
 use hawser_client::backup::{Backup, Restore, Salt};
 use hawser_client::history::HistoryStore;
@@ -15,67 +17,80 @@ use crate::error::Error;
 pub(crate) enum Job {
     Backup(Box<Backup>),
     Export(Transcript),
-    Restore(Restore),
-    /// The file that the page has yet to take.
+    Restore(Box<Restore>),
+    /// The end of the file, which the page has yet to take.
     Made(Vec<u8>),
 }
 
 impl Phone {
     pub(crate) fn begin_backup(&mut self, passphrase: &str, salt: Salt) -> Result<(), Error> {
-        self.job = Some(Job::Backup(Backup::new(&self.device, passphrase, salt)?.into()));
+        let backup = Backup::new(&self.device, &self.siblings, passphrase, salt)?;
+        self.job = Some(Job::Backup(backup.into()));
         Ok(())
     }
 
     pub(crate) fn begin_export(&mut self, group: GroupId) -> Result<(), Error> {
-        let group = self.device.group(group).ok_or(CommandError::UnknownGroup)?;
-        self.job = Some(Job::Export(Transcript::new(group)));
+        let transcript = Transcript::new(&self.device, &self.siblings, group);
+        self.job = Some(Job::Export(transcript.ok_or(CommandError::UnknownGroup)?));
         Ok(())
     }
 
-    pub(crate) fn begin_restore(
-        &mut self,
-        file: &[u8],
-        passphrase: &str,
-        now_ms: u64,
-    ) -> Result<(), Error> {
-        let restore = Restore::open(file, passphrase)?;
-        restore.begin(&self.device, &mut self.siblings, now_ms)?;
-        self.job = Some(Job::Restore(restore));
+    pub(crate) fn begin_restore(&mut self, file_bytes: u64, passphrase: &str) -> Result<(), Error> {
+        let restore = Restore::new(&self.device, &self.siblings, file_bytes, passphrase)?;
+        self.job = Some(Job::Restore(restore.into()));
         Ok(())
     }
 
-    /// Answers with null until the job is done, and then with its counts of messages.
-    pub(crate) fn advance_job(&mut self) -> Result<Value, Error> {
+    pub(crate) fn poll_backup_read(&self) -> Option<Range<u64>> {
+        if let Some(Job::Restore(restore)) = &self.job { restore.poll_read() } else { None }
+    }
+
+    pub(crate) fn handle_backup_read(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        let Some(Job::Restore(restore)) = &mut self.job else { return Err(Error::NoJob) };
+        Ok(restore.handle_read(bytes).inspect_err(|_| self.job = None)?)
+    }
+
+    /// Answers with null until the job is done, and then with how many messages it has dealt with, and
+    /// what it has left out.
+    pub(crate) fn advance_job(&mut self, now_ms: u64) -> Result<Value, Error> {
         let Self { device, siblings, history, notes, job, .. } = self;
         if history.is_behind() {
             return Ok(Value::Null);
         }
         let store = &mut HistoryStore { history, preferences: &mut notes.preferences };
-        let is_done = match job {
-            Some(Job::Backup(backup)) => backup.advance(device, siblings, store)?,
-            Some(Job::Export(transcript)) => transcript.advance(store)?,
-            Some(Job::Restore(restore)) => {
-                let imported = restore.advance(device, siblings, store)?;
-                job.take_if(|_| imported.is_some());
-                return Ok(json!(imported));
-            }
-            Some(Job::Made(_)) | None => return Err(Error::NoJob),
-        };
-        let (file, messages) = match job.take_if(|_| is_done) {
-            Some(Job::Backup(backup)) => backup.finish()?,
+        let (file, messages) = match job {
+            Some(Job::Backup(backup)) => match backup.advance(device, siblings, store)? {
+                Some(messages) => (backup.take_output(), messages),
+                None => return Ok(Value::Null),
+            },
             Some(Job::Export(transcript)) => {
+                let is_done = transcript.advance(store)?;
+                let Some(Job::Export(transcript)) = job.take_if(|_| is_done) else {
+                    return Ok(Value::Null);
+                };
                 let (text, messages) = transcript.finish();
                 (text.into(), messages)
             }
-            _ => return Ok(Value::Null),
+            Some(Job::Restore(_)) if store.history.is_trimming() => return Ok(Value::Null),
+            Some(Job::Restore(restore)) => {
+                let Some(imported) = restore.advance(device, siblings, store, now_ms)? else {
+                    return Ok(Value::Null);
+                };
+                *job = None;
+                let omissions = Vec::from_iter(imported.omissions.iter().map(ToString::to_string));
+                return Ok(json!({ "messages": imported.added, "omissions": omissions }));
+            }
+            Some(Job::Made(_)) | None => return Err(Error::NoJob),
         };
         *job = Some(Job::Made(file));
-        Ok(json!({ "added": messages, "leftOut": 0 }))
+        Ok(json!({ "messages": messages, "omissions": [] }))
     }
 
     pub(crate) fn take_made(&mut self) -> Result<Vec<u8>, Error> {
-        match self.job.take_if(|it| matches!(it, Job::Made(_))) {
-            Some(Job::Made(file)) => Ok(file),
+        match (self.job.take_if(|it| matches!(it, Job::Made(_))), &mut self.job) {
+            (Some(Job::Made(file)), _) => Ok(file),
+            (_, Some(Job::Backup(backup))) => Ok(backup.take_output()),
+            (_, Some(Job::Export(_))) => Ok(Vec::new()),
             _ => Err(Error::NoJob),
         }
     }

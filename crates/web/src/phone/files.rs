@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_client::conversation::Item;
+use hawser_client::earlier::check_seat_for_files;
 use hawser_client::timeline::{Entry, Kind, Operation, Position};
 use hawser_client::{Device, FetchError, FetchId, MessageId, Task, Transfer};
 use hawser_protocol::GroupId;
@@ -143,6 +144,7 @@ impl Phone {
         }
         let said = self.history.item(group, position)?.and_then(Item::said);
         let file = said.and_then(|said| said.file.as_deref()).ok_or(Error::NoFile)?.clone();
+        check_seat_for_files(&self.device, group)?;
         let id = self.device.fetch(group, file, now_ms)?;
         self.files.fetches.insert(position, (group, id));
         Ok(id)

@@ -1,10 +1,14 @@
 //! The database as the [store](hawser_chat::earlier::Store) that earlier messages are taken from and put into.
 
+use std::ops::RangeInclusive;
+
+use hawser_chat::Storage;
 use hawser_chat::conversation::{Clock, Item};
-use hawser_chat::earlier;
+use hawser_chat::earlier::{self, Insertion, Page};
 use hawser_chat::preferences::{GroupPreferences, Line};
-use hawser_chat::timeline::{Entry, Position};
+use hawser_chat::timeline::Position;
 use hawser_protocol::GroupId;
+use rusqlite::params;
 
 use super::timeline::TimelineEditor;
 use super::{End, PAGE, Store, preferences};
@@ -24,6 +28,17 @@ impl<'a> EarlierStore<'a> {
     }
 }
 
+impl Store {
+    /// The last position of one group's earlier history, or of any's.
+    pub(super) fn last_earlier(&self, group: Option<GroupId>) -> Result<Option<Position>, Error> {
+        let filter = if group.is_some() { "group_id = ?1" } else { "?1 IS NULL" };
+        let select =
+            format!("SELECT max(position) FROM timeline WHERE {filter} AND position <= ?2");
+        let terms = params![group.map(GroupId::to_bytes), self.floor()?];
+        Ok(self.db.prepare_cached(&select)?.query_one(terms, |row| row.get(0))?)
+    }
+}
+
 impl earlier::Store for EarlierStore<'_> {
     type Error = Error;
 
@@ -37,17 +52,33 @@ impl earlier::Store for EarlierStore<'_> {
     }
 
     fn messages(&mut self, group: GroupId, records: &[u64]) -> Result<Vec<Option<Item>>, Error> {
-        self.store.messages(|it| records.iter().map(|at| it.get(group, *at, self.clock)).collect())
+        self.store.messages(|it| it.get_all(group, records, self.clock))
+    }
+
+    fn ledger(
+        &mut self,
+        group: GroupId,
+        range: RangeInclusive<u64>,
+    ) -> Result<Option<(u64, Page)>, Error> {
+        self.store.ledger_page(group, range)
+    }
+
+    fn earlier_position(&mut self, group: Option<GroupId>) -> Result<Option<Position>, Error> {
+        self.store.last_earlier(group)
+    }
+
+    fn storage(&mut self) -> Result<Storage, Error> {
+        self.store.storage()
     }
 
     fn trimmed_to(&mut self, group: GroupId) -> Result<Position, Error> {
         self.store.trimmed_to(group)
     }
 
-    fn insert(&mut self, _: GroupId, entries: Vec<(Position, Entry)>) -> Result<(), Error> {
+    fn insert(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Error> {
         self.store.mending(|| {
             let (tx, mut editor) = (self.store.transaction()?, TimelineEditor::new(self.store));
-            editor.insert(&entries, &self.me)?;
+            editor.insert(group, &insertion, &self.me)?;
             editor.finish()?;
             Ok(tx.commit()?)
         })?;

@@ -4,7 +4,7 @@
 //! counting unread messages, or finding expired ones, opens hardly any blocks. A message's edits and
 //! reactions are linked lists, newest first, so no block grows with them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_chat::conversation::{Clock, Timer};
 use hawser_chat::preferences::Unread;
@@ -120,7 +120,7 @@ impl<'a> Index<'a> {
         Ok(())
     }
 
-    fn floor(&mut self) -> Result<Position, Error> {
+    pub(super) fn floor(&mut self) -> Result<Position, Error> {
         let floor = self.floor.map_or_else(|| self.store.floor(), Ok)?;
         Ok(*self.floor.insert(floor))
     }
@@ -172,6 +172,30 @@ impl<'a> Index<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// The messages in these records, by those. It looks at each summary only once, and nothing may be unsaved.
+    pub(super) fn find_all(
+        &mut self,
+        group: GroupId,
+        records: &[u64],
+    ) -> Result<BTreeMap<u64, (Position, MessageSlot)>, Error> {
+        let (wanted, mut found) = (BTreeSet::from_iter(records.iter().copied()), BTreeMap::new());
+        let Some((lowest, highest)) = wanted.first().zip(wanted.last()) else { return Ok(found) };
+        let mut select = self.store.db.prepare_cached(
+            "SELECT first, lowest, highest FROM summaries
+             WHERE group_id = ? AND highest >= ? AND lowest <= ? ORDER BY first",
+        )?;
+        let terms = params![group.to_bytes(), clamp(*lowest), clamp(*highest)];
+        for row in select.query_map(terms, |row| row.try_into())? {
+            let (first, lowest, highest): (Position, u64, u64) = row?;
+            if wanted.range(lowest..).next().is_some_and(|it| *it <= highest) {
+                let messages = self.open((group, first))?.messages();
+                let messages = messages.filter_map(|it| Some((it.1.record?, it)));
+                found.extend(messages.filter(|it| wanted.contains(&it.0)));
+            }
+        }
+        Ok(found)
     }
 
     /// A group's last block that began at or before a position.

@@ -67,8 +67,28 @@ impl Store {
         Ok(is_trimmed.then_some(Entry { group, time_ms: 0, ends: Some(operation), kind }))
     }
 
-    /// The position up to which trimming has passed in a group. It would never find an entry before that.
+    /// The position of the last entry that a group has lost, or 0.
     pub(super) fn trimmed_to(&self, group: GroupId) -> Result<Position, Error> {
+        Ok(self.note(&format!("{GAP}/{group}"))?.unwrap_or(0))
+    }
+
+    /// Earlier history is to take a position, which trimming may have passed.
+    pub(super) fn trim_again_from(&self, group: GroupId, position: Position) -> Result<(), Error> {
+        match position <= self.passed(group)? {
+            true => self.set_note(&format!("{PASSED}/{group}"), position - 1),
+            false => Ok(()),
+        }
+    }
+
+    /// Earlier history has taken a position, which may have been that of the group's gap.
+    pub(super) fn forget_gap_at(&self, group: GroupId, position: Position) -> Result<(), Error> {
+        let mut delete =
+            self.db.prepare_cached("DELETE FROM notes WHERE name = ? AND number = ?")?;
+        Ok(delete.execute(params![format!("{GAP}/{group}"), position]).map(drop)?)
+    }
+
+    /// The position up to which trimming has passed in a group. It looks for no entry before that.
+    fn passed(&self, group: GroupId) -> Result<Position, Error> {
         Ok(self.note(&format!("{PASSED}/{group}"))?.unwrap_or(0))
     }
 
@@ -93,7 +113,7 @@ impl Store {
     fn drop_oldest_entries(&self, bytes: u64) -> Result<bool, Error> {
         let mut fronts = BTreeMap::new();
         for group in self.groups_with_entries()? {
-            fronts.extend(by_age(self.front(group, self.trimmed_to(group)?)?));
+            fronts.extend(by_age(self.front(group, self.passed(group)?)?));
         }
         let (mut editor, mut lasts) = (TimelineEditor::new(self), BTreeMap::new());
         while -editor.growth_bytes < bytes as i64
@@ -105,9 +125,10 @@ impl Store {
                 self.set_note(&format!("{LAST_SENT}/{group}"), id)?;
             }
             editor.unindex(group, position)?;
-            // The gap that this entry is to become takes over from the group's former one.
+            // The gap that this entry is to become takes over from the group's former one, unless earlier
+            // history has come in before that.
             let former = match lasts.insert(group, position) {
-                None => self.note(&format!("{GAP}/{group}"))?,
+                None => self.note(&format!("{GAP}/{group}"))?.filter(|it| *it < position),
                 former => former,
             };
             editor.growth_bytes -= former.map_or(Ok(0), |it| self.delete_entry(it))?;
@@ -148,8 +169,7 @@ impl Store {
     }
 
     fn pass(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        let name = format!("{PASSED}/{group}");
-        self.set_note(&name, position.max(self.note(&name)?.unwrap_or(0)))
+        self.set_note(&format!("{PASSED}/{group}"), position.max(self.passed(group)?))
     }
 
     /// Returns how much it took.

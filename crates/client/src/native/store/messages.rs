@@ -49,7 +49,28 @@ impl Messages<'_> {
         record: u64,
         clock: Clock,
     ) -> Result<Option<Item>, Error> {
-        let Some((position, slot)) = self.index.find(group, record)? else { return Ok(None) };
+        let found = self.index.find(group, record)?;
+        found.map_or(Ok(None), |it| self.item(group, it, clock))
+    }
+
+    /// The same for each of many records.
+    pub(in crate::native) fn get_all(
+        &mut self,
+        group: GroupId,
+        records: &[u64],
+        clock: Clock,
+    ) -> Result<Vec<Option<Item>>, Error> {
+        let found = self.index.find_all(group, records)?;
+        let item = |it| found.get(it).map_or(Ok(None), |it| self.item(group, *it, clock));
+        records.iter().map(item).collect()
+    }
+
+    fn item(
+        &mut self,
+        group: GroupId,
+        (position, slot): (Position, MessageSlot),
+        clock: Clock,
+    ) -> Result<Option<Item>, Error> {
         let mut conversation =
             self.fold(group, position, slot, Amendments::LastEditAndReactions)?;
         // An edit is an item of its own only if it is damaged.
@@ -57,7 +78,7 @@ impl Messages<'_> {
             conversation.doubt_words(position);
         }
         conversation.expire(clock);
-        Ok(conversation.message(record).cloned())
+        Ok(slot.record.and_then(|it| conversation.message(it)).cloned())
     }
 
     /// The entries of the message in this record, in order.
@@ -189,16 +210,18 @@ impl Messages<'_> {
         slot: MessageSlot,
         with: Amendments,
     ) -> Result<BTreeMap<Position, Entry>, Error> {
-        let mut entries = BTreeMap::new();
+        let (mut entries, floor) = (BTreeMap::new(), self.index.floor()?);
         let reactions = slot.last_reaction.filter(|_| with == Amendments::LastEditAndReactions);
         for (mut next, takes_all) in
             [(slot.last_edit, with == Amendments::AllEdits), (reactions, true)]
         {
-            while let Some(position) = next.filter(|it| *it > after) {
-                let entry = self.entry(group, position)?;
+            // Earlier history can add an amendment whose position is before those that it follows.
+            while let Some(position) = next.filter(|it| *it > after || *it <= floor) {
+                let entry = (position > after).then(|| self.entry(group, position)).transpose()?;
                 // A later edit is judged against the last one that has a record.
-                let has_record = !matches!(entry.kind, Kind::Message(Message { record: None, .. }));
-                entries.insert(position, entry);
+                let kind = entry.as_ref().map(|it| &it.kind);
+                let has_record = !matches!(kind, Some(Kind::Message(Message { record: None, .. })));
+                entries.extend(entry.map(|it| (position, it)));
                 next = match self.index.get(group, position)? {
                     Some(Slot::Amendment(previous)) => {
                         previous.filter(|_| takes_all || !has_record)

@@ -52,3 +52,10 @@ CREATE TABLE IF NOT EXISTS timers (
 CREATE TABLE IF NOT EXISTS restarts (group_id BLOB PRIMARY KEY, conversation BLOB NOT NULL)
     STRICT, WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS restarts_by_conversation ON restarts (conversation);
+
+-- The ledger of deletions, in pages that go by their first records. Some hold words that must expire.
+CREATE TABLE IF NOT EXISTS ledger (
+    group_id BLOB NOT NULL, first INTEGER NOT NULL, expiry_ms INTEGER,
+    seed BLOB NOT NULL, sealed BLOB NOT NULL, PRIMARY KEY (group_id, first)
+) STRICT;
+CREATE INDEX IF NOT EXISTS ledger_by_expiry ON ledger (expiry_ms) WHERE expiry_ms IS NOT NULL;

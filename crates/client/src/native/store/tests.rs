@@ -1,6 +1,7 @@
 //! What the index answers, and what someone who copies the files can find in them.
 
 mod damage;
+mod earlier;
 mod limit;
 
 use std::collections::HashSet;

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hawser_chat::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
+use hawser_chat::earlier::{Insertion, Ledger, position_of};
 use hawser_chat::internal::is_kept;
 use hawser_chat::preferences::GroupPreferences;
-use hawser_chat::timeline::{Entry, Kind, Operation, Position};
+use hawser_chat::timeline::{Entry, Kind, Message, Operation, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::traits::{Aspect, Target};
 use rusqlite::{Row, params};
@@ -18,6 +19,7 @@ use super::index::{BlockId, Index, MessageSlot, Slot};
 use super::messages::{Amendments, Messages};
 use super::{End, PAGE, ROW_BYTES, Store, code, is_damage, preferences};
 use crate::native::Error;
+use crate::native::wall_clock::wall_ms;
 
 /// How many blocks one transaction erases from or marks as shown.
 const BLOCKS_AT_ONCE: usize = 16;
@@ -30,11 +32,16 @@ pub(super) struct TimelineEditor<'a> {
     pub(super) messages: Messages<'a>,
     /// How much the history has grown.
     pub(super) growth_bytes: i64,
+    ledger: Ledger,
+    /// The last position of each group's earlier history, once that has been needed.
+    last_earlier: BTreeMap<GroupId, Option<Position>>,
 }
 
 impl<'a> TimelineEditor<'a> {
     pub(super) fn new(store: &'a Store) -> Self {
-        Self { messages: Messages { store, index: Index::new(store) }, growth_bytes: 0 }
+        let (ledger, last_earlier) = Default::default();
+        let messages = Messages { store, index: Index::new(store) };
+        Self { messages, growth_bytes: 0, ledger, last_earlier }
     }
 
     /// Appends entries for the person `me`.
@@ -57,32 +64,76 @@ impl<'a> TimelineEditor<'a> {
             ])?;
             self.growth_bytes += counted_bytes(&entry, sealed.len());
             let timer = Timer::on_arrival(&entry, clock);
-            if let Err(error) = self.index(position, entry, timer, me) {
+            let indexed =
+                self.supersede(&entry).and_then(|()| self.index(position, entry, timer, me));
+            if let Err(error) = indexed {
                 self.reindex(store.unmended.take().ok_or(error)?, position, me)?;
                 let entry = store.entry_at(position)?.expect("it has just been inserted");
+                self.supersede(&entry)?;
                 self.index(position, entry, timer, me)?;
             }
         }
         Ok(())
     }
 
-    /// Takes [earlier entries](hawser_chat::earlier::Store::insert).
-    pub(super) fn insert(&mut self, entries: &[(Position, Entry)], me: &str) -> Result<(), Error> {
+    /// Takes [earlier history](hawser_chat::earlier::Store::insert).
+    pub(super) fn insert(
+        &mut self,
+        group: GroupId,
+        insertion: &Insertion,
+        me: &str,
+    ) -> Result<(), Error> {
         let store = self.messages.store;
         let insert = "INSERT OR IGNORE INTO timeline VALUES (?, ?, NULL, ?, ?)";
         let mut insert = store.db.prepare_cached(insert)?;
-        for (position, entry) in entries {
-            // Only a deletion has no record.
-            if entry.incoming().is_some_and(|it| it.record.is_some()) {
-                let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
-                if insert.execute(params![position, entry.group.to_bytes(), seed, sealed])? == 0 {
-                    continue;
-                }
-                self.growth_bytes += counted_bytes(entry, sealed.len());
-            }
-            self.index(*position, entry.clone(), None, me)?;
+        if let Some((first, _)) = insertion.earlier.first_key_value() {
+            store.trim_again_from(group, *first)?;
         }
+        for (&position, entry) in &insertion.earlier {
+            let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+            if insert.execute(params![position, group.to_bytes(), seed, sealed])? == 1 {
+                self.growth_bytes += counted_bytes(entry, sealed.len());
+            } else if !self.replace(position, entry)? {
+                continue;
+            }
+            self.index(position, entry.clone(), None, me)?;
+        }
+        self.append(insertion.appended.clone(), me, wall_ms().into())?;
+        insertion.deletions.iter().try_for_each(|it| self.index(0, it.clone(), None, me))?;
+        self.ledger.extend(insertion.ledger.clone());
         Ok(())
+    }
+
+    /// Puts an earlier entry in the place of what the storage limit or damage has left there, but not
+    /// of a message. Returns whether it has.
+    fn replace(&mut self, position: Position, entry: &Entry) -> Result<bool, Error> {
+        let (store, group) = (self.messages.store, entry.group);
+        let old = self.messages.entry(group, position)?;
+        if matches!(old.kind, Kind::Message(_)) && amended_record(&old).is_none() {
+            return Ok(false);
+        }
+        self.messages.index.remove(group, position)?;
+        store.forget_gap_at(group, position)?;
+        self.erase(vec![(position, entry.clone())]).map(|()| true)
+    }
+
+    /// The device has read a record itself. If that was imported, the copy ceases to be its entry.
+    fn supersede(&mut self, entry: &Entry) -> Result<(), Error> {
+        let Kind::Message(Message { record: Some(record), .. }) = entry.kind else { return Ok(()) };
+        let (store, group) = (self.messages.store, entry.group);
+        let last = self.last_earlier.get(&group).copied();
+        let last = last.map_or_else(|| store.last_earlier(Some(group)), Ok)?;
+        self.last_earlier.insert(group, last);
+        let position = last.and_then(|it| Some(position_of(record, it)).filter(|at| *at <= it));
+        let Some(position) = position else { return Ok(()) };
+        let Some(copy) = store.entry_at(position)? else { return Ok(()) };
+        let Kind::Message(message) = copy.kind.clone() else { return Ok(()) };
+        let Some(Slot::Message(slot)) = self.messages.index.get(group, position)? else {
+            return self.erase(vec![(position, Entry { kind: Kind::Reapplied(message), ..copy })]);
+        };
+        let mut entries = self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
+        entries.insert(position, copy);
+        self.erase(entries.into_iter().map(|(at, it)| (at, Entry { kind: BLANK, ..it })).collect())
     }
 
     /// Takes account of the next stored entry.
@@ -100,7 +151,8 @@ impl<'a> TimelineEditor<'a> {
             return self.erase_request(group, position, kept);
         }
         let mut alone = Conversation::new(group);
-        let message = alone.push(position, entry).and_then(|item| Some(item.said()?.record));
+        let said = alone.push(position, entry).and_then(|item| item.said());
+        let message = said.inspect(|it| self.ledger.note_message(group, it)).map(|it| it.record);
         let timer = timer.or(alone.next_expiry_ms().map(Timer::until));
         if message.is_some() || timer.is_some() {
             let unread = GroupPreferences::default().unread(&alone, me);
@@ -112,6 +164,7 @@ impl<'a> TimelineEditor<'a> {
 
     pub(super) fn finish(mut self) -> Result<(), Error> {
         self.messages.index.save()?;
+        self.messages.store.merge_ledger(self.ledger)?;
         self.messages.store.note_growth(self.growth_bytes)
     }
 
@@ -142,10 +195,13 @@ impl<'a> TimelineEditor<'a> {
     /// Forgets an entry that is about to be deleted. A message's edits are erased, as nothing could
     /// find them afterwards, and the last leaves a gap.
     pub(super) fn unindex(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
-        match self.messages.index.remove(group, position)? {
-            Some(Slot::Message(slot)) => self.erase_edits(group, position, slot, TRIMMED),
-            _ => Ok(()),
-        }
+        let Some(Slot::Message(slot)) = self.messages.index.remove(group, position)? else {
+            return Ok(());
+        };
+        let message = self.messages.fold(group, position, slot, Amendments::LastEdit)?;
+        let said = message.item(position).and_then(|it| it.said());
+        said.inspect(|it| self.ledger.note_removed(group, it));
+        self.erase_edits(group, position, slot, TRIMMED)
     }
 
     fn erase_edits(
@@ -195,6 +251,7 @@ impl<'a> TimelineEditor<'a> {
             Some((target, slot)) => self.give_up_damaged(group, target, slot)?,
             None => false,
         };
+        self.ledger.note_amendment(&entry, found.is_some(), wall_ms());
         let Some((target, mut slot)) = found.filter(|_| !is_damaged) else {
             // Only an edit is erased for want of its message.
             let (erased, _) = erasures(Conversation::new(group));
@@ -238,6 +295,7 @@ impl<'a> TimelineEditor<'a> {
         declined: Position,
         kept: Option<u64>,
     ) -> Result<(), Error> {
+        self.ledger.note_erased(group, self.messages.store.ledger_pages(group)?);
         let is_start = |it: &Entry| kept.is_some() && it.kind.seat_end() == kept;
         let (mut entries, mut end) = (Vec::new(), declined + 1);
         while end > 0 {

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use hawser_chat::backup::{Backup, BackupError, Restore, Salt};
 use hawser_chat::conversation::Item;
-use hawser_chat::earlier::Store;
+use hawser_chat::earlier::{Imported, Store};
 use hawser_chat::history::{History, HistoryStore, Missing, SegmentId};
 use hawser_chat::preferences::PreferenceTable;
 use hawser_chat::recorder::{Recorded, Recorder};
@@ -16,11 +17,14 @@ use hawser_device::{CommandError, Device, Event};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
+pub(super) const PASSPHRASE: &str = "tide tables for may";
+
 pub(super) struct App {
     pub(super) siblings: Siblings,
     pub(super) history: History,
     pub(super) preferences: PreferenceTable,
     pub(super) disk: Disk,
+    pub(super) limit_bytes: Option<u64>,
     writer: TimelineWriter,
 }
 
@@ -35,12 +39,17 @@ pub(super) struct Disk {
 
 impl App {
     pub(super) fn new(device: &Device) -> Self {
-        let (siblings, mut history) = (Siblings::new(device), History::new(device.person()));
-        if siblings.has_room() {
-            history.make_room();
-        }
+        let (siblings, mut history) = (Siblings::for_new_device(), History::new(device.person()));
+        history.make_room();
         let (preferences, disk) = Default::default();
-        Self { siblings, history, preferences, disk, writer: TimelineWriter::new(device) }
+        Self {
+            siblings,
+            history,
+            preferences,
+            disk,
+            limit_bytes: None,
+            writer: TimelineWriter::new(device),
+        }
     }
 
     /// Starts again from its disk, with a device that has just been loaded.
@@ -63,8 +72,10 @@ impl App {
     }
 
     pub(super) fn advance(&mut self, device: &mut Device, now_ms: u64) {
+        let limit_bytes = self.limit_bytes.unwrap_or(u64::MAX);
         self.with(|siblings, store| {
             store.history.advance(now_ms)?;
+            store.history.trim(limit_bytes)?;
             siblings.advance(device, store, now_ms)
         });
     }
@@ -88,6 +99,38 @@ impl App {
             before = first;
         }
         all
+    }
+
+    /// The file, and how many messages it holds.
+    pub(super) fn back_up(&mut self, device: &Device, salt: Salt) -> (Vec<u8>, usize) {
+        let mut backup = Backup::new(device, &self.siblings, PASSPHRASE, salt).unwrap();
+        loop {
+            if let Some(count) = self.with(|siblings, it| backup.advance(device, siblings, it)) {
+                return (backup.take_output(), count);
+            }
+        }
+    }
+
+    pub(super) fn restore(
+        &mut self,
+        device: &Device,
+        file: &[u8],
+        passphrase: &str,
+        now_ms: u64,
+    ) -> Result<Imported, BackupError> {
+        let mut restore = Restore::new(device, &self.siblings, file.len() as u64, passphrase)?;
+        loop {
+            if let Some(range) = restore.poll_read() {
+                restore.handle_read(&file[range.start as usize..range.end as usize])?;
+            }
+            let imported = self.with(|siblings, store| {
+                store.history.advance(now_ms)?;
+                restore.advance(device, siblings, store, now_ms)
+            });
+            if let Some(imported) = imported {
+                return Ok(imported);
+            }
+        }
     }
 
     /// Runs something again as the segments that it lacks are supplied.

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use hawser_chat::backup::{Backup, BackupError, Restore};
+use hawser_chat::backup::BackupError;
 use hawser_chat::conversation::Item;
 use hawser_chat::earlier::Imported;
 use hawser_chat::transcript::Transcript;
@@ -11,11 +11,9 @@ use hawser_device::Device;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
-use super::app::App;
+use super::app::{App, PASSPHRASE};
 use crate::files::Depot;
 use crate::world::{DAY_MS, World};
-
-pub(super) const PASSPHRASE: &str = "tide tables for may";
 
 pub(super) struct Apps {
     pub(super) world: World,
@@ -110,27 +108,24 @@ impl Apps {
     }
 
     pub(super) fn back_up(&mut self, phone: usize) -> Vec<u8> {
+        self.back_up_and_count(phone).0
+    }
+
+    pub(super) fn back_up_and_count(&mut self, phone: usize) -> (Vec<u8>, usize) {
         let (salt, device) = (self.world.seed(), &self.world.phones[phone].device);
-        let mut backup = Backup::new(device, PASSPHRASE, salt).unwrap();
-        while !self.apps[phone].with(|siblings, store| backup.advance(device, siblings, store)) {}
-        backup.finish().unwrap().0
+        self.apps[phone].back_up(device, salt)
     }
 
     pub(super) fn restore(&mut self, phone: usize, file: &[u8]) -> Result<Imported, BackupError> {
-        let (app, device) = (&mut self.apps[phone], &self.world.phones[phone].device);
-        let mut restore = Restore::open(file, PASSPHRASE)?;
-        restore.begin(device, &mut app.siblings, self.world.now_ms)?;
-        loop {
-            let imported = app.with(|siblings, store| restore.advance(device, siblings, store));
-            app.save();
-            if let Some(imported) = imported {
-                return Ok(imported);
-            }
-        }
+        let device = &self.world.phones[phone].device;
+        let imported = self.apps[phone].restore(device, file, PASSPHRASE, self.world.now_ms);
+        self.turn(phone);
+        imported
     }
 
     pub(super) fn transcript(&mut self, phone: usize, group: GroupId) -> String {
-        let mut transcript = Transcript::new(self.world.view(phone, group));
+        let siblings = &self.apps[phone].siblings;
+        let mut transcript = Transcript::new(self.device(phone), siblings, group).unwrap();
         while !self.apps[phone].with(|_, store| transcript.advance(store)) {}
         transcript.finish().0
     }

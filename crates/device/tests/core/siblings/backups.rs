@@ -2,12 +2,10 @@
 
 use hawser_chat::backup::{Backup, BackupError, MAGIC, Restore};
 use hawser_chat::earlier::Imported;
-use hawser_device::{Intent, Person, Quota};
-use hawser_protocol::wire::{Payload, Policy};
+use hawser_protocol::wire::Payload;
 
-use super::apps::{Apps, PASSPHRASE};
+use super::app::PASSPHRASE;
 use super::{fleeting, pair};
-use crate::world::{World, account};
 
 #[test]
 fn a_backup_brings_back_nothing_that_this_phone_or_a_sibling_knows_to_be_deleted() {
@@ -27,15 +25,16 @@ fn a_backup_brings_back_nothing_that_this_phone_or_a_sibling_knows_to_be_deleted
 
     // Only phone 0 can know of the second deletion.
     apps.world.go_offline(0);
-    assert_eq!(apps.restore(new, &file).unwrap(), Imported { added: 2, left_out: 0 });
-    assert_eq!(apps.reads(new, group), ["-", "between", "-", "-", "kept", "own"]);
+    assert_eq!(apps.restore(new, &file).unwrap(), Imported { added: 2, ..Imported::default() });
+    assert_eq!(apps.reads(new, group), ["-", "between", "-", "kept", "own"]);
     apps.run(5000);
     apps.crash(new);
     apps.world.go_online(0);
     apps.run(10_000);
     for _ in 0..2 {
-        assert_eq!(apps.reads(new, group), ["-", "-", "-", "-", "kept", "own"]);
+        assert_eq!(apps.reads(new, group), ["-", "-", "-", "kept", "own"]);
         assert!(!apps.apps[new].holds("between") && !apps.apps[new].holds("gate code"));
+        assert!(!apps.apps[new].holds("queued"));
         assert_eq!(apps.restore(new, &file).unwrap(), Imported::default());
     }
     assert_eq!(apps.apps[new].history.unread(group).count, 1);
@@ -81,63 +80,33 @@ fn two_backups_come_to_the_same_in_either_order() {
     }
 }
 
+/// Bug RP5.
 #[test]
-fn what_has_ended_or_been_declined_or_erased_does_not_come_back() {
-    let mut world = World::new(1);
-    world.config.unaccepted = Some(Quota::default());
-    let group = world.form_group(2, Policy::default());
-    let stranger = world.enrol("stranger");
-    world.settle();
-    let now_ms = world.now_ms;
-    let request =
-        world.phones[stranger].device.create_group("spam", Policy::default(), now_ms).unwrap();
-    world.grant(stranger, request, Intent::AddPeople(vec!["p0".into()]));
-    let peer = Person { account: account("p1"), person: "p1".into() };
-    let direct = world.phones[0].device.open_direct(peer, None, world.now_ms).unwrap();
-    world.settle();
-    let mut apps = Apps::new(world);
-    apps.say(stranger, request, Payload::text("spam"));
-    apps.say(0, direct, Payload::text("private"));
-    apps.say(0, group, Payload::text("erased"));
-    let file = apps.back_up(0);
-    let now_ms = apps.world.now_ms;
-    apps.world.phones[0].device.decline(request, now_ms).unwrap();
-    apps.world.phones[0].device.block(account("p1"), "p1", now_ms).unwrap();
-    apps.run(10_000);
-    let new = apps.link(0, false);
-    apps.run(10_000);
-    apps.apps[new].siblings.handle_cleared(group);
-    assert_eq!(apps.restore(new, &file).unwrap(), Imported { added: 0, left_out: 3 });
-    apps.run(10_000);
-    assert_eq!(Vec::from_iter(apps.device(new).groups().map(|it| it.id())), [group]);
-    assert!(["spam", "private", "erased"].iter().all(|it| !apps.apps[new].holds(it)));
-}
+fn a_backup_is_written_and_read_a_parcel_at_a_time() {
+    let (mut apps, group) = pair(1);
+    (0..150).for_each(|_| apps.queue(1, group, Payload::text("x".repeat(20_000))));
+    apps.run(20_000);
+    let (device, app) = (&apps.world.phones[0].device, &mut apps.apps[0]);
+    let (mut backup, mut parts) =
+        (Backup::new(device, &app.siblings, PASSPHRASE, [0; 32]).unwrap(), vec![]);
+    loop {
+        let count = app.with(|siblings, store| backup.advance(device, siblings, store));
+        parts.push(backup.take_output());
+        if count.inspect(|it| assert_eq!(*it, 150)).is_some() {
+            break;
+        }
+    }
+    assert!(parts.iter().all(|it| it.len() < 600_000));
 
-#[test]
-fn a_backup_holds_requests_and_the_conversations_that_have_ended() {
-    let mut world = World::new(1);
-    world.config.unaccepted = Some(Quota::default());
-    let group = world.form_group(2, Policy::default());
-    let stranger = world.enrol("stranger");
-    world.settle();
-    let now_ms = world.now_ms;
-    let request =
-        world.phones[stranger].device.create_group("news", Policy::default(), now_ms).unwrap();
-    world.grant(stranger, request, Intent::AddPeople(vec!["p1".into()]));
-    let peer = Person { account: account("p1"), person: "p1".into() };
-    let direct = world.phones[0].device.open_direct(peer, None, world.now_ms).unwrap();
-    world.settle();
-    let mut apps = Apps::new(world);
-    apps.say(stranger, request, Payload::text("notice"));
-    apps.say(0, direct, Payload::text("private"));
-    apps.say(0, group, Payload::text("Berth 4"));
-    apps.world.grant(0, direct, Intent::Leave);
-    apps.world.grant(0, group, Intent::RemovePeople(vec!["p1".into()]));
-    apps.run(5000);
-    let device = &apps.world.phones[1].device;
-    let mut backup = Backup::new(device, PASSPHRASE, [0; 32]).unwrap();
-    while !apps.apps[1].with(|siblings, store| backup.advance(device, siblings, store)) {}
-    assert_eq!(backup.finish().unwrap().1, 3);
+    // It is read as the start of a file of 4 GiB.
+    let (file, mut end) = (parts.concat(), 0);
+    let mut restore = Restore::new(device, &app.siblings, 4 << 30, PASSPHRASE).unwrap();
+    while let Some(range) = restore.poll_read().filter(|it| it.end <= file.len() as u64) {
+        assert!(range.end - range.start < 600_000);
+        restore.handle_read(&file[range.start as usize..range.end as usize]).unwrap();
+        end = range.end;
+    }
+    assert!(end > 3_000_000);
 }
 
 #[test]
@@ -158,10 +127,14 @@ fn a_file_that_is_not_whole_or_not_this_devices_is_refused() {
     assert!(matches!(apps.restore(new, &changed(0)), Err(BackupError::NotABackup)));
     assert!(matches!(apps.restore(new, &changed(MAGIC.len())), Err(BackupError::LaterVersion)));
     assert!(matches!(apps.restore(new, &others), Err(BackupError::OtherAccount)));
-    assert!(matches!(apps.restore(0, &file), Err(BackupError::NoRoom)));
-    let wrong = Restore::open(&file, &PASSPHRASE.to_uppercase());
+    let wrong = apps.apps[new].restore(
+        &apps.world.phones[new].device,
+        &file,
+        &PASSPHRASE.to_uppercase(),
+        0,
+    );
     assert!(matches!(wrong, Err(BackupError::WrongPassphrase)));
-    let short = Backup::new(apps.device(0), "short", [0; 32]);
+    let short = Backup::new(apps.device(0), &apps.apps[0].siblings, "short", [0; 32]);
     assert!(matches!(short, Err(BackupError::ShortPassphrase)));
     assert_eq!(apps.reads(new, group), [""; 0]);
     assert_eq!(apps.restore(new, &file).unwrap().added, 1);

@@ -6,12 +6,13 @@
 #[path = "../../../../../crates/device/tests/core/siblings/app.rs"]
 mod app;
 mod preferences;
+mod rules;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use hawser_chat::conversation::{Item, Words};
+use hawser_chat::conversation::{Item, MessageView, Words};
 use hawser_chat::earlier::FLOOR;
 use hawser_chat::siblings::Exchange;
 use hawser_device::Device;
@@ -65,12 +66,15 @@ struct Scene {
     /// The phone that each linked one is to have its history from.
     givers: BTreeMap<usize, usize>,
     groups: Vec<GroupId>,
+    /// The messages that anybody has set out to edit.
+    edited: BTreeSet<(GroupId, u64)>,
 }
 
 impl Scene {
     fn new(seed: u64) -> Self {
         let world = started(shape(NODES, 0), seed);
-        let mut scene = Self { world, apps: vec![], givers: BTreeMap::new(), groups: vec![] };
+        let (apps, givers, groups, edited) = Default::default();
+        let mut scene = Self { world, apps, givers, groups, edited };
         for person in 0..PEOPLE {
             let invitation = scene.world.invite_with(format!("person{person}"), 1, false);
             scene.install(invitation);
@@ -138,6 +142,7 @@ impl Scene {
             _ => Payload::text(format!("m{number}{}", ".".repeat(dice.of([0, 0, 50_000])))),
         };
         drop(app);
+        self.edited.extend(payload.traits().new_words().map(|(record, _)| (group, record)));
         self.world.with_device(phone, |it, now_ms| {
             // A phone that has no seat there refuses.
             _ = self.apps[phone].borrow_mut().send(&mut it.device, group, payload, now_ms);
@@ -181,10 +186,7 @@ impl Scene {
     fn lines(&self, phone: usize, group: GroupId, seat: u64) -> Vec<Line> {
         let items = self.apps[phone].borrow_mut().items(group);
         let said = items.iter().filter_map(Item::said).filter(|it| it.epoch < Some(seat));
-        let mut lines = Vec::from_iter(
-            said.cloned()
-                .filter_map(|it| Some((it.record?, it.sender.person, it.words, it.reactions))),
-        );
+        let mut lines = Vec::from_iter(said.filter_map(line));
         lines.sort_by_key(|it| it.0);
         lines
     }
@@ -241,6 +243,10 @@ impl Scene {
     }
 }
 
+fn line(said: &MessageView) -> Option<Line> {
+    Some((said.record?, said.sender.person.clone(), said.words.clone(), said.reactions.clone()))
+}
+
 fn fleeting(body: &str) -> Payload {
     Text { body: body.into(), lifetime_s: 3600, ..Text::default() }.into()
 }
@@ -294,17 +300,17 @@ fn link_under_faults(seed: u64) {
     }
 }
 
-#[test]
-fn a_linked_phone_shows_the_earlier_messages_as_its_sponsor_does_whatever_fails() {
-    for_each_seed("0..7", link_under_faults);
-}
-
-fn for_each_seed(usual: &str, run: fn(u64)) {
-    let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
+fn for_each_seed(default: &str, scene: fn(u64)) {
+    let seeds = std::env::var("SEEDS").unwrap_or(default.into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is a range");
     std::thread::scope(|scope| {
         for seed in from.parse().unwrap()..to.parse().unwrap() {
-            scope.spawn(move || run(seed));
+            scope.spawn(move || scene(seed));
         }
     });
+}
+
+#[test]
+fn a_linked_phone_shows_the_earlier_messages_as_its_sponsor_does_whatever_fails() {
+    for_each_seed("0..7", link_under_faults);
 }
