@@ -4,6 +4,8 @@
 `0cac4d30` has nothing to port: it only weighed three designs on paper. It did name the two hard parts. Both stores only append, and a deletion that arrives before its message is dropped.
 An earlier attempt, which was lost, failed its test on the second of those. It also listed conversations that had ended.
 
+[Which history travels](history-carries-all-that-is-shown.md) and [how deletions are kept](every-deletion-is-kept.md) have since been decided anew.
+
 None of the options that were passed over was built, so only the chosen design has figures.
 
 ## Where it is stored
