@@ -145,7 +145,9 @@ impl Siblings {
     ) -> Result<(), S::Error> {
         store.set_muted(group, muted)?;
         device.set_push_muted(group, muted, now_ms);
-        self.marks.date_mute(device, group, muted, now_ms);
+        // Her devices' clocks may disagree, and the relays' is common to them.
+        let time_ms = now_ms.saturating_add_signed(device.clock_skew_ms(now_ms).unwrap_or(0));
+        self.marks.date_mute(device, group, muted, time_ms);
         self.wake();
         Ok(())
     }
