@@ -17,6 +17,7 @@ pub mod history;
 mod history_limit;
 pub mod passphrase;
 pub mod people_list;
+mod plain_text;
 pub mod preferences;
 pub mod recorder;
 #[cfg(any(test, feature = "samples"))]
