@@ -39,3 +39,24 @@ No format changed. A probe is a `Get` of no bytes, and "busy" is `Unreadable` wi
   The tighter target is now at least twice the delay that remains while history is idle.
 - **That deposits of files belong under the window.** A leader keeps a new fragment only until enough nodes have theirs. Followers that asked late missed 60 of 360, and repairing those sent three times the stored bytes. They are asked for at once, as before.
 - **That any later answer shows a loss.** Requests that leave together may be answered in any order, and a thin link draws that out to seconds: 43 MiB were sent for 24. The later request must be later by a quarter of a second.
+
+## Measured
+
+Each figure is one run, of a debug build on a shared machine with two to five runnable threads to a core. The first four rows are from before the later of the corrections above.
+
+| | `598afa08` | With these rules |
+|---|---|---|
+| XP1's crowd | Not cleared in 150 s, with 841 of 1,757 sends acknowledged | 52 s, with all acknowledged |
+| XP3's mean wait for a quorum, in the worst ten seconds | 23 s, as reported | 0.6 s. With the keepers refilled it was 1.3 s, in a run that had 1.8 s before any read |
+| YA3's eight photos | None in 179 s, as reported | All in 51 s, with 33 MiB sent for 32 |
+| YA4's twelve downloads | At most five in 121 s, as reported | All in 26 s |
+| XP2's wide-area bytes for each of history | 2.2, as reported | 0.74 |
+
+## At the full peak
+
+These are counted, and were not run on many machines.
+
+- **The window.** 100 MB/s over 150 ms needs 15 MB in flight. The most is 64 MiB, in 16,384 fetches. In the unit test's model it carries 95% of that rate within two seconds.
+- **With 19 of 40 lost,** 53% of reads have a keeper in their region, 37% have one in another, and 11% have none. Half of those are decoded from 16 rows. So a byte of history costs 1.75 between relays, and nearly half of that is decoding.
+- **The refill** of a real 16 hours is 110 GB for each survivor, which takes 1.8 hours at 16 MiB/s. The segments with no keeper in any region are 22% of it, and go first. So reads cost 1.0 again after 25 minutes, though 40% or so still cross the wide area until the end.
+- **A voter whose link is full** keeps 6 MB/s of history each way, beside the log's 47.
