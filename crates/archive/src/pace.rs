@@ -194,9 +194,10 @@ mod tests {
 
     #[test]
     fn a_late_log_makes_a_short_queue_count_unless_that_is_there_without_history() {
-        let is_limited = |idle_delay_ms, busy_delay_ms| {
+        // What is served in a tick after a minute, of a megabyte that is wanted.
+        let served = |idle_delay_ms, busy_delay_ms| {
             let (mut pace, mut bytes) = (Pace::default(), 0);
-            for tick in 1..=300 {
+            for tick in 1..=600 {
                 let now = TICK * tick;
                 let ms = if bytes > 100_000 { busy_delay_ms } else { idle_delay_ms };
                 let link = Duration::from_millis(ms);
@@ -208,9 +209,10 @@ mod tests {
                     bytes += 1000;
                 }
             }
-            pace.is_limited()
+            bytes
         };
-        assert!(is_limited(2, 40) && !is_limited(40, 40));
+        assert!(served(2, 40) < 200_000, "{}", served(2, 40));
+        assert_eq!(served(40, 40), 1_000_000);
     }
 
     #[test]
