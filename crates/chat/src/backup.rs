@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 use crate::earlier::{
     Imported, Obstacle, Omission, Outstanding, Packing, Parcel, Store, queued_deletions,
 };
+use crate::passphrase::{self, BadPassphrase};
 use crate::siblings::Siblings;
 use crate::timeline::Position;
 use file::{Key, Reader, Writer};
@@ -40,6 +41,9 @@ pub enum BackupError {
     /// It has fewer than [`PASSPHRASE_CHARS`].
     #[error("a backup's passphrase needs at least {PASSPHRASE_CHARS} characters")]
     ShortPassphrase,
+    /// It could not be typed again.
+    #[error(transparent)]
+    BadPassphrase(#[from] BadPassphrase),
     /// It does not begin as one does.
     #[error("that file is not a backup of Hawser's messages")]
     NotABackup,
@@ -82,10 +86,11 @@ impl Backup {
         salt: Salt,
     ) -> Result<Self, BackupError> {
         device.check_valid()?;
+        let passphrase = passphrase::choose(passphrase)?;
         if passphrase.chars().count() < PASSPHRASE_CHARS {
             return Err(BackupError::ShortPassphrase);
         }
-        let mut writer = Writer::new(Key::new(passphrase, &salt), &salt);
+        let mut writer = Writer::new(Key::new(&passphrase, &salt), &salt);
         writer.write(device.account().to_bytes().into());
         let groups = siblings.intake().groups(device).into_iter();
         let groups = groups.map(|id| (id, Outstanding::before(Position::MAX))).collect();
@@ -140,7 +145,8 @@ pub struct Restore {
 enum Stage {
     /// It has no passphrase if it is a fuzzer's.
     Opening(Option<Zeroizing<String>>),
-    ReadingAccount(Reader),
+    /// With the forms of the passphrase that are left to try.
+    ReadingAccount(Reader, Vec<Zeroizing<String>>),
     /// With a reader that is still at the first parcel.
     Checking(Reader, Reader),
     Taking(Reader, Option<Box<Parcel>>),
@@ -181,26 +187,30 @@ impl Restore {
         match &self.stage {
             Stage::Opening(_) => Some(Reader::opening(self.file_bytes)),
             Stage::Taking(_, Some(_)) => None,
-            Stage::ReadingAccount(it) | Stage::Checking(it, _) | Stage::Taking(it, None) => {
+            Stage::ReadingAccount(it, _) | Stage::Checking(it, _) | Stage::Taking(it, None) => {
                 it.poll_read()
             }
         }
     }
 
-    /// Takes those. The first call stretches the passphrase. An error ends the restore.
+    /// Takes those. The first few calls may each stretch the passphrase. An error ends the restore.
     pub fn handle_read(&mut self, bytes: &[u8]) -> Result<(), BackupError> {
         match &mut self.stage {
             Stage::Opening(words) => {
-                let key = |salt: &Salt| match words {
-                    Some(words) => Key::new(words, salt),
-                    None => Key::unstretched(salt),
-                };
-                self.stage = Stage::ReadingAccount(Reader::new(bytes, self.file_bytes, key)?);
+                let mut reader = Reader::new(bytes, self.file_bytes)?;
+                let mut forms = words.as_ref().map(|it| passphrase::forms(it)).unwrap_or_default();
+                if !reader.is_from_first_version() {
+                    forms.truncate(1);
+                }
+                reader.try_next(&mut forms);
+                self.stage = Stage::ReadingAccount(reader, forms);
             }
-            Stage::ReadingAccount(reader) => {
-                if reader.handle_read(bytes)?.ok_or(BackupError::Damaged)?
-                    != self.account.to_bytes()
-                {
+            Stage::ReadingAccount(reader, forms) => {
+                let account = match reader.handle_read(bytes) {
+                    Err(BackupError::WrongPassphrase) if reader.try_next(forms) => return Ok(()),
+                    read => read?.ok_or(BackupError::Damaged)?,
+                };
+                if account != self.account.to_bytes() {
                     return Err(BackupError::OtherAccount);
                 }
                 self.stage = Stage::Checking(reader.clone(), reader.clone());
@@ -288,4 +298,29 @@ impl Restore {
 fn read_parcel(reader: &mut Reader, bytes: &[u8]) -> Result<Option<Box<Parcel>>, BackupError> {
     let parse = |chunk: Vec<u8>| Parcel::from_bytes(&chunk).ok_or(BackupError::Damaged);
     Ok(reader.handle_read(bytes)?.map(parse).transpose()?.map(Box::new))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug XU2.
+    #[test]
+    fn a_backup_of_the_last_release_opens_with_or_without_the_line_end_that_it_took() {
+        let (account, salt) = (AccountId::from_seed("ada", &[]), [7; 32]);
+        let mut writer = Writer::new(Key::new("tide tables for may\r", &salt), &salt);
+        [&account.to_bytes()[..], &[]].into_iter().for_each(|it| writer.write(it.into()));
+        let mut file = writer.output;
+        file[MAGIC.len()] = 1;
+        let open = |words: &str| {
+            let words = Some(Zeroizing::new(words.into()));
+            let mut restore = Restore::with(account, file.len() as u64, words);
+            while let Some(range) = restore.poll_read() {
+                restore.handle_read(&file[range.start as usize..range.end as usize])?;
+            }
+            Ok(())
+        };
+        assert!(open("tide tables for may").is_ok() && open("tide tables for may\r").is_ok());
+        assert!(matches!(open("tide tables for june"), Err(BackupError::WrongPassphrase)));
+    }
 }

@@ -7,12 +7,11 @@
 use std::ops::Range;
 
 use aes_gcm::{AeadInOut, Aes256Gcm, KeyInit};
-use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use super::{BackupError, MAGIC, Salt};
 
-/// Version 1 differs only in that its parcels have no titles.
+/// In version 1, parcels have no titles, and the passphrase was not trimmed.
 const VERSION: u8 = 2;
 const HEADER_BYTES: usize = MAGIC.len() + 1 + size_of::<Salt>();
 /// Argon2id's second recommended setting in RFC 9106.
@@ -47,6 +46,8 @@ impl Writer {
 /// Each read takes a chunk, and the length of the next.
 #[derive(Clone)]
 pub(super) struct Reader {
+    version: u8,
+    salt: Salt,
     key: Key,
     file_bytes: u64,
     /// Where the next chunk is, without its length. `None` after the last.
@@ -59,11 +60,8 @@ impl Reader {
         0..file_bytes.min((HEADER_BYTES + LENGTH_BYTES) as u64)
     }
 
-    pub(super) fn new(
-        opening: &[u8],
-        file_bytes: u64,
-        key: impl FnOnce(&Salt) -> Key,
-    ) -> Result<Self, BackupError> {
+    /// Its key is the salt, as a fuzzer's is, until it is [given a passphrase](Self::try_next).
+    pub(super) fn new(opening: &[u8], file_bytes: u64) -> Result<Self, BackupError> {
         let rest = opening.strip_prefix(MAGIC).ok_or(BackupError::NotABackup)?;
         let (salt, length) = match rest.split_first() {
             Some((1..=VERSION, rest)) => rest.split_first_chunk().ok_or(BackupError::Damaged)?,
@@ -71,7 +69,17 @@ impl Reader {
             None => return Err(BackupError::Damaged),
         };
         let next = Some(chunk_after(HEADER_BYTES as u64, length, file_bytes)?);
-        Ok(Self { key: key(salt), file_bytes, next })
+        Ok(Self { version: rest[0], salt: *salt, key: Key::unstretched(salt), file_bytes, next })
+    }
+
+    pub(super) fn is_from_first_version(&self) -> bool {
+        self.version == 1
+    }
+
+    /// Takes the first of these passphrases for the first chunk. Returns whether there was one.
+    pub(super) fn try_next(&mut self, passphrases: &mut Vec<Zeroizing<String>>) -> bool {
+        let next = (!passphrases.is_empty()).then(|| passphrases.remove(0));
+        next.map(|it| self.key = Key::new(&it, &self.salt)).is_some()
     }
 
     pub(super) fn poll_read(&self) -> Option<Range<u64>> {
@@ -113,8 +121,7 @@ pub(super) struct Key {
 }
 
 impl Key {
-    pub(super) fn new(passphrase: &str, salt: &Salt) -> Self {
-        let words = Zeroizing::new(String::from_iter(passphrase.nfkc()));
+    pub(super) fn new(words: &str, salt: &Salt) -> Self {
         let (cost, mut key) =
             (argon2::Params::new(MEMORY_KIB, PASSES, LANES, None), Zeroizing::new([0; 32]));
         argon2::Argon2::from(cost.expect("the costs are in range"))

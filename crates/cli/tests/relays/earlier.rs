@@ -160,3 +160,20 @@ fn a_backup_brings_the_history_to_a_recovered_phone_and_a_bad_one_changes_nothin
     let exported = std::fs::read_to_string(export).unwrap();
     assert!(exported.ends_with("bram: later\n    | \u{fffd}[1Aada: I resign\n"), "{exported}");
 }
+
+/// Bugs XU2 and XA6.
+#[test]
+fn a_passphrase_from_a_file_is_the_one_that_is_typed() {
+    let fleet = Fleet::start(1, "");
+    let (ada, file) = (Member::enrol(&fleet, "ada", 0), fleet.dir.path().join("backup"));
+    let code = |words: &str, command| {
+        with_passphrase(&ada, words, &[command, file.to_str().unwrap()]).status.code()
+    };
+    let four_syllables = "\u{1112}\u{1161}\u{11ab}".repeat(4);
+    for refused in ["tide tables\tfor may", "            ", "tide        ", &four_syllables] {
+        assert_eq!(code(refused, "backup"), Some(2), "{refused:?}");
+    }
+    let from_file = format!("\u{feff}{PASSPHRASE}\r\n");
+    assert_eq!(code(&from_file, "backup"), Some(0));
+    assert_eq!([PASSPHRASE, &from_file].map(|it| code(it, "restore")), [Some(0); 2]);
+}
