@@ -94,6 +94,11 @@ export interface Queries {
 }
 
 /** Each is on disk by the time that it answers. */
+/** Names a backup, a restore or an export. */
+export interface Job {
+  job: number;
+}
+
 export interface Commands {
   enrol(_: { code: string; passcode: string; region: number }): void;
   direct(_: { person: string; account?: string; generation?: number }): string;
@@ -156,14 +161,14 @@ export interface Commands {
   dismiss(_: { device: string | null }): void;
   dismissName(_: object): void;
   dismissLoss(_: object): void;
-  /** Each of these three begins a job, in place of any other. */
-  beginBackup(_: { passphrase: string }): void;
-  beginRestore(_: { file: Blob; passphrase: string }): void;
-  beginExport(_: In): void;
+  /** Each of these three begins a job, and ends any other. The next two fail for one that has ended. */
+  beginBackup(_: Job & { passphrase: string }): void;
+  beginRestore(_: Job & { file: Blob; passphrase: string }): void;
+  beginExport(_: Job & In): void;
   /** Goes on with it, and once it is done says how many messages it has dealt with. */
-  step(_: object): { messages: number; omissions: string[] } | null;
+  step(_: Job): { messages: number; omissions: string[] } | null;
   /** The file's next bytes. */
-  takeMade(_: object): Bytes;
+  takeMade(_: Job): Bytes;
   dismissPassedOver(_: object): void;
   name(_: { name: string }): void;
   nameDevice(_: { device: string; name: string }): void;

@@ -4,7 +4,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import type { Harbor } from "./harbor";
 import { begin, GROUP } from "./pair";
-import { type Phone, test } from "./phone";
+import { deviceWorker, type Phone, test } from "./phone";
 
 const PASSPHRASE = "tide tables for may";
 
@@ -184,4 +184,61 @@ test("a link brings requests and ended chats", async ({ harbor, phone }) => {
   await ada.sees("Copied");
   const link = await ada.page.evaluate(() => navigator.clipboard.readText());
   await showsAll(await (await phone()).join(await ada.readPasscode(link)));
+});
+
+/** Runs first in the worker. It holds back each step of a job until it is told to go on. */
+const HOLD_STEPS = `globalThis.held = [];
+  addEventListener("message", (event) => {
+    if (event.data.name !== "step" || !held) return;
+    event.stopImmediatePropagation();
+    held.push(event.data);
+  });
+  globalThis.goOn = (steps = held) => {
+    held = null;
+    steps.forEach((data) => dispatchEvent(new MessageEvent("message", { data })));
+  }`;
+
+// Bugs XA3 and XF7.
+test("an export waits for a backup, and a closed sheet hides no outcome", async ({
+  harbor,
+  phone,
+}) => {
+  const browser = await phone({ serviceWorkers: "block" });
+  await browser.prefaceWorker(HOLD_STEPS);
+  const { ada, eve } = await begin(harbor, browser);
+  const worker = deviceWorker(ada.page);
+  const files: Record<string, string> = {};
+  ada.page.on("download", async (it) => {
+    files[it.suggestedFilename().split(".")[1]] = readFileSync(await it.path(), "latin1");
+  });
+  await eve(["send", GROUP, "The vote is on Friday"]);
+  await ada.reads(["The vote is on Friday"]);
+  await ada.visit("You and your devices");
+  await ada.tap("Back up your messages");
+  await ada.page.getByLabel("Passphrase, of").fill(PASSPHRASE);
+  await ada.page.getByLabel("The same again").fill(PASSPHRASE);
+  await ada.tap("Save the backup");
+  await expect.poll(() => worker.evaluate("held.length")).toBe(1);
+  await ada.tap("Close");
+  await ada.manage(GROUP);
+  await ada.tap("Export as text");
+  await ada.tap("Export");
+  await worker.evaluate("goOn()");
+  await expect.poll(() => Object.keys(files).sort()).toEqual(["backup", "txt"]);
+  expect(files.txt).toContain("The vote is on Friday");
+  expect(files.backup).toMatch(/^hawser history\n/);
+  expect(files.backup).not.toContain("The vote");
+
+  await ada.visit();
+  await ada.sees("Back up your messages: done. Saved 1 message.");
+  await ada.visit("You and your devices");
+  await ada.tap("Restore a backup");
+  const backup = { name: "backup", mimeType: "", buffer: Buffer.from(files.backup, "latin1") };
+  await ada.page.getByLabel("Backup file").setInputFiles(backup);
+  await ada.page.getByLabel("Its passphrase").fill("wrong");
+  await worker.evaluate("held = []");
+  await ada.tap("Restore");
+  await ada.tap("Close");
+  await worker.evaluate("goOn()");
+  await ada.sees("Restore a backup: this failed. That passphrase does not open this backup");
 });

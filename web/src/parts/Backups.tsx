@@ -1,22 +1,24 @@
 // Earlier messages: on their way to another device, in a backup, and as text.
 
 import { ArchiveRestore, FileText, HardDriveDownload } from "lucide-react";
-import { type FormEvent, type ReactNode, useState } from "react";
+import { type FormEvent, type ReactNode, useRef, useState } from "react";
 import { call } from "../app/device";
+import { inTurn, isBusy, outcomes } from "../app/jobs";
+import { useSignal } from "../app/signal";
 import { count, sentence } from "../app/words";
 import { download } from "../files/copies";
-import type { Group, Overview } from "../model";
+import type { Group, Job, Overview } from "../model";
 import { Confirm, Sheet } from "./Sheet";
 import { attempt, toast } from "./Toasts";
 
 const today = () => new Date().toISOString().slice(0, 10);
 
-async function save(name: string) {
+async function save(job: Job, name: string) {
   // A browser keeps large blobs on its disk.
   const parts: Blob[] = [];
   for (;;) {
-    const done = await call("step", {});
-    parts.push(new Blob([await call("takeMade", {})]));
+    const done = await call("step", job);
+    parts.push(new Blob([await call("takeMade", job)]));
     if (!done) continue;
     download(name, new Blob(parts));
     return `Saved ${count(done.messages, "message")}.`;
@@ -47,6 +49,19 @@ export function Exchange({ me }: { me: Overview }) {
   );
 }
 
+/** How a backup or a restore ended after its sheet had been closed. */
+export function Outcomes() {
+  const all = useSignal(outcomes);
+  return all.map((outcome, index) => (
+    <p key={index} className={`banner ${outcome.isFailure ? "alarm" : "calm"}`} role="alert">
+      {outcome.text}
+      <button className="quiet" onClick={() => outcomes.set(all.filter((it) => it !== outcome))}>
+        Dismiss
+      </button>
+    </p>
+  ));
+}
+
 export function Backups({ me }: { me: Overview }) {
   const [open, setOpen] = useState<"backup" | "restore">();
   const close = () => setOpen(undefined);
@@ -59,7 +74,7 @@ export function Backups({ me }: { me: Overview }) {
         <ArchiveRestore /> Restore a backup
       </button>
       {open === "backup" && (
-        <Job title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
+        <JobSheet title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
           <p>
             Keep the file somewhere other than this phone. Nobody can open it without the
             passphrase, so write that down. It leaves out disappearing messages, and photos and
@@ -67,7 +82,7 @@ export function Backups({ me }: { me: Overview }) {
           </p>
           <Passphrase name="passphrase" label="Passphrase, of 12 characters or more" isNew />
           <Passphrase name="again" label="The same again" isNew />
-        </Job>
+        </JobSheet>
       )}
       {open === "restore" && !me.canRestore && (
         <Sheet title="Restore a backup" onClose={close}>
@@ -79,7 +94,7 @@ export function Backups({ me }: { me: Overview }) {
         </Sheet>
       )}
       {open === "restore" && me.canRestore && (
-        <Job title="Restore a backup" verb="Restore" run={restore} onClose={close}>
+        <JobSheet title="Restore a backup" verb="Restore" run={restore} onClose={close}>
           <p>
             This brings back the messages that this device lacks, even of groups that it is not in.
             One that was deleted after the backup was made, and before this device joined, comes
@@ -90,24 +105,24 @@ export function Backups({ me }: { me: Overview }) {
             <input required type="file" name="file" />
           </label>
           <Passphrase name="passphrase" label="Its passphrase" />
-        </Job>
+        </JobSheet>
       )}
     </div>
   );
 }
 
-async function backUp(form: FormData) {
+async function backUp(form: FormData, job: Job) {
   const passphrase = form.get("passphrase") as string;
   if (passphrase !== form.get("again")) throw new Error("those passphrases are not the same");
-  await call("beginBackup", { passphrase });
-  return save(`hawser-${today()}.backup`);
+  await call("beginBackup", { ...job, passphrase });
+  return save(job, `hawser-${today()}.backup`);
 }
 
-async function restore(form: FormData) {
+async function restore(form: FormData, job: Job) {
   const file = form.get("file") as File;
-  await call("beginRestore", { file, passphrase: form.get("passphrase") as string });
+  await call("beginRestore", { ...job, file, passphrase: form.get("passphrase") as string });
   for (;;) {
-    const done = await call("step", {});
+    const done = await call("step", job);
     if (!done) continue;
     const restored = `Restored ${count(done.messages, "message")}.`;
     return [restored, ...done.omissions.map(sentence)].join(" ");
@@ -128,24 +143,33 @@ interface JobProps {
   title: string;
   verb: string;
   /** Says how it went. */
-  run: (form: FormData) => Promise<string>;
+  run: (form: FormData, job: Job) => Promise<string>;
   onClose: () => void;
   children: ReactNode;
 }
 
-function Job({ title, verb, run, onClose, children }: JobProps) {
+function JobSheet({ title, verb, run, onClose, children }: JobProps) {
   const [state, setState] = useState<{ isBusy?: boolean; done?: string; error?: string }>({});
+  const status = useRef<HTMLParagraphElement>(null);
   const submit = (event: FormEvent<HTMLFormElement>) => {
     event.preventDefault();
     setState({ isBusy: true });
-    run(new FormData(event.currentTarget)).then(
-      (done) => setState({ done }),
-      (error: Error) => setState({ error: sentence(error.message) }),
+    const form = new FormData(event.currentTarget);
+    const tell = (text: string, isFailure: boolean) => {
+      if (status.current) return setState(isFailure ? { error: text } : { done: text });
+      const heading = `${title}: ${isFailure ? "this failed." : "done."}`;
+      outcomes.set([...outcomes.get(), { text: `${heading} ${text}`, isFailure }]);
+    };
+    inTurn((job) => run(form, job)).then(
+      (done) => tell(done, false),
+      (error: Error) => tell(sentence(error.message), true),
     );
   };
   return (
     <Sheet {...{ title, onClose }}>
-      <p role="status">{state.done}</p>
+      <p role="status" ref={status}>
+        {state.done}
+      </p>
       {state.done ? (
         <button className="primary" onClick={onClose}>
           Done
@@ -168,9 +192,12 @@ function Job({ title, verb, run, onClose, children }: JobProps) {
 }
 
 export function Export({ group }: { group: Group }) {
-  const run = async () => {
-    await call("beginExport", { group: group.id });
-    toast(await save(`hawser-chat-${today()}.txt`));
+  const run = () => {
+    if (isBusy()) toast("This begins once the earlier backup, restore or export is done.");
+    return inTurn(async (job) => {
+      await call("beginExport", { ...job, group: group.id });
+      toast(await save(job, `hawser-chat-${today()}.txt`));
+    });
   };
   return (
     <Confirm

@@ -5,7 +5,7 @@ import { linkTo } from "../app/route";
 import { count, moment, sentence } from "../app/words";
 import type { Overview, OwnDevice } from "../model";
 import { Avatar } from "../parts/Avatar";
-import { Backups, Exchange } from "../parts/Backups";
+import { Backups, Exchange, Outcomes } from "../parts/Backups";
 import { NotificationSwitch } from "../parts/Notifications";
 import { Page } from "../parts/Page";
 import { Qr } from "../parts/Qr";
@@ -82,6 +82,7 @@ function Valid({ me }: { me: Overview }) {
       <DisplayName key={me.displayName} saved={me.displayName} />
       <h3>Devices</h3>
       <Exchange me={me} />
+      <Outcomes />
       {others.length > 0 && groups === 0 && (
         <p className="banner">
           This device is in no groups yet. Add it to them from another of yours before you revoke

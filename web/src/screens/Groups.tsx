@@ -26,6 +26,7 @@ import { trays } from "../files/trays";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Awaited } from "../parts/Awaited";
+import { Outcomes } from "../parts/Backups";
 import { Connection } from "../parts/Connection";
 import { Given } from "../parts/Name";
 import { NotificationOffer } from "../parts/Notifications";
@@ -66,6 +67,7 @@ export function Groups({ me, current, alone, searching }: Props) {
         </a>
       </header>
       <Connection me={me} groups={me.groups} />
+      <Outcomes />
       <NotificationOffer me={me} />
       <Evictable />
       <SearchBox label="Search" value={words} onChange={setWords} />

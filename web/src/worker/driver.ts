@@ -30,6 +30,7 @@ const seed = () => crypto.getRandomValues(new Uint8Array(32));
 
 type Call = Extract<Order, { order: "call" }>;
 
+const JOB_STARTS = ["beginBackup", "beginRestore", "beginExport"];
 const isSearch = (order: Order) => order.order === "call" && order.name === "search";
 const hasWords = (order: Order) => order.order === "call" && order.logged !== undefined;
 
@@ -53,6 +54,8 @@ export class Driver {
   private awaited = new Map<string, string[]>();
   /** The search that has more to read. */
   private search: Call | null = null;
+  /** The number that the page gave the backup, restore or export that is under way. */
+  private job: number | null = null;
   /** The file that is being restored. */
   private backup = new Blob();
   private wake = () => {};
@@ -233,6 +236,9 @@ export class Driver {
         endRecord();
         return [{ ...done, value }];
       }
+      const { job } = args as Partial<Args<"step">>;
+      if (JOB_STARTS.includes(name)) this.job = job!;
+      else if (job !== undefined && job !== this.job) throw new Error("that was interrupted");
       if (name === "beginBackup") {
         core.begin_backup((args as Args<"beginBackup">).passphrase, seed());
         return [done];
