@@ -44,6 +44,7 @@ async fn calls_fail_while_another_process_is_in_a_transaction_and_work_afterward
     let other = connect(dir.path()).unwrap();
     other.execute_batch("BEGIN EXCLUSIVE").unwrap();
     assert!(matches!(send(&client, group, "meanwhile").await, Err(Error::Database(_))));
+    client.state().wait_for(|it| it.failure.is_some()).await.unwrap();
     other.execute_batch("COMMIT").unwrap();
     assert_eq!(send(&client, group, "afterwards").await.unwrap(), 1);
 }
