@@ -14,6 +14,7 @@ mod route;
 mod search;
 mod stall;
 mod standby;
+mod uplink;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use hawser_protocol::limits::RETURN_MS;
 use hawser_protocol::packed::Aliases;
 use hawser_protocol::tags::Tags;
-use hawser_protocol::wire::{Federation, Message, Ping, Relay, Request};
+use hawser_protocol::wire::{Federation, Message, Relay, Request};
 use hawser_protocol::{Versions, stand_in};
 
 use crate::base::rng::DeviceRng;
@@ -34,6 +35,7 @@ use route::{Routes, Target};
 use search::{Conditions, Search};
 use stall::Stall;
 use standby::Standby;
+use uplink::Uplink;
 
 const DIAL_MS: u64 = 15_000;
 /// A dial whose relay has shown that it is running gets this long in all. No other races it for about
@@ -103,6 +105,7 @@ pub(crate) struct Connection {
     federation: Arc<Federation>,
     routes: Routes,
     keepalive: Keepalive,
+    uplink: Uplink,
     /// Those of the current link.
     pub(crate) aliases: Aliases,
     /// Likewise.
@@ -135,6 +138,7 @@ impl Connection {
             federation,
             routes: Routes::new(home),
             keepalive: Keepalive::new(idle_ping_ms),
+            uplink: Uplink::default(),
             aliases: Aliases::default(),
             versions: Versions::default(),
             tags: None,
@@ -199,6 +203,9 @@ impl Connection {
 
     pub(crate) fn set_waiting(&mut self, wait: Wait, now_ms: u64) {
         self.keepalive.set_waiting(wait, self.ready, now_ms);
+        if wait == Wait::Nothing {
+            self.uplink.note_idle();
+        }
     }
 
     /// A message has come, so more may be on their way.
@@ -223,6 +230,7 @@ impl Connection {
 
     pub(crate) fn heard_pong(&mut self, now_ms: u64) {
         self.keepalive.hear_pong(now_ms);
+        self.uplink.hear_pong(now_ms);
     }
 
     /// Whether a ping is unanswered.
@@ -274,9 +282,9 @@ impl Connection {
         self.search.iter_mut().for_each(Search::found_alive);
     }
 
-    /// The current link has answered the Hello.
-    pub(crate) fn accepted(&mut self, rng: &mut DeviceRng, now_ms: u64) {
-        self.ready = true;
+    /// The current link has answered the Hello, at this time by the log.
+    pub(crate) fn accepted(&mut self, time_ms: u64, rng: &mut DeviceRng, now_ms: u64) {
+        (self.ready, self.uplink) = (true, Uplink::new(time_ms, now_ms));
         self.own_relay().into_iter().for_each(|relay| self.routes.clear_failure(relay));
         self.heard(now_ms);
         let relays = &self.federation.relays;
@@ -286,9 +294,9 @@ impl Connection {
         self.limit_stay_on_edges(rng, now_ms);
     }
 
-    /// The current link has shown a sign of life.
+    /// The current link has shown a sign of life. That does not acquit one that is [deaf](uplink).
     pub(crate) fn heard(&mut self, now_ms: u64) {
-        if self.ready {
+        if self.ready && !self.uplink.is_deaf {
             self.keepalive.hear(now_ms);
             if self.stall.is_none() && self.search.take().is_some() {
                 self.close_dials();
@@ -382,19 +390,28 @@ impl Connection {
     }
 
     /// Sends requests on the current link, in as few frames as is reasonable.
-    pub(crate) fn send(&mut self, requests: impl IntoIterator<Item = Request>) {
-        let Some(Link { id: link, .. }) = self.current else { return };
-        let mut requests = requests.into_iter().map(|it| self.aliases.pack(it)).peekable();
-        while requests.peek().is_some() {
+    pub(crate) fn send(&mut self, requests: impl IntoIterator<Item = Request>, now_ms: u64) {
+        let mut requests = requests.into_iter().peekable();
+        while self.current.is_some() && requests.peek().is_some() {
             let (mut frame, mut bytes) = (Vec::new(), 0);
             while let Some(request) = requests.next_if(|_| bytes < FRAME_BYTES) {
+                let request = self.aliases.pack(request);
                 bytes += request.encoded_len();
                 frame.push(request);
             }
-            let frame =
-                stand_in::encode(self.versions, Tags::frame(self.tags.as_mut(), frame).into());
-            self.actions.push_back(Action::Send { link, frame });
+            if self.ready && self.uplink.wants_leading_ping(bytes, now_ms) {
+                self.ping(now_ms);
+            }
+            self.uplink.note_sent(bytes, now_ms);
+            self.send_frame(frame);
         }
+    }
+
+    fn send_frame(&mut self, requests: Vec<Request>) {
+        let Some(Link { id: link, .. }) = self.current else { return };
+        let frame =
+            stand_in::encode(self.versions, Tags::frame(self.tags.as_mut(), requests).into());
+        self.actions.push_back(Action::Send { link, frame });
     }
 
     pub(crate) fn poll_action(&mut self) -> Option<Action> {
@@ -405,7 +422,7 @@ impl Connection {
         let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
         [self.keepalive_ms(), self.hedge_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
-            .chain([self.edge_dropped_ms()])
+            .chain([self.edge_dropped_ms(), self.uplink_ping_ms()])
             .flatten()
             .min()
     }
@@ -418,6 +435,9 @@ impl Connection {
         }
         if due(self.keepalive_ms()) {
             self.check_keepalive(now_ms);
+        }
+        if due(self.uplink_ping_ms()) {
+            self.ping(now_ms);
         }
         if due(self.hedge_ms()) {
             self.keepalive.hedge(now_ms);
@@ -479,7 +499,7 @@ impl Connection {
             self.look_beyond_current();
         } else {
             self.keepalive.probe(now_ms);
-            self.send([Ping {}.into()]);
+            self.ping(now_ms);
         }
     }
 

@@ -454,11 +454,12 @@ impl Device {
         if self.cx.link.relays_full && !self.is_waiting_for_room() {
             self.set_relays_full(false);
         }
-        self.connection.send(self.cx.output.take_requests().into_iter().inspect(|it| {
+        let requests = self.cx.output.take_requests().into_iter().inspect(|it| {
             if let Some(request::Kind::Credit(credit)) = &it.kind {
                 self.window.note_sent(credit.bytes, self.cx.now_ms);
             }
-        }));
+        });
+        self.connection.send(requests, self.cx.now_ms);
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.rng, self.cx.now_ms);
         self.wake_by(self.connection.deadline());

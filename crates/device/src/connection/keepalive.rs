@@ -1,6 +1,6 @@
 //! Telling a silent relay from a quiet, a slow or a busy one.
 //!
-//! Any sign of life answers a probe. Suspicion costs a dial, so each one doubles the timeout for
+//! Any sign of life ends a silence, and the [uplink](super::uplink) is watched apart. Suspicion costs a dial, so each one doubles the timeout for
 //! the next: a relay that is merely overloaded, or a frame that takes long to arrive, meets a few
 //! dials and then none. The first prompt answer undoes that, so one fault does not dull the device
 //! to the next.
@@ -215,16 +215,7 @@ impl Keepalive {
     /// When to suspect the relay if it is being probed, or else when to probe it.
     pub(super) fn deadline(&self, ready: bool) -> u64 {
         if let Some(probed_ms) = self.probed_ms {
-            let least_ms = match self.wait {
-                _ if !ready => (3 * self.round_trip_ms).clamp(READY_MS, SLOW_READY_MS),
-                Wait::Download => DOWNLOAD_MS,
-                // Its radio may have to wake first.
-                Wait::Nothing if self.relies_on_push => DOWNLOAD_MS,
-                Wait::Nothing | Wait::Operation => PONG_MS,
-            };
-            let timeout_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
-            let timeout_ms = (timeout_ms << self.doublings_at(probed_ms)).min(MOST_TIMEOUT_MS);
-            return probed_ms + self.stretched(timeout_ms);
+            return probed_ms + self.timeout_ms(ready, probed_ms);
         }
         let quiet_ms =
             self.chatter_ms.map_or(u64::MAX, |at_ms| self.heard_ms.saturating_sub(at_ms));
@@ -233,11 +224,28 @@ impl Keepalive {
             true => self.idle_interval.next_ms(self.heard_ms).max(self.idle_ping_ms),
             false => lull_ms.min(self.idle_ping_ms),
         });
-        // The longer a live relay has kept us waiting, the less its silence means.
-        self.awaited_ms.map_or(idle_ms, |since_ms| {
-            let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);
-            idle_ms.min(self.heard_ms.max(since_ms) + self.stretched(gap_ms))
-        })
+        self.awaited_ping_ms(self.heard_ms).map_or(idle_ms, |due_ms| idle_ms.min(due_ms))
+    }
+
+    /// How long a probe that is sent at this time is given.
+    pub(super) fn timeout_ms(&self, ready: bool, probed_ms: u64) -> u64 {
+        let least_ms = match self.wait {
+            _ if !ready => (3 * self.round_trip_ms).clamp(READY_MS, SLOW_READY_MS),
+            Wait::Download => DOWNLOAD_MS,
+            // Its radio may have to wake first.
+            Wait::Nothing if self.relies_on_push => DOWNLOAD_MS,
+            Wait::Nothing | Wait::Operation => PONG_MS,
+        };
+        let timeout_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
+        self.stretched((timeout_ms << self.doublings_at(probed_ms)).min(MOST_TIMEOUT_MS))
+    }
+
+    /// When to ping a relay that was last heard at this time, if the device is waiting for anything.
+    /// The longer a live relay has kept it waiting, the less its silence means.
+    pub(super) fn awaited_ping_ms(&self, heard_ms: u64) -> Option<u64> {
+        let since_ms = self.awaited_ms?;
+        let gap_ms = PING_AFTER_MS.max(heard_ms.saturating_sub(since_ms) / 4);
+        Some(heard_ms.max(since_ms) + self.stretched(gap_ms))
     }
 
     /// Allows for a busy relay. What that announces is a bound, and about twice its actual delay.

@@ -26,6 +26,8 @@ const AFTER_WAITING: usize = 8;
 const ASKING_MS: u64 = 1000;
 /// A request for offers that the device is waiting for is repeated this much later still.
 const ANSWER_MS: u64 = 4000;
+/// The same for a Hello's. Every device of a crowd awaits those, and must not add to a late relay's load.
+const HELLO_ANSWER_MS: u64 = 30_000;
 /// [`ASKING_MS`] doubles up to this many times while a declined seat does not end.
 const MOST_DOUBLINGS: u32 = 9;
 /// A device checks at most this often on one connection whether any Welcome is waiting.
@@ -61,6 +63,8 @@ pub(crate) struct Backlog {
     has_joined: bool,
     /// The id of the latest request for offers, while the device is waiting for its answer.
     awaited: Option<u64>,
+    /// Whether that request is the Hello.
+    is_hello_awaited: bool,
     not_before_ms: u64,
     /// The id of the latest request for offers, if that checks whether any Welcome is waiting. It
     /// is the log's time at which it was sent.
@@ -271,7 +275,7 @@ impl Backlog {
         (self.exists && self.has_joined) || self.awaited.is_some()
     }
 
-    /// Has the offers asked for now, and awaited. Nothing marks the end of those that follow a Hello.
+    /// Has the offers asked for now, and awaited.
     pub(crate) fn await_all(&mut self) {
         (self.exists, self.has_room, self.not_before_ms) = (true, true, 0);
         self.awaited.get_or_insert(0);
@@ -280,7 +284,8 @@ impl Backlog {
     /// When to ask for more offers.
     pub(crate) fn deadline(&self) -> Option<u64> {
         let due_ms = (self.exists && self.has_room).then_some(self.not_before_ms);
-        due_ms.or(self.declined_ms).or(self.awaited.map(|_| self.not_before_ms + ANSWER_MS))
+        let answer_ms = if self.is_hello_awaited { HELLO_ANSWER_MS } else { ANSWER_MS };
+        due_ms.or(self.declined_ms).or(self.awaited.map(|_| self.not_before_ms + answer_ms))
     }
 
     /// The user has declined a seat, and only an offer of it shows whether the relay has heard.
@@ -308,7 +313,7 @@ impl Backlog {
 
     /// The relay has been asked with this id, by a Hello or otherwise.
     pub(crate) fn note_asked(&mut self, id: u64, now_ms: u64) {
-        self.awaited = self.is_awaited().then_some(id);
+        (self.awaited, self.is_hello_awaited) = (self.is_awaited().then_some(id), false);
         (self.exists, self.has_room, self.has_joined, self.check) = (false, false, false, None);
         (self.not_before_ms, self.declined_ms) = (now_ms + ASKING_MS, None);
     }
@@ -322,6 +327,16 @@ impl Backlog {
     pub(crate) fn note_greeted(&mut self, now_ms: u64) {
         *self = Self::default();
         self.note_asked(0, now_ms);
+    }
+
+    /// The offers that follow the Hello are awaited, as a relay finds many only some time after Ready.
+    /// They end with this id. If it is 0 nothing marks their end, so they are asked for again.
+    pub(crate) fn handle_ready(&mut self, id: u64) {
+        if id == 0 {
+            self.await_all();
+        } else if self.awaited.is_none() {
+            (self.awaited, self.is_hello_awaited) = (Some(id), true);
+        }
     }
 
     /// The earliest time for the next check.

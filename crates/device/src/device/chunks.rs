@@ -62,7 +62,7 @@ impl Device {
         match step {
             Step::Nothing => {}
             Step::Progress(transfer) => self.cx.output.event(Event::Transfer(transfer)),
-            Step::Resume(resume) => self.connection.send([resume.into()]),
+            Step::Resume(resume) => self.connection.send([resume.into()], now_ms),
             Step::Finished(bytes) => match join(bytes, chunk.rest) {
                 Ok(notice) => self.dispatch(notice),
                 Err(denial) => self.set_aside_unusable(id, denial),
@@ -74,6 +74,6 @@ impl Device {
     pub(super) fn advance_chunks(&mut self) {
         self.chunks.reassembly.retain(|id| self.work.unsettled().contains(&id));
         let credit = self.chunks.window.take_credit();
-        self.connection.send(credit.map(|bytes| ChunkCredit { bytes }.into()));
+        self.connection.send(credit.map(|bytes| ChunkCredit { bytes }.into()), self.cx.now_ms);
     }
 }

@@ -77,13 +77,19 @@ impl Device {
             }
             Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
             Kind::Recovery(wanted) if current && !self.cx.connected => {
-                self.connection
-                    .send(self.account.handle_recovery(wanted, &self.cx).map(Into::into));
+                self.connection.send(
+                    self.account.handle_recovery(wanted, &self.cx).map(Into::into),
+                    self.cx.now_ms,
+                );
             }
             Kind::Referral(referral) => self.connection.referred(link, referral, self.cx.now_ms),
             Kind::Chunk(chunk) if current && self.cx.connected => self.handle_chunk(link, chunk),
             kind if current && self.cx.connected => {
                 self.chunks.charge(&kind, self.cx.now_ms);
+                if let Kind::Record(hawser_protocol::wire::Record { time_ms, body, .. }) = &kind {
+                    let is_own = matches!(body, Some(Body::Message(it)) if it.sender == self.cx.id);
+                    self.connection.heard_record(*time_ms, is_own, self.cx.now_ms);
+                }
                 let group = followed_group(&kind).and_then(|id| self.groups.get_mut(&id));
                 group.filter(|it| !it.is_paused()).into_iter().for_each(|it| it.charge(&kind));
                 self.dispatch(kind);
@@ -290,14 +296,14 @@ impl Device {
             clock_ms: self.cx.now_ms.saturating_add_signed(self.cx.link.vouched_skew_ms),
             ..proved
         };
-        self.connection.send([self.account.greet(hello, &self.cx).into()]);
+        self.connection.send([self.account.greet(hello, &self.cx).into()], self.cx.now_ms);
     }
 
     fn handle_ready(&mut self, ready: Ready) {
         if self.presence.note_acceptance() {
             self.cx.output.touch(Key::Rejection);
         }
-        self.connection.accepted(&mut self.cx.rng, self.cx.now_ms);
+        self.connection.accepted(ready.time_ms, &mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
         (self.cx.link.ready_ms, self.cx.link.restart_nonce) = (ready.time_ms, ready.restart_nonce);
         self.connection.set_idle_limit(ready.idle_s);
@@ -314,6 +320,7 @@ impl Device {
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.handle_awaited(ready.awaited);
         self.inbox.hold.handle_ready(ready.held_ms);
+        self.inbox.backlog.handle_ready(ready.offers_id);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);

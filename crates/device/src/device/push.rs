@@ -92,7 +92,7 @@ impl Device {
     pub(super) fn report_going_offline(&mut self) {
         if self.cx.connected && self.push.is_in_use() && self.cx.output.is_saved() {
             let report = PushReport { awake: false, is_last: true, ..self.push_report() };
-            self.connection.send([report.into()]);
+            self.connection.send([report.into()], self.cx.now_ms);
         }
     }
 

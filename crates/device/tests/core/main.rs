@@ -9,6 +9,7 @@ mod attestations;
 mod cold_starts;
 mod connection;
 mod crashes;
+mod deaf_links;
 mod direct;
 mod display_names;
 mod doubts;

@@ -2,7 +2,7 @@
 
 use hawser_device::{Intent, Limit, Quota, Status};
 use hawser_protocol::limits::OFFERS_PER_STRANGER;
-use hawser_protocol::wire::{Policy, request};
+use hawser_protocol::wire::{Policy, notice, request};
 use hawser_protocol::{Clerk, Terms};
 
 use crate::world::{DAY_MS, World, account};
@@ -67,4 +67,32 @@ fn an_inviters_groups_are_no_requests_however_many_a_contact_may_have() {
     let foreman = invite_foreman(&mut world);
     assert_eq!(joined_when_settled(&mut world, foreman), GROUPS);
     assert!(world.phones[foreman].device.groups().all(|it| it.request().is_none()));
+}
+
+/// Bug XL5. A relay finds the offers of a device with many memberships some time after Ready.
+#[test]
+fn a_device_is_settled_only_once_the_offers_have_ended() {
+    // A relay of version 6 does not say where a Hello's end.
+    for offers_id in [1, 0] {
+        let mut world = World::new(1);
+        let [_, phone] = ["ada", "bram"].map(|person| world.enrol(person));
+        world.settle();
+        world.go_offline(phone);
+        let group = world.phones[0].device.create_group("gang", Policy::open(), world.now_ms);
+        world.grant(0, group.unwrap(), Intent::Add(vec![world.id(phone)]));
+        world.relay.offers_id = offers_id;
+        world.tamper = Box::new(|_, notice| match notice.kind {
+            Some(notice::Kind::Seat(_) | notice::Kind::Offered(_)) => vec![],
+            _ => vec![notice],
+        });
+        world.go_online(phone);
+        world.run(20_000);
+        assert!(!world.phones[phone].device.is_settled());
+        let has_asked =
+            world.requests.iter().any(|it| matches!(it.1.kind, Some(request::Kind::Offers(_))));
+        assert_eq!(has_asked, offers_id == 0, "a late relay is asked for nothing more");
+        world.tamper = Box::new(|_, notice| vec![notice]);
+        world.settle();
+        assert_eq!(world.phones[phone].device.groups().count(), 1);
+    }
 }

@@ -278,12 +278,13 @@ impl Gateway {
         session.touch(now.instant);
         session.usage = Usage::new(now.instant);
         self.stats.greetings += 1;
+        let offers_id = u64::from(session.versions.in_force >= hawser_protocol::V7);
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
             ready.retention.clone_from(&self.retention);
             ready.push_key.clone_from(&self.push_key);
             ready.push_hosts.clone_from(&self.push_hosts);
-            ready.idle_s = self.settings.limits.idle_s;
+            (ready.idle_s, ready.offers_id) = (self.settings.limits.idle_s, offers_id);
             session.owes_sleep = ready.push_subscribed;
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };
         }
@@ -300,7 +301,7 @@ impl Gateway {
         if !stamped.is_empty() {
             self.command(payer, Command::Locate { caller, cursors: stamped });
         }
-        let asked = Offers { cursors, accepted, ..Offers::default() };
+        let asked = Offers { cursors, accepted, id: offers_id, ..Offers::default() };
         self.command(payer, Command::Offers(caller, asked));
 
         // Only an accepted session displaces another.

@@ -464,3 +464,21 @@ fn a_full_node_names_another_and_a_slow_one_turns_away_most_newcomers_but_not_al
     greeted(&mut rig);
     assert_eq!(redirected(&mut rig, false), 100);
 }
+
+/// Bug XL5.
+#[test]
+fn ready_gives_the_id_that_ends_the_hellos_offers() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    rig.gateway.handle_update(rig.now, Update::Version(hawser_protocol::V7));
+    let ana = rig.identity();
+    let id = rig.dial(&ana, Vec::new(), PLENTY);
+    rig.serve();
+    rig.deliver(usize::MAX);
+    let asked = std::iter::from_fn(|| rig.gateway.poll_command(rig.now)).find_map(|it| match it {
+        Command::Offers(_, asked) => Some(asked.id),
+        _ => None,
+    });
+    rig.settle();
+    let Some(Kind::Ready(ready)) = rig.take(id).remove(0).kind else { panic!("it is not ready") };
+    assert!(ready.offers_id > 0 && asked == Some(ready.offers_id));
+}

@@ -40,6 +40,9 @@ pub(super) struct Link {
     name: String,
     /// Frames keep their order.
     last_down_ms: u64,
+    last_up_ms: u64,
+    /// Whether it carries nothing up.
+    is_deaf: bool,
 }
 
 pub(super) enum Step {
@@ -53,6 +56,11 @@ pub(super) enum Step {
 }
 
 impl World {
+    /// The links that a phone has now stop carrying its frames, and go on carrying the relay's.
+    pub(crate) fn deafen(&mut self, phone: usize) {
+        self.links.values_mut().filter(|it| it.phone == phone).for_each(|it| it.is_deaf = true);
+    }
+
     pub(crate) fn set_health(&mut self, node: usize, health: Health) {
         let before = std::mem::replace(&mut self.health[node], health);
         let open = self.links.iter().filter(|(_, link)| link.node == node);
@@ -214,7 +222,15 @@ impl World {
                 self.sessions += 1;
                 self.links.insert(
                     self.sessions,
-                    Link { phone: index, id, node, name: to.name, last_down_ms: 0 },
+                    Link {
+                        phone: index,
+                        id,
+                        node,
+                        name: to.name,
+                        last_down_ms: 0,
+                        last_up_ms: 0,
+                        is_deaf: false,
+                    },
                 );
                 // TCP, TLS and the upgrade take three round trips, the last of which brings a Challenge.
                 let trips = if self.health[node] == Health::Dead { 1 } else { 5 };
@@ -233,7 +249,14 @@ impl World {
                     }
                     self.requests.push((index, request.unpacked().unwrap()));
                 }
-                self.after(delay_ms, Step::Up(session, self.links[&session].node, frame));
+                let link = self.links.get_mut(&session).unwrap();
+                let rate = self.phones[index].up_bytes_per_ms;
+                let upload_ms = rate.map_or(0, |it| frame.len() as u64 / it);
+                link.last_up_ms = link.last_up_ms.max(self.now_ms) + upload_ms;
+                let (delay_ms, node) = (delay_ms + link.last_up_ms - self.now_ms, link.node);
+                if !link.is_deaf {
+                    self.after(delay_ms, Step::Up(session, node, frame));
+                }
             }
             Action::Close { link } => {
                 let Some((session, delay_ms)) = find(link) else { return };
@@ -318,6 +341,8 @@ impl World {
             };
             let due_ms = last_down_ms.max(self.now_ms + self.one_way_ms(phone, node) + late_ms);
             let due_ms = due_ms + notices.iter().map(self.transfer_ms).sum::<u64>();
+            let bytes = || notices.iter().map(Message::encoded_len).sum::<usize>() as u64;
+            let due_ms = due_ms + self.phones[phone].down_bytes_per_ms.map_or(0, |it| bytes() / it);
             self.links.get_mut(&session).unwrap().last_down_ms = due_ms;
             self.attesters.lookups.append(&mut self.relay.host.claims_lookups);
             let notices = notices.into_iter().flat_map(|n| (self.tamper)(phone, n));

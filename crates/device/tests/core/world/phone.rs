@@ -44,6 +44,9 @@ pub(crate) struct Phone {
     pub(super) writing: Option<(Batch, usize)>,
     pub(crate) dials: usize,
     pub(crate) pings: usize,
+    /// The rates of its link, if that is slow.
+    pub(crate) up_bytes_per_ms: Option<u64>,
+    pub(crate) down_bytes_per_ms: Option<u64>,
 }
 
 impl Phone {
@@ -69,6 +72,8 @@ impl Phone {
             writing,
             dials,
             pings,
+            up_bytes_per_ms: None,
+            down_bytes_per_ms: None,
         }
     }
 

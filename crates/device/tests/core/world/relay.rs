@@ -31,6 +31,8 @@ pub(crate) struct Relay {
     pub(crate) wanting_committers: Vec<GroupId>,
     /// Devices that other nodes name as online, over links that have gone silent.
     pub(crate) dead_sessions: Vec<DeviceId>,
+    /// What its Readys say. A relay of version 6 gives 0.
+    pub(crate) offers_id: u64,
     sessions: BTreeMap<u64, Session>,
     trust: Trust,
     start: Now,
@@ -45,6 +47,7 @@ impl Relay {
             outbound,
             wanting_committers: Vec::new(),
             dead_sessions: Vec::new(),
+            offers_id: 1,
             sessions,
             trust: authority.trust(),
         }
@@ -184,7 +187,7 @@ impl Relay {
         let Hello { cursors, accepted, unfollowed, .. } = std::mem::take(&mut session.hello);
         cursors.iter().for_each(|follow| self.follow(id, *follow));
         let cursors = [cursors, unfollowed].concat();
-        self.offer(id, &Offers { cursors, accepted, ..Offers::default() });
+        self.offer(id, &Offers { cursors, accepted, id: self.offers_id, ..Offers::default() });
     }
 
     fn offer(&mut self, id: u64, asked: &Offers) {
@@ -252,7 +255,10 @@ impl Relay {
                     }
                 }
             }
-            Operation::Notify(to, notice) => {
+            Operation::Notify(to, mut notice) => {
+                if let Some(notice::Kind::Ready(ready)) = &mut notice.kind {
+                    ready.offers_id = self.offers_id;
+                }
                 let ready = matches!(notice.kind, Some(notice::Kind::Ready(_)));
                 self.tell(to.session, *notice);
                 if ready {
