@@ -12,8 +12,11 @@ pub(in crate::group) const FLIGHT_PENDING_MESSAGES: usize = 896;
 const FIRST_PENDING_MESSAGES: usize = 256;
 /// The most in flight just after a relay has said that it is overloaded.
 const CAUTIOUS_PENDING_MESSAGES: usize = 16;
-/// The same after a wait in its queue. Fewer would cost the relay a read and a write for each.
+/// A wait in its queue halves a flight, down to this. Fewer would cost the relay a read and a write for each.
 const QUEUED_PENDING_MESSAGES: usize = 8;
+/// And to this at most. With fewer, a few busy senders would leave the log idle while they grew back.
+/// With more, a flood would delay others for longer.
+const HALVED_PENDING_MESSAGES: usize = 32;
 /// A record is overdue after this long, which is twice what a send to the farthest region takes.
 const OVERDUE_MS: u64 = 600;
 
@@ -70,7 +73,8 @@ impl Flight {
     /// The leader holds the messages up to `sequence`, which are so many.
     pub(in crate::group) fn note_queued(&mut self, sequence: u64, count: usize, until_ms: u64) {
         if self.queued.replace(InQueue { sequence, until_ms }).is_none() {
-            self.size = QUEUED_PENDING_MESSAGES.min(2 * count);
+            self.size =
+                (count / 2).clamp(QUEUED_PENDING_MESSAGES.min(2 * count), HALVED_PENDING_MESSAGES);
         }
     }
 
@@ -123,6 +127,17 @@ mod tests {
         assert_eq!(flight.queued_until_ms(), Some(3000));
         flight.note_refusal(7);
         assert_eq!(flight.queued_until_ms(), None);
+    }
+
+    #[test]
+    fn a_wait_in_the_leaders_queue_halves_a_large_flight() {
+        let sizes = [1, 10, 40, 200].map(|count| {
+            let mut flight = Flight::default();
+            flight.note_queued(count as u64, count, 3000);
+            assert!(flight.note_record(count as u64));
+            flight.size(300..900, 0, 0)
+        });
+        assert_eq!(sizes, [2, QUEUED_PENDING_MESSAGES, 20, HALVED_PENDING_MESSAGES]);
     }
 
     #[test]
