@@ -5,6 +5,7 @@
 //! microseconds, on the thread that feeds every edge, so Hellos wait here and are checked in slices.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,6 +24,10 @@ const KEYS: usize = 4;
 /// A Hello is dropped if so many wait, or if they weigh this much. Its gateway repeats it.
 const WAITING: usize = 16 << 10;
 const WAITING_BYTES: usize = 16 << 20;
+/// A slice has one check for each such time since the last, within these limits. So a thread that is busy,
+/// or seldom scheduled, gets through a crowd as soon as an idle one.
+const CHECK_INTERVAL: Duration = Duration::from_micros(100);
+const SLICE: RangeInclusive<u128> = 16..=512;
 
 #[derive(Debug)]
 struct LinkKey {
@@ -42,13 +47,15 @@ pub(super) struct Proofs {
     waiting_bytes: usize,
     /// In order of arrival. Some may have closed.
     turns: VecDeque<SessionId>,
+    /// When the last slice began, or the first of those arrived.
+    sliced: Instant,
 }
 
 impl Proofs {
     pub(super) fn new(now: Instant, seed: [u8; 32]) -> Self {
         let (keys, waiting, turns) = Default::default();
         let rng = ChaCha12Rng::from_seed(seed);
-        Self { rng, keys, next_key: now, waiting, waiting_bytes: 0, turns }
+        Self { rng, keys, next_key: now, waiting, waiting_bytes: 0, turns, sliced: now }
     }
 
     /// Makes the next key if that is due, and returns its public half.
@@ -69,13 +76,23 @@ impl Proofs {
     }
 
     /// Queues a Hello. A repeat keeps the first one's turn.
-    pub(super) fn push(&mut self, caller: Caller, hello: Hello) {
+    pub(super) fn push(&mut self, now: Instant, caller: Caller, hello: Hello) {
+        if self.turns.is_empty() {
+            self.sliced = now;
+        }
         let is_repeat = self.take(caller.session).is_some();
         if self.turns.len() < WAITING && self.waiting_bytes < WAITING_BYTES {
             self.turns.extend((!is_repeat).then_some(caller.session));
             self.waiting_bytes += hello.encoded_len();
             self.waiting.insert(caller.session, (caller, hello));
         }
+    }
+
+    /// How many Hellos to check now.
+    pub(super) fn begin_slice(&mut self, now: Instant) -> usize {
+        let waited = now.saturating_duration_since(std::mem::replace(&mut self.sliced, now));
+        (waited.as_micros() / CHECK_INTERVAL.as_micros()).clamp(*SLICE.start(), *SLICE.end())
+            as usize
     }
 
     /// The Hello whose turn it is.

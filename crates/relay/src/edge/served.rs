@@ -40,8 +40,6 @@ const BULK_BYTES: usize = 128 << 20;
 /// The most Hellos of an edge's that are taken between two ticks. One with an invented certificate costs
 /// a leader a signature check, and belongs to no person who could be charged for it.
 const HELLOS: u32 = 5000;
-/// So many proofs are checked at a time, which takes about a millisecond.
-const PROOFS: usize = 16;
 /// A session is ended at this age. Devices leave edges sooner, so only a lying edge has one so old.
 const SESSION_TIME: Duration = Duration::from_secs(3600);
 /// An item of messages ends at this size, so that the edge can deliver some before it has all.
@@ -206,7 +204,7 @@ impl Served {
 
     /// Opens the sessions of the next few Hellos, or ends them.
     pub(super) fn check_proofs(&mut self, now: Instant, commands: &mut Commands) {
-        for _ in 0..PROOFS {
+        for _ in 0..self.proofs.as_mut().map_or(0, |it| it.begin_slice(now)) {
             let Some((caller, hello)) = self.proofs.as_mut().and_then(Proofs::pop) else { return };
             if !self.is_over && self.admit(now, caller, hello, commands).is_none() {
                 self.dismiss(caller);
@@ -337,7 +335,7 @@ impl Served {
         // The node has no use for cursors, and they take far more room here than on the wire.
         let hello = Hello { cursors: Vec::new(), unfollowed: Vec::new(), ..hello };
         match &mut self.proofs {
-            Some(proofs) if self.grants.find(caller).is_none() => proofs.push(caller, hello),
+            Some(proofs) if self.grants.find(caller).is_none() => proofs.push(now, caller, hello),
             _ => self.admit(now, caller, hello, commands)?,
         }
         Some(())

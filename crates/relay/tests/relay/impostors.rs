@@ -199,9 +199,9 @@ fn a_crowds_proofs_hold_up_no_request_and_are_all_checked() {
     pair.uplink.handle_command(Command::Closed(SessionId(200)), None);
     let first = pair.command(Command::Tagged(from, tagged(&mut tags, post(9))));
     assert!(matches!(&first[0], Command::Request(_, it) if *it == post(9)) && first.len() < 50);
-    while pair.feeder.deadline() <= pair.now {
-        pair.feeder.handle_timeout(pair.now);
-    }
+    // However late its next round is, the feeder keeps to 10,000 a second.
+    assert!(pair.feeder.deadline() <= pair.now);
+    pair.feeder.handle_timeout(pair.now + Duration::from_millis(20));
     assert_eq!(first.len() + from_fn(|| pair.feeder.poll_command()).count(), 200);
 }
 
