@@ -11,6 +11,7 @@ mod cursors;
 mod declines;
 mod direct;
 mod downloads;
+mod endings;
 mod files;
 mod frame_queue;
 mod lookups;
@@ -325,9 +326,15 @@ impl Device {
         self.connection.abandon(link, 0, &mut self.cx.rng, self.cx.now_ms);
     }
 
+    /// A connected device judges by the relays' time, and only a greeting tells that. So a leap of its
+    /// own clock ends the connection.
     fn set_time(&mut self, now_ms: u64) {
-        self.cx.skew.note_time(self.cx.now_ms, now_ms);
+        let has_leapt = self.cx.skew.note_time(self.cx.now_ms, now_ms);
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
+        if has_leapt && self.cx.connected {
+            self.connection.redial(&mut self.cx.rng, now_ms);
+            self.notice_disconnection();
+        }
     }
 
     /// Forgets the requests that have waited too long, so that they are sent again.
@@ -463,7 +470,7 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         self.apply_answers(id);
         self.prepare_direct(id);
-        self.leave_if_blocked(id);
+        self.leave_if_ended_elsewhere(id);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
         if group.review_direct(&mut self.cx.scope(id)) {
@@ -479,6 +486,7 @@ impl Device {
         }
         let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
+        self.conclude_answer(id);
     }
 
     fn is_waiting_for_room(&self) -> bool {

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hawser_disk::Draft;
 use hawser_protocol::wire::restore_step::Stage;
 use hawser_protocol::wire::{BackupPage, ListEntry, Message, RestoreStep};
 use hawser_relay::admin::backup_file::{BadBackup, Reader, Summary, Writer};
@@ -16,7 +17,6 @@ use hawser_relay::federation::{Member, load_authority};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tempfile::NamedTempFile;
 
 use super::accounts::date;
 use super::console::{Console, Survey, member};
@@ -45,8 +45,7 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
     // After a loss, a nightly job would otherwise replace the last good backup with an empty one.
     ensure!(!path.exists(), usage(format!("{shown} exists already; choose another name")));
     let named = from.map(|name| member(federation, name)).transpose()?;
-    let folder = std::path::absolute(path)?.with_file_name(".");
-    let draft = NamedTempFile::new_in(&folder).with_context(|| format!("cannot write {shown}"))?;
+    let draft = Draft::beside(path).with_context(|| format!("cannot write {shown}"))?;
     let file = Mutex::new(Writer::new(draft, &authority, own_ms())?);
 
     let first = console.survey(&[]);
@@ -81,9 +80,7 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
     .context("no backup was made")?;
 
     let (draft, summary) = file.into_inner().expect("no thread panics").finish()?;
-    draft.as_file().sync_all()?;
-    draft.persist_noclobber(path)?;
-    File::open(folder)?.sync_all()?;
+    draft.create(path).with_context(|| format!("cannot write {shown}"))?;
     progress.finish_and_clear();
     let (object, contents) = describe(&summary);
     console.say(object, format!("Saved in {shown}. {contents}"))
@@ -106,7 +103,10 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
     survey.best().context("a backup is restored into a running cluster")?;
     // The file is dated by the machine that made it, and a wrong clock there must not make it useless.
     let made_ms = Some(summary.time_ms).filter(|it| *it < own_ms() + MISDATED_MS);
-    let not_before_ms = own_ms().max(made_ms.unwrap_or(0)).max(latest_ms + 1);
+    // Where its date and its contents agree, both are believed.
+    let clock_ms = own_ms().max(made_ms.unwrap_or(0)).max(summary.time_ms.min(latest_ms));
+    // If the lost cluster's time was ahead of the clocks, so is its successor's.
+    let not_before_ms = clock_ms.max(latest_ms + 1);
 
     let shards = 0..u32::from(federation.layout().shards());
     let leaders = Vec::from_iter(shards.clone().map(|_| Target::default()));
@@ -124,7 +124,8 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
     };
     let in_all = |stage: Stage| {
         let stage = stage.into();
-        let step = |shard| RestoreStep { shard, stage, not_before_ms, ..RestoreStep::default() };
+        let step =
+            |shard| RestoreStep { shard, stage, not_before_ms, clock_ms, ..RestoreStep::default() };
         in_parallel(shards.clone().map(step), take)
     };
     in_all(Stage::Check).context("nothing was restored")?;

@@ -2,6 +2,7 @@
 
 mod removals;
 mod repeats;
+mod replies;
 mod sending;
 
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ use super::store::{EarlierStore, FLOOR, HORIZON, Notes, OPERATIONS, Store, prefe
 use super::wall_clock::wall_ms;
 use super::{Error, State};
 pub(super) use removals::Program;
+use replies::Replies;
 pub(super) use sending::Outgoing;
 
 const REGION: &str = "region";
@@ -81,7 +83,7 @@ pub(super) struct DeviceSession {
     horizon_ms: Option<u64>,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
-    replies: Vec<Box<dyn FnOnce()>>,
+    replies: Replies,
     rejected: Option<Denial>,
 }
 
@@ -146,7 +148,7 @@ impl DeviceSession {
             horizon_ms: store.note(HORIZON)?,
             questions: Vec::new(),
             notes: Notes::new(),
-            replies: Vec::new(),
+            replies: Replies::default(),
             rejected: None,
         };
         session.device.go_online(session.now_ms());
@@ -188,7 +190,13 @@ impl DeviceSession {
 
     /// Replies once all that has been done so far is saved.
     pub(super) fn reply<T: 'static>(&mut self, reply: Reply<T>, result: Result<T, Error>) {
-        self.replies.push(Box::new(|| drop(reply.send(result))));
+        self.replies.push(reply, result);
+    }
+
+    /// Ends as a crash would, with all that is unsaved, and tells whoever is waiting.
+    pub(super) fn fail(mut self, error: &Error) {
+        self.replies.send(Err(error));
+        self.questions.into_iter().for_each(|it| it.conclude(Err(error.clone())));
     }
 
     /// A note as the next transaction will leave it.
@@ -246,7 +254,7 @@ impl DeviceSession {
         state.announcements = self.device.announcements().len();
         let groups = self.device.groups();
         state.waits = groups.filter_map(|it| Some((it.id(), it.next_wait()?))).collect();
-        self.replies.drain(..).for_each(|reply| reply());
+        self.replies.send(Ok(()));
         self.review_questions();
         state.dial_failures.clone_from(&self.links.failures.reasons());
         state.has_reached |= self.links.failures.has_succeeded();
@@ -298,6 +306,7 @@ impl DeviceSession {
                 listens && !self.arrivals.queue.is_empty() && self.level.elapsed() < AHEAD;
             if self.is_ahead { self.listen_during(save) } else { save() }?;
             self.device.handle_saved();
+            self.replies.note_saved();
             if self.is_ahead {
                 break;
             }

@@ -104,6 +104,9 @@ impl Device {
     ///
     /// While `is_paused`, it waits, as does all that must follow it. That is not saved, so a driver
     /// says it again after loading the device.
+    ///
+    /// New words, and the end of a pause, count as written now. The message then waits for every removal
+    /// that has been asked for, and fails if one does.
     pub fn revise_message(
         &mut self,
         group: GroupId,
@@ -115,7 +118,7 @@ impl Device {
         check_length(payload.len(), PAYLOAD_BYTES)?;
         let payload = self.disambiguate(group, payload);
         self.command(group, now_ms, |group, cx| {
-            Ok(group.revise(id, payload.clone(), is_paused, cx).then_some(payload))
+            Ok(group.revise(id, payload.clone(), is_paused, cx)?.then_some(payload))
         })
     }
 
@@ -142,7 +145,7 @@ impl Device {
     }
 
     /// Asks for a change. It ends in [`Ended`](crate::GroupEvent::Ended).
-    /// A removal [accepts](Self::accept) a request, so that no pause holds it up.
+    /// A removal [accepts](Self::accept) a request as a message does, so that no pause holds it up.
     pub fn request_change(
         &mut self,
         group: GroupId,
@@ -437,12 +440,13 @@ impl Device {
             && self.cx.output.is_saved()
     }
 
-    /// Every group that it knows, including those that it is no longer in, but for declined requests
-    /// and [own channels](Self::own_channels).
+    /// Every group that it knows, including those that it is no longer in, but for declined requests,
+    /// [own channels](Self::own_channels) and direct conversations that have only been [found](Self::find_direct).
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
         self.groups
             .iter()
             .filter(|(id, it)| !it.is_hidden() && !id.is_own_channel())
+            .filter(|(id, _)| !self.cx.conversations.unstarted.contains(id))
             .map(|(id, group)| group.view(*id, &self.cx))
     }
 
@@ -497,7 +501,8 @@ impl Device {
         result
     }
 
-    /// A command by which the user writes in a group, and so accepts it.
+    /// A command by which the user writes in a group. That starts it, if it is a direct conversation
+    /// that has only been found, and accepts it once the log has what she wrote.
     pub(super) fn write_in<T>(
         &mut self,
         id: GroupId,
@@ -505,7 +510,8 @@ impl Device {
         run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
     ) -> Result<T, CommandError> {
         self.check_valid()?;
-        self.command(id, now_ms, run).inspect(|_| self.give_consent(id))
+        self.start_direct(id, now_ms)?;
+        self.command(id, now_ms, |group, cx| run(group, cx).inspect(|_| group.begin_answer(cx)))
     }
 
     pub(super) fn hurry(&mut self) {
