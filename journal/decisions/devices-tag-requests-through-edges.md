@@ -33,14 +33,36 @@ The device does not learn that the link key is a relay's. An edge that puts in i
 
 - **A downgrade.** The first draft tagged if the Challenge named version 7. The edge writes that number, and the signature does not cover it. Now the nonce's length decides, and the relay takes no other length. A new device signs such a nonce under a new label, so its signature cannot pass for an old device's.
 - **A second downgrade.** The edge says which version it has. So once version 7 is in force, a link that claims 6 is told that the relay is closed, and loses its sessions. `finish-upgrade` refuses while such an edge is linked.
-- **Having the device write it.** A device restores what the relays' list of blocks has lost, so a false list from an edge came back with a sound tag. That was shown on `598afa08`. A MAC on notices would need relays to sign their link keys, and devices to refuse edges without one, and would still not cover records. Instead a device keeps an edge's list only in memory, and offers only what a relay has shown it or it has made. It fetches the whole list when it next greets, if an edge has shown it one.
+- **Having the device write it.** A device restores what the relays' list of blocks has lost, so a false list from an edge came back with a sound tag. That was shown on `598afa08`. A MAC on notices would need relays to sign their link keys, and devices to refuse edges without one, and would still not cover records. Instead a device keeps an edge's list apart, and offers only what a relay has shown it or it has made. It fetches the whole list when it next greets, if an edge has shown it one. The first version kept that list only in memory, and only the latest, which was wrong twice: [ZB1](../bugs/zb1-a-device-forgot-the-blocks-that-it-heard-on-an-edge.md) and [ZB2](../bugs/zb2-an-edge-replayed-a-lifted-block.md).
 - **Sessions that never end.** An edge could keep one after its device had gone, and go on fetching. Devices leave edges within 39 minutes, so the relay ends a session after an hour.
 - **Waiting for version 7** to use any of this would have had every device greet again at `finish-upgrade`. Nothing of it is stored, so each link uses it once both ends have it.
 
 ## What it costs
 
-See the benchmark `tags` in `hawser-protocol`.
+All was measured on 32 cores that were overloaded threefold or more by other work, so the higher figures are mostly that. These are the least and greatest means of five rounds of the benchmark `tags` in `hawser-protocol`.
 
-Proofs are checked 16 at a time on the feeder's thread, between its other work, and wait in a queue of their own. In line, the requests of those who had been greeted first would have waited for the whole crowd.
+| | Microseconds |
+|---|---|
+| A device makes a plain proof; a keyed one | 18 to 19; 68 to 75 |
+| A relay checks a plain proof; a keyed one | 33 to 66; 71 to 103 |
+| A device frames and tags 250 bytes | 1.7 to 8.7 |
+| A relay checks the tag of 250 bytes; 4 KiB; 128 KiB | 0.44 to 6.1; 3.3 to 4.8; 84 to 95 |
+
+**At the peak** each of 40 relays takes 3,750 posts a second. At 0.44 microseconds that is 0.2% of a core, and at the worst round's figure 2.3%. A tag adds 15 or 16 bytes to a request. Nothing is added to what a device is sent.
+
+**A crowd that moves.** `one-edge.toml` ran with three relays and 60 messages a second, and the relay that fed the edge was paused three times in each run.
+
+| | `598afa08` | With proofs |
+|---|---|---|
+| The feeder's processor time for each device that greeted | 29 to 43 microseconds | 78 to 106 |
+| Of 10,000, half had greeted after | 5.8 s | 6.9 s |
+| The share that had after 8 s | 61% | 59% |
+
+So 10,000 devices cost their new relay's feeder about half a second more. The waits say little: there was one run of each, under different loads, and in both the edge was short of processor time and passed the rest to relays. They were not measured on an idle machine.
+
+The keyed check was expected to be as quick as a signature's, and takes twice as long, as it uses portable arithmetic. AWS-LC's X25519 was not tried.
+
+Proofs are checked in slices on the feeder's thread, between its other work, and wait in a queue of their own. In line, the requests of those who had been greeted first would have waited for the whole crowd.
+The run above had 16 in each slice, which ties the rate to the length of a round. A slice now grows with the time since the last, to keep to 10,000 a second. That was not timed.
 
 A device that is in the middle of its greeting when its edge changes relay has answered the wrong key. It is now refused and dials again, where its Hello used to be passed on.

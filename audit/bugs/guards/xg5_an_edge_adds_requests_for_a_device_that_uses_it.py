@@ -4,75 +4,7 @@ The edge is the real program, and what has captured it stands on its link to the
 request of ana's that blocks ben, or tells her phone that she has done so. In the control it does neither.
 """
 
-import select
-import subprocess
-
-from xg_kit import *  # noqa: F403
-
-from kit import HAWSER, expect, main, wait_until  # isort: skip
-from shared.people import gather  # isort: skip
-
-
-class Captor:
-    """Passes on both sides' items, and remembers each device's latest session."""
-
-    def __init__(self, world, folder):
-        self.node, self.folder, self.callers, self.added = world.nodes[0], folder, {}, ([], [])
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        background(self.accept)
-
-    def accept(self):
-        server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
-        for tls, folder in (server, self.node.folder), (client, self.folder):
-            tls.load_cert_chain(*pair_in(folder))
-            tls.set_alpn_protocols(["hawser-edge"])
-        while True:
-            try:
-                with server.wrap_socket(self.listener.accept()[0], server_side=True) as edge:
-                    with client.wrap_socket(socket.create_connection((self.node.host, 7402))) as relay:
-                        self.carry([edge, relay])
-            except OSError:
-                pass
-
-    def carry(self, ends):
-        frames, live = (bytearray(), bytearray()), (bytearray(), bytearray())
-        for end in ends:
-            end.settimeout(0.002)
-        while True:
-            select.select(ends, [], [], 0.02)
-            for side, end in enumerate(ends):
-                try:
-                    frames[side].extend(data := end.recv(1 << 20))
-                    if not data:
-                        return
-                except TimeoutError:
-                    pass
-                out, items = b"", []
-                for frame in self.split(frames[side], 1):
-                    if frame[4:6] == b"\0\0":
-                        live[side].extend(frame[6:])
-                    else:
-                        out += frame
-                for item in self.split(live[side], 0):
-                    items.append(item)
-                    if item[4] == 36:
-                        self.callers[item[13:29]] = item[5:29]
-                while self.added[side]:
-                    item = self.added[side].pop()
-                    items.append(struct.pack(">I", len(item)) + item)
-                data = b"".join(items)
-                for at in range(0, len(data), 65536):
-                    out += struct.pack(">IBB", len(data[at : at + 65536]) + 1, 0, 0) + data[at : at + 65536]
-                ends[1 - side].settimeout(10)
-                ends[1 - side].sendall(out)
-                ends[1 - side].settimeout(0.002)
-
-    @staticmethod
-    def split(buffer, header):
-        while len(buffer) >= 4 and len(buffer) >= (size := 4 + header + int.from_bytes(buffer[:4], "big")):
-            yield bytes(buffer[:size])
-            del buffer[:size]
+from zb_kit import *  # noqa: F403
 
 
 def meddle(make, forge):

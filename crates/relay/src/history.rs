@@ -175,7 +175,8 @@ pub(crate) fn content(from: u64, page: hawser_archive::Page) -> Content {
     if let Some(last) = page.expired_through {
         return Content::Expired(last + 1);
     }
-    let consecutive = (from..).zip(page.records).take_while(|(number, it)| it.number == *number);
+    let consecutive =
+        (from..=u64::MAX).zip(page.records).take_while(|(number, it)| it.number == *number);
     let mut records: Vec<Bytes> = consecutive.map(|(_, record)| record.data).collect();
     // A slow reader must not keep a whole segment alive. The gateway copies the records of a page
     // that has several, and this may be too large for it to.

@@ -3,8 +3,8 @@
 //! The relays keep one list for all of an account's devices, and merge into it whatever a device adds.
 //! A device goes on offering what their list lacks, which also restores it after a rollback.
 //!
-//! What an edge shows of that list is acted on, but never saved or offered. Otherwise a lying edge could
-//! have the device itself write whatever the edge liked.
+//! What an edge shows of that list is acted on, but kept apart and never offered. Otherwise a lying edge
+//! could have the device itself write whatever the edge liked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +20,7 @@ use crate::store::{Key, LoadError, decode, encode};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Saved {
-    /// The latest list that a relay has shown. Once an edge has shown another, its version is 0, and it
+    /// The latest list that a relay has shown. Once an edge has shown another, it
     /// also has what the device has added since.
     logged: BlockList,
     /// What the latest list lacks, whoever showed it.
@@ -29,12 +29,19 @@ struct Saved {
     still_blocked: Vec<Person>,
 }
 
+/// What edges have shown since a relay last showed the list. If there is any, it is stored after [`Saved`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Hearsay {
+    latest: BlockList,
+    /// Every lift among it, so that no edge can bring a signed block back.
+    lifts: BlockList,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Blocks {
     saved: Saved,
-    /// The latest list, if an edge showed it.
-    hearsay: Option<BlockList>,
-    /// Whether the device is connected through one.
+    hearsay: Option<Hearsay>,
+    /// Whether the device is connected through an edge.
     pub(crate) is_on_edge: bool,
     /// The latest list with what is pending.
     list: BlockList,
@@ -56,9 +63,17 @@ impl Blocks {
 
     /// The version for a Hello. After an edge's list it is one that no list has, so that a whole one comes.
     pub(crate) fn version(&self) -> u64 {
-        let logged = &self.saved.logged;
-        let is_in_doubt = self.hearsay.is_some() || (logged.version == 0 && !logged.is_empty());
-        if is_in_doubt { u64::MAX } else { logged.version }
+        if self.hearsay.is_some() { u64::MAX } else { self.saved.logged.version }
+    }
+
+    fn latest(&self) -> &BlockList {
+        self.hearsay.as_ref().map_or(&self.saved.logged, |it| &it.latest)
+    }
+
+    /// Whether an edge has shown this entry as lifted, whatever it shows now.
+    pub(crate) fn was_lifted(&self, entry: &Block) -> bool {
+        let mut lifts = self.hearsay.iter().flat_map(|it| &it.lifts.lifted);
+        lifts.any(|it| (it.account, it.id) == (entry.account, entry.id))
     }
 
     pub(crate) fn shown(&self) -> &[Block] {
@@ -178,7 +193,7 @@ impl Blocks {
 
     /// Takes the relays' list, or a change to it. Returns whether it did.
     pub(crate) fn handle_list(&mut self, list: BlockList, cx: &mut Context) -> bool {
-        let logged = self.hearsay.as_ref().unwrap_or(&self.saved.logged);
+        let logged = self.latest();
         let list = match list.base {
             _ if !list.fits() => return false,
             None => list,
@@ -220,7 +235,9 @@ impl Blocks {
         let offered = std::mem::replace(pending, list.news_in(&self.list));
         if self.is_on_edge {
             logged.merge(&offered);
-            (logged.version, self.hearsay) = (0, Some(list));
+            let Hearsay { latest, lifts } = self.hearsay.get_or_insert_default();
+            lifts.merge(&BlockList { lifted: list.lifted.clone(), ..BlockList::default() });
+            *latest = list;
         } else {
             (*logged, self.hearsay) = (list, None);
         }
@@ -233,12 +250,18 @@ impl Blocks {
     }
 
     pub(crate) fn save(&self) -> Vec<u8> {
-        encode(&self.saved)
+        match &self.hearsay {
+            Some(hearsay) => encode(&(&self.saved, hearsay)),
+            None => encode(&self.saved),
+        }
     }
 
     pub(crate) fn load(&mut self, bytes: &[u8]) -> Result<(), LoadError> {
-        self.saved = decode(bytes)?;
-        self.list = self.saved.logged.clone();
+        (self.saved, self.hearsay) = match decode(bytes) {
+            Ok((saved, hearsay)) => (saved, Some(hearsay)),
+            Err(_) => (decode(bytes)?, None),
+        };
+        self.list = self.latest().clone();
         self.list.merge(&self.saved.pending);
         self.refresh_shown();
         Ok(())

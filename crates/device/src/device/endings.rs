@@ -69,7 +69,7 @@ impl Device {
         let peer = self.cx.conversations.peers.get(&id).map(|it| it.account);
         let mut blocks = list.entries.iter().filter(|it| peer.is_some() && it.blocked() == peer);
         let left = list.answer(id, LEFT_FOR_GOOD, Standing::Declined);
-        blocks.any(|block| by_hers(&|it| block.is_signed_by(it)))
+        blocks.any(|block| !self.blocks.was_lifted(block) && by_hers(&|it| block.is_signed_by(it)))
             || left.is_some_and(|answer| by_hers(&|it| answer.is_signed_by(it)))
     }
 }

@@ -55,7 +55,7 @@ fn open(world: &mut World, phone: usize, peer: &str) -> GroupId {
     device.open_direct(listing.addressee(peer).unwrap(), generation, world.now_ms).unwrap()
 }
 
-fn say(world: &mut World, phone: usize, peer: &str, text: &str) -> GroupId {
+pub(crate) fn say(world: &mut World, phone: usize, peer: &str, text: &str) -> GroupId {
     let id = open(world, phone, peer);
     world.send(phone, id, text);
     world.run(15_000);

@@ -1,5 +1,6 @@
 //! A device goes to an edge when it is referred, and never depends on one.
 
+use hawser_device::DirectState;
 use hawser_protocol::wire::{
     Block, BlockList, Challenge, Policy, Referral, Relay, Relays, Resumed, Stalled, notice, request,
 };
@@ -274,4 +275,40 @@ fn blocks_pass_through_an_edge_both_ways_and_one_that_it_only_feigns_to_pass_on_
     world.crash(0);
     world.run(10_000);
     assert_eq!([0, tablet].map(|it| blocked(&world, it)), [["dan", "eve"]; 2]);
+}
+
+/// Bug ZB1.
+#[test]
+fn what_a_device_has_heard_of_blocks_through_an_edge_outlasts_a_restart() {
+    let (mut world, _) = pair(1);
+    let tablet = world.enrol_sibling(0);
+    block(&mut world, tablet, "carl");
+    move_to_edge(&mut world, 2);
+    world.phones[tablet].device.unblock(account("carl"), world.now_ms).unwrap();
+    block(&mut world, tablet, "dan");
+    assert_eq!(edge(&world), Some(2));
+    world.go_offline(0);
+    world.crash(0);
+    assert_eq!(blocked(&world, 0), ["dan"]);
+}
+
+/// Bug ZB2.
+#[test]
+fn an_edge_ends_no_conversation_by_a_block_that_the_device_has_seen_lifted() {
+    let (mut world, _) = pair(1);
+    let (tablet, _) = (world.enrol_sibling(0), world.enrol("carl"));
+    world.settle();
+    move_to_edge(&mut world, 2);
+    block(&mut world, tablet, "carl");
+    let entries = world.phones[0].device.blocks().to_vec();
+    world.phones[tablet].device.unblock(account("carl"), world.now_ms).unwrap();
+    world.run(2000);
+    let id = crate::direct::say(&mut world, 0, "carl", "friends again");
+    // The edge lets no request through that the true list would answer.
+    world.intercept =
+        Box::new(|it| matches!(it.kind, Some(request::Kind::BlockList(_))).then(Vec::new));
+    world.tell(0, BlockList { version: 9, entries, ..BlockList::default() });
+    world.run(10_000);
+    assert_eq!((edge(&world), blocked(&world, 0)), (Some(2), vec!["carl".to_owned()]));
+    assert_eq!(world.view(0, id).direct_state(), Some(DirectState::Open));
 }
