@@ -1,30 +1,28 @@
 // Earlier messages: on their way to another device, in a backup, and as text.
 
 import { ArchiveRestore, FileText, HardDriveDownload } from "lucide-react";
-import { type FormEvent, type ReactNode, useState } from "react";
+import { type FormEvent, type ReactNode, useRef, useState } from "react";
 import { call } from "../app/device";
+import { inTurn, isBusy, outcomes } from "../app/jobs";
+import { useSignal } from "../app/signal";
 import { count, sentence } from "../app/words";
 import { download } from "../files/copies";
-import type { Group, Overview } from "../model";
+import type { Group, Job, Overview } from "../model";
 import { Confirm, Sheet } from "./Sheet";
 import { attempt, toast } from "./Toasts";
 
-/** As `FILE_BYTES` in crates/chat/src/backup.rs. A larger file is not even read. */
-const FILE_MIB = 512;
-
 const today = () => new Date().toISOString().slice(0, 10);
 
-async function finish() {
+async function save(job: Job, name: string) {
+  // A browser keeps large blobs on its disk.
+  const parts: Blob[] = [];
   for (;;) {
-    const counts = await call("step", {});
-    if (counts) return counts;
+    const done = await call("step", job);
+    parts.push(new Blob([await call("takeMade", job)]));
+    if (!done) continue;
+    download(name, new Blob(parts));
+    return `Saved ${count(done.messages, "message")}.`;
   }
-}
-
-async function save(name: string) {
-  const { added } = await finish();
-  download(name, await call("takeMade", {}));
-  return `Saved ${count(added, "message")}.`;
 }
 
 export function Exchange({ me }: { me: Overview }) {
@@ -51,6 +49,19 @@ export function Exchange({ me }: { me: Overview }) {
   );
 }
 
+/** How a backup or a restore ended after its sheet had been closed. */
+export function Outcomes() {
+  const all = useSignal(outcomes);
+  return all.map((outcome, index) => (
+    <p key={index} className={`banner ${outcome.isFailure ? "alarm" : "calm"}`} role="alert">
+      {outcome.text}
+      <button className="quiet" onClick={() => outcomes.set(all.filter((it) => it !== outcome))}>
+        Dismiss
+      </button>
+    </p>
+  ));
+}
+
 export function Backups({ me }: { me: Overview }) {
   const [open, setOpen] = useState<"backup" | "restore">();
   const close = () => setOpen(undefined);
@@ -59,13 +70,11 @@ export function Backups({ me }: { me: Overview }) {
       <button className="item" onClick={() => setOpen("backup")}>
         <HardDriveDownload /> Back up your messages
       </button>
-      {me.canRestore && (
-        <button className="item" onClick={() => setOpen("restore")}>
-          <ArchiveRestore /> Restore a backup
-        </button>
-      )}
+      <button className="item" onClick={() => setOpen("restore")}>
+        <ArchiveRestore /> Restore a backup
+      </button>
       {open === "backup" && (
-        <Job title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
+        <JobSheet title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
           <p>
             Keep the file somewhere other than this phone. Nobody can open it without the
             passphrase, so write that down. It leaves out disappearing messages, and photos and
@@ -73,40 +82,51 @@ export function Backups({ me }: { me: Overview }) {
           </p>
           <Passphrase name="passphrase" label="Passphrase, of 12 characters or more" isNew />
           <Passphrase name="again" label="The same again" isNew />
-        </Job>
+        </JobSheet>
       )}
-      {open === "restore" && (
-        <Job title="Restore a backup" verb="Restore" run={restore} onClose={close}>
+      {open === "restore" && !me.canRestore && (
+        <Sheet title="Restore a backup" onClose={close}>
           <p>
-            This brings back the messages of the groups that are on this device now. One that was
-            deleted after the backup was made, and before this device joined, comes back too unless
-            another of your devices knows of that.
+            An earlier version set this device up with no place for a backup’s messages. Choose
+            “Link a device”, open the link in another browser, and restore there. That one gets this
+            one’s messages too.
+          </p>
+        </Sheet>
+      )}
+      {open === "restore" && me.canRestore && (
+        <JobSheet title="Restore a backup" verb="Restore" run={restore} onClose={close}>
+          <p>
+            This brings back the messages that this device lacks, even of groups that it is not in.
+            One that was deleted after the backup was made, and before this device joined, comes
+            back too unless another of your devices knows of that.
           </p>
           <label className="field">
             Backup file
             <input required type="file" name="file" />
           </label>
           <Passphrase name="passphrase" label="Its passphrase" />
-        </Job>
+        </JobSheet>
       )}
     </div>
   );
 }
 
-async function backUp(form: FormData) {
+async function backUp(form: FormData, job: Job) {
   const passphrase = form.get("passphrase") as string;
   if (passphrase !== form.get("again")) throw new Error("those passphrases are not the same");
-  await call("beginBackup", { passphrase });
-  return save(`hawser-${today()}.backup`);
+  await call("beginBackup", { ...job, passphrase });
+  return save(job, `hawser-${today()}.backup`);
 }
 
-async function restore(form: FormData) {
+async function restore(form: FormData, job: Job) {
   const file = form.get("file") as File;
-  if (file.size > FILE_MIB * 2 ** 20) throw new Error(`a backup can be at most ${FILE_MIB} MiB`);
-  await call("beginRestore", { file, passphrase: form.get("passphrase") as string });
-  const { added, leftOut } = await finish();
-  const rest = ` This leaves out ${count(leftOut, "message")}. If a group is not on this device yet, or is a request, restore again once that is settled.`;
-  return `Restored ${count(added, "message")}.${leftOut > 0 ? rest : ""}`;
+  await call("beginRestore", { ...job, file, passphrase: form.get("passphrase") as string });
+  for (;;) {
+    const done = await call("step", job);
+    if (!done) continue;
+    const restored = `Restored ${count(done.messages, "message")}.`;
+    return [restored, ...done.omissions.map(sentence)].join(" ");
+  }
 }
 
 function Passphrase({ name, label, isNew }: { name: string; label: string; isNew?: boolean }) {
@@ -123,24 +143,33 @@ interface JobProps {
   title: string;
   verb: string;
   /** Says how it went. */
-  run: (form: FormData) => Promise<string>;
+  run: (form: FormData, job: Job) => Promise<string>;
   onClose: () => void;
   children: ReactNode;
 }
 
-function Job({ title, verb, run, onClose, children }: JobProps) {
+function JobSheet({ title, verb, run, onClose, children }: JobProps) {
   const [state, setState] = useState<{ isBusy?: boolean; done?: string; error?: string }>({});
+  const status = useRef<HTMLParagraphElement>(null);
   const submit = (event: FormEvent<HTMLFormElement>) => {
     event.preventDefault();
     setState({ isBusy: true });
-    run(new FormData(event.currentTarget)).then(
-      (done) => setState({ done }),
-      (error: Error) => setState({ error: sentence(error.message) }),
+    const form = new FormData(event.currentTarget);
+    const tell = (text: string, isFailure: boolean) => {
+      if (status.current) return setState(isFailure ? { error: text } : { done: text });
+      const heading = `${title}: ${isFailure ? "this failed." : "done."}`;
+      outcomes.set([...outcomes.get(), { text: `${heading} ${text}`, isFailure }]);
+    };
+    inTurn((job) => run(form, job)).then(
+      (done) => tell(done, false),
+      (error: Error) => tell(sentence(error.message), true),
     );
   };
   return (
     <Sheet {...{ title, onClose }}>
-      <p role="status">{state.done}</p>
+      <p role="status" ref={status}>
+        {state.done}
+      </p>
       {state.done ? (
         <button className="primary" onClick={onClose}>
           Done
@@ -163,9 +192,12 @@ function Job({ title, verb, run, onClose, children }: JobProps) {
 }
 
 export function Export({ group }: { group: Group }) {
-  const run = async () => {
-    await call("beginExport", { group: group.id });
-    toast(await save(`hawser-chat-${today()}.txt`));
+  const run = () => {
+    if (isBusy()) toast("This begins once the earlier backup, restore or export is done.");
+    return inTurn(async (job) => {
+      await call("beginExport", { ...job, group: group.id });
+      toast(await save(job, `hawser-chat-${today()}.txt`));
+    });
   };
   return (
     <Confirm

@@ -30,6 +30,7 @@ const seed = () => crypto.getRandomValues(new Uint8Array(32));
 
 type Call = Extract<Order, { order: "call" }>;
 
+const JOB_STARTS = ["beginBackup", "beginRestore", "beginExport"];
 const isSearch = (order: Order) => order.order === "call" && order.name === "search";
 const hasWords = (order: Order) => order.order === "call" && order.logged !== undefined;
 
@@ -53,6 +54,10 @@ export class Driver {
   private awaited = new Map<string, string[]>();
   /** The search that has more to read. */
   private search: Call | null = null;
+  /** The number that the page gave the backup, restore or export that is under way. */
+  private job: number | null = null;
+  /** The file that is being restored. */
+  private backup = new Blob();
   private wake = () => {};
   private takeLog = (_: Sealed[]) => {};
 
@@ -231,15 +236,20 @@ export class Driver {
         endRecord();
         return [{ ...done, value }];
       }
+      const { job } = args as Partial<Args<"step">>;
+      if (JOB_STARTS.includes(name)) this.job = job!;
+      else if (job !== undefined && job !== this.job) throw new Error("that was interrupted");
       if (name === "beginBackup") {
         core.begin_backup((args as Args<"beginBackup">).passphrase, seed());
         return [done];
       }
       if (name === "beginRestore") {
         const { file, passphrase } = args as Args<"beginRestore">;
-        core.begin_restore(new Uint8Array(await file.arrayBuffer()), passphrase, now());
+        core.begin_restore(file.size, passphrase);
+        this.backup = file;
         return [done];
       }
+      if (name === "step") await this.readBackup(core);
       if (name === "takeMade") return [{ ...done, value: core.take_made() }];
       const ask = () => core.call(JSON.stringify({ [name]: args }), now());
       // A search may read all of history, so everything else gets turns meanwhile.
@@ -254,6 +264,13 @@ export class Driver {
     } catch (error) {
       return [{ ...done, error: explain(error) }];
     }
+  }
+
+  private async readBackup(core: Core) {
+    const range = core.poll_backup_read();
+    if (!range) return;
+    const part = this.backup.slice(range[0], range[1]);
+    core.handle_backup_read(new Uint8Array(await part.arrayBuffer()));
   }
 
   /** Asks again as the segments that are missing are supplied, at most so often. */

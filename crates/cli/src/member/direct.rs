@@ -7,6 +7,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
 
 use super::json as shape;
+use super::seatless;
 use super::session::{SHORT_TIMEOUT, Session};
 use super::text::{self, short};
 use crate::exit::{Stop, usage};
@@ -55,7 +56,10 @@ pub(super) async fn to_write_in(person: &str, waits: bool, session: &Session) ->
 
 /// The open conversation with this person, or else the last.
 pub(super) async fn find(person: &str, session: &Session) -> Result<GroupId> {
-    let found = known(person, session).await?;
+    let found = match known(person, session).await? {
+        None => seatless::direct_with(person, session).await?,
+        found => found,
+    };
     found.ok_or_else(|| usage(format!("you have no direct conversation with \"{person}\"")))
 }
 

@@ -96,10 +96,9 @@ impl DeviceSession {
     ) -> Result<(), Error> {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
         if let (true, Some(mut batch)) = (store.is_empty()?, device.poll_batch()) {
-            let mut siblings = Siblings::new(&device);
-            let mut notes = Notes::from([(REGION.into(), region.into())]);
-            notes.extend(siblings.has_room().then(|| (FLOOR.into(), earlier::FLOOR)));
-            batch.changes.extend(siblings.take_change());
+            let notes =
+                Notes::from([(REGION.into(), region.into()), (FLOOR.into(), earlier::FLOOR)]);
+            batch.changes.extend(Siblings::for_new_device().take_change());
             store.save(batch.changes, Vec::new(), device.person(), &notes, Clock::default())?;
         }
         Ok(())
@@ -274,7 +273,7 @@ impl DeviceSession {
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = wall_ms();
             let Self { timeline_writer, operations, siblings, device, clock, .. } = self;
-            let Recorded { entries, continuations } =
+            let Recorded { entries, continuations, moves } =
                 Recorder { timeline_writer, operations, siblings }.record(
                     device,
                     &batch.events,
@@ -282,6 +281,7 @@ impl DeviceSession {
                     wall_ms,
                 );
             continuations.into_iter().try_for_each(|it| preferences::continue_in(store, it))?;
+            self.notes.extend(moves.into_iter().map(|(from, to)| Store::move_note(from, to)));
             self.note_ended_removals(store, &entries)?;
             batch.changes.extend(self.siblings.take_change());
             if self.operations != self.saved_operations {
