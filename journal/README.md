@@ -103,6 +103,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A cluster has one phase](decisions/a-cluster-has-one-phase.md)
 - [A record names its branch, and no date decides](decisions/a-record-names-its-branch.md)
 - [Frozen groups are paid for by those who report them](decisions/frozen-groups-are-paid-for-by-their-reporters.md)
+- [Each branch has its own generations](decisions/each-branch-has-its-own-generations.md)
 
 ### History
 
@@ -229,6 +230,8 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Shown is not read](decisions/shown-is-not-read.md)
 - [One routine writes a whole file](decisions/one-routine-writes-a-whole-file.md)
 - [Only declining stops reading, and only what is saved accepts](decisions/only-declining-stops-reading.md)
+- [Every device keeps every deletion that it learns of](decisions/every-deletion-is-kept.md)
+- [History carries all that is shown, and a device takes all that it lacks](decisions/history-carries-all-that-is-shown.md)
 
 ### Attack and overload
 
@@ -403,7 +406,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
 - [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md) (not reached)
 - [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
-- [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md) (not reached)
 - [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
 - [XF5: Unread messages do not follow a link](bugs/xf5-unread-messages-do-not-follow-a-link.md)
 - [KA10: A captured relay can offer a seat in a restarted group to a phone that was revoked after the backup](bugs/ka10-a-captured-relay-can-offer-a-seat-in-a.md)
@@ -451,7 +453,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XB9: Somebody who is left out of a restart gets no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
 - [XC2: One slow clock keeps a power cut from ending, and `admin status` blames the disks](bugs/xc2-one-slow-clock-keeps-a-power-cut-from-ending.md)
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
-- [XD10, XR13: A device that shares before its own history has come passes on only a part](bugs/xd10-a-device-that-shares-before-its-own-history-has.md)
 - [XD12: History that was sent to a new device can fail to arrive, and nobody is told](bugs/xd12-history-that-was-sent-to-a-new-device-can.md)
 - [XD13: The bindings' `exchange` can say that nothing is left before it has begun](bugs/xd13-the-bindings-exchange-can-say-that-nothing-is-left.md)
 - [XD9: `devices share` can exit with 0 though no history was sent](bugs/xd9-devices-share-can-exit-with-0-though-no-history.md)
@@ -508,6 +509,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
 - [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
 - [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
+- [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
+- [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 
 ### Fixed
 
@@ -1383,3 +1386,21 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZA3: `admin status` gave a lost period that ended hours too soon](bugs/za3-a-lost-period-ended-hours-too-soon.md)
 - [ZA4: One failed `statx` at a start destroyed the log](bugs/za4-one-failed-stat-destroyed-the-log.md)
 - [ZA5: A group that the backup lacked never froze if its stamp had no tag](bugs/za5-a-young-group-with-an-untagged-stamp-never-froze.md)
+- [BR4: A restored cluster refuses a direct conversation that was begun offline](bugs/br4-a-restored-cluster-refuses-an-offline-start.md)
+- [KA1: A restarted group's old history was left out](bugs/ka1-a-restarted-groups-history-is-left-out.md)
+- [KA12: Any member could stop a group's history](bugs/ka12-a-member-can-stop-a-groups-history.md)
+- [KA13: Some devices could take no backup](bugs/ka13-some-devices-can-take-no-backup.md)
+- [RP2: A group that was once declined never took a backup](bugs/rp2-a-declined-group-never-takes-a-backup.md)
+- [RP3: The storage limit dropped a deletion](bugs/rp3-the-limit-drops-a-deletion.md)
+- [RP5: A large history could not be backed up](bugs/rp5-a-large-history-cannot-be-backed-up.md)
+- [RR1, KA3: A lost direct conversation began again under its id](bugs/rr1-a-lost-conversation-began-again-under-its-id.md)
+- [XD10, XR13: A device that shares before its own history has come passes on only a part](bugs/xd10-a-device-that-shares-before-its-own-history-has.md)
+- [XD11: A restore skipped messages in silence](bugs/xd11-a-restore-skips-messages-in-silence.md)
+- [XD16: An old reaction outlasted a share](bugs/xd16-an-old-reaction-outlasts-a-share.md)
+- [XD4: A deleted message that a backup brought back stayed](bugs/xd4-a-restored-deleted-message-stays.md)
+- [A reaction was listed twice](bugs/xd7-a-reaction-is-listed-twice.md)
+- [Backups and links left out whole chats](bugs/xf1-a-backup-leaves-out-whole-chats.md)
+- [XF2: A group of one was lost on recovery](bugs/xf2-a-group-of-one-is-lost.md)
+- [XR11: Sharing again passed on a deleted message](bugs/xr11-sharing-again-passes-on-a-deleted-message.md)
+- [XR4: A refused deletion travelled as done](bugs/xr4-a-refused-deletion-travels-as-done.md)
+- [XU3: A lifted storage limit still kept a backup out](bugs/xu3-a-lifted-limit-keeps-a-backup-out.md)
