@@ -439,7 +439,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
 - [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
 - [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
-- [XA6: A backup's passphrase is counted before it is normalised](bugs/xa6-a-backups-passphrase-is-counted-before-it-is-normalised.md)
 - [XB1, KA33: A message that was queued in a frozen group can end as "perhaps sent"](bugs/xb1-a-message-that-was-queued-in-a-frozen-group.md)
 - [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
@@ -1404,3 +1403,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XR11: Sharing again passed on a deleted message](bugs/xr11-sharing-again-passes-on-a-deleted-message.md)
 - [XR4: A refused deletion travelled as done](bugs/xr4-a-refused-deletion-travels-as-done.md)
 - [XU3: A lifted storage limit still kept a backup out](bugs/xu3-a-lifted-limit-keeps-a-backup-out.md)
+- [XA3, XF7: The web app saved an export as the backup](bugs/xa3-an-export-was-saved-as-the-backup.md)
+- [XU2, XA6: A backup took a passphrase that nobody could type](bugs/xu2-a-backup-took-a-passphrase-that-nobody-could-type.md)

@@ -1,6 +1,6 @@
 # A request named the wrong person
 
-Bugs: BK2 and BK3
+Bug: BK2 and BK3
 
 Found by: [the independent test of blocks](../runs/trying-to-break-blocks.md).
 

@@ -1,6 +1,6 @@
 # Everyday faults of the command line and the unit
 
-Bugs: EV1, EV3, EV9 and ST2
+Bug: EV1, EV3, EV9 and ST2
 
 Found by: trials of everyday use and of stress at `f1688e7b`.
 

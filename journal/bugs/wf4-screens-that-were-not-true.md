@@ -1,6 +1,6 @@
 # Six screens of the web app were not true
 
-Bugs: WF4, WF7, WF8, WF10, WF11, WF13
+Bug: WF4, WF7, WF8, WF10, WF11, WF13
 
 Found by: a trial of the web app at `f1688e7b`. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # A disappearing message was erased unseen
 
-Bugs: XD1, XR1
+Bug: XD1, XR1
 
 Found by: the independent tests of the clients and of the record at `598afa08`. In a random load, 326 of 729 deliveries of a short-lived message were erased on a device that had not printed them.
 

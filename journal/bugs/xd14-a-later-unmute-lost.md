@@ -1,6 +1,6 @@
 # A later unmute lost
 
-Bugs: XD14, XR9
+Bug: XD14, XR9
 
 Found by: the independent tests of the clients and of the record at `598afa08`.
 

@@ -1,6 +1,6 @@
 # A sibling's mark passed what nobody had seen
 
-Bugs: XD3, XR2
+Bug: XD3, XR2
 
 Found by: the independent tests of the clients and of the record at `598afa08`.
 

@@ -1,6 +1,6 @@
 # Scripts doubled and skipped after an ending
 
-Bugs: XD5, XR3, XR7
+Bug: XD5, XR3, XR7
 
 Found by: the independent tests of the clients and of the record at `598afa08`.
 

@@ -1,6 +1,6 @@
 # The other person could end a lifetime
 
-Bugs: XD6, XR6, XT1
+Bug: XD6, XR6, XT1
 
 Found by: the independent tests of the clients and of the record at `598afa08`. A trial of the web app met it too.
 

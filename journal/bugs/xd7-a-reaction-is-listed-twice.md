@@ -1,6 +1,6 @@
 # A reaction was listed twice
 
-Bugs: XD7, XR10
+Bug: XD7, XR10
 
 Found by: the independent tests of the clients and of the record at `598afa08`.
 

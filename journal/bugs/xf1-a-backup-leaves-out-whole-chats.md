@@ -1,6 +1,6 @@
 # Backups and links left out whole chats
 
-Bugs: XF1, KA2
+Bug: XF1, KA2
 
 Found by: the independent test of the web app at `598afa08`, and the review of the journal's known limits at `598afa08`.
 
