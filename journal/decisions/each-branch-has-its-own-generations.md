@@ -35,6 +35,6 @@ No offer can be the trigger, as we first thought: her cursor is beyond the new s
 
 ## What is left
 
-- What he wrote under such an id before she next connects is confirmed, and she never reads it. She has the alarm that the log was rolled back.
+- What he wrote under such an id before her leave is logged is confirmed, and she never reads it. She has the alarm that the log was rolled back. Just after a cold start, a message that he sent within a second of her connecting still came first, and one sent after two seconds did not. She sends the leave once on each connection.
 - A captured relay can have a device end a direct conversation, by saying that it is lost. She still reads it to its end at an honest one.
 - Once all of a pair's conversations have ended, `@PERSON` shows the one with the highest generation, which may be the lost one.
