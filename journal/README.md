@@ -510,6 +510,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
+- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 
 ### Fixed
 
@@ -1405,3 +1406,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XU3: A lifted storage limit still kept a backup out](bugs/xu3-a-lifted-limit-keeps-a-backup-out.md)
 - [XA3, XF7: The web app saved an export as the backup](bugs/xa3-an-export-was-saved-as-the-backup.md)
 - [XU2, XA6: A backup took a passphrase that nobody could type](bugs/xu2-a-backup-took-a-passphrase-that-nobody-could-type.md)
+- [ZB1: A device forgot the blocks that it had heard of on an edge](bugs/zb1-a-device-forgot-the-blocks-that-it-heard-on-an-edge.md)
+- [ZB2: An edge ended a conversation by a block that the device had seen lifted](bugs/zb2-an-edge-replayed-a-lifted-block.md)
+- [ZB4: A read at the highest record number overflowed](bugs/zb4-a-read-at-the-highest-number-overflowed.md)
