@@ -42,7 +42,7 @@ No format changed. A probe is a `Get` of no bytes, and "busy" is `Unreadable` wi
 
 ## Measured
 
-Each figure is one run, of a debug build on a shared machine with two to five runnable threads to a core. The first four rows are from before the later of the corrections above.
+Each figure is one run, of a debug build on a shared machine with two to five runnable threads to a core. All are from before the last of the corrections above.
 
 | | `598afa08` | With these rules |
 |---|---|---|
@@ -51,6 +51,9 @@ Each figure is one run, of a debug build on a shared machine with two to five ru
 | YA3's eight photos | None in 179 s, as reported | All in 51 s, with 33 MiB sent for 32 |
 | YA4's twelve downloads | At most five in 121 s, as reported | All in 26 s |
 | XP2's wide-area bytes for each of history | 2.2, as reported | 0.74 |
+
+In that run of XP2 every send was acknowledged, but the slowest took 43 s, where the script allows 20. That led to the correction for a busy processor, and the script has not been run since.
+Not measured: larger crowds on real relays, an uncontended backlog against `598afa08`, and a cluster of both releases under a crowd.
 
 ## At the full peak
 
