@@ -23,6 +23,8 @@ fn a_group_lives_out_its_life_on_one_relay() {
     assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), [""; 0]);
 
     bram.fails(&["remove", &bram.id("Quay"), "chidi"], 3, "only admins");
+    assert_eq!(bram.ok(&["requests"]).len(), 1);
+    bram.ok(&["accept", "Quay", "--from=ada"]);
     ada.fails(&["remove", "Quay", "chid"], 2, r#"has no \"chid\""#);
     ada.fails(&["add", "Quay", "nobody"], 3, "nobody");
     ada.fails(&["policy", "Quay", "--demote=ada"], 2, "no admin");
@@ -215,6 +217,8 @@ fn a_message_that_follows_a_refused_one_is_reported_as_saved() {
     bram.sees("Quay", "devices", 2);
     ada.ok(&["policy", "Quay", "--post=admins"]);
     bram.fails(&["send", &bram.id("Quay"), "--once=key", "one"], 3, "only admins may post");
+    assert_eq!(bram.ok(&["requests"]).len(), 1);
+    bram.ok(&["accept", "Quay", "--from=ada"]);
     ada.ok(&["policy", "Quay", "--post=anyone"]);
     bram.sees("Quay", "epoch", 3);
 
@@ -318,6 +322,8 @@ fn a_group_in_which_anyone_may_remove_keeps_its_name_its_rules_and_an_admin() {
     ada.fails(&["rename", "Quay", " \u{200b} "], 3, "cannot be blank");
     ada.ok(&["policy", "Quay", "--remove=anyone", "--post=admins"]);
     bram.fails(&["remove", &bram.id("Quay"), "ada"], 3, "only admins may remove an admin");
+    assert_eq!(bram.ok(&["requests"]).len(), 1);
+    bram.ok(&["accept", "Quay", "--from=ada"]);
 
     ada.ok(&["devices", "revoke-this"]);
     for command in [&["remove", "Quay", "bram"][..], &["create", "Pier"], &["name", "Ada"]] {

@@ -112,7 +112,8 @@ impl People {
             let is_out = device.rejection().is_none()
                 && device.group(group).is_some_and(|it| it.status() == Status::Removed);
             for phone in valid_phones(world).filter(|_| is_out) {
-                let view = world.phones[phone].device.group(group);
+                // A queue that has moved is in another group.
+                let view = world.phones[phone].device.group(group).filter(|it| it.id() == group);
                 let is_open = view.is_some_and(|it| {
                     it.status() == Status::Member
                         && !it.has_ended()
