@@ -131,6 +131,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A node with 2.5 million fragments restarts in time, so it still checks every one](decisions/a-full-node-restarts-in-time.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](decisions/files-are-segments.md)
 - [A gateway peeks, and never asks for a page twice](decisions/a-gateway-peeks-and-never-asks-twice.md)
+- [Lateness shrinks a reader's demand](decisions/lateness-shrinks-a-readers-demand.md)
 
 ### Speed
 
@@ -232,6 +233,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Only declining stops reading, and only what is saved accepts](decisions/only-declining-stops-reading.md)
 - [Every device keeps every deletion that it learns of](decisions/every-deletion-is-kept.md)
 - [History carries all that is shown, and a device takes all that it lacks](decisions/history-carries-all-that-is-shown.md)
+- [Only an answer shows that a link works](decisions/only-an-answer-shows-that-a-link-works.md)
 
 ### Attack and overload
 
@@ -511,6 +513,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
+- [KA19: On full links, a send has waited for 51 s. That run has not been repeated since reads were paced](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
 
 ### Fixed
 
@@ -1409,3 +1412,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZB1: A device forgot the blocks that it had heard of on an edge](bugs/zb1-a-device-forgot-the-blocks-that-it-heard-on-an-edge.md)
 - [ZB2: An edge ended a conversation by a block that the device had seen lifted](bugs/zb2-an-edge-replayed-a-lifted-block.md)
 - [ZB4: A read at the highest record number overflowed](bugs/zb4-a-read-at-the-highest-number-overflowed.md)
+- [XE2: A device that hears chatter stays on a link that carries nothing up](bugs/xe2-a-device-stays-on-a-link-that-carries-nothing-up.md)
+- [XL5: A command ends before its many groups are offered](bugs/xl5-a-command-ends-before-its-groups-are-offered.md)
+- [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
+- [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
+- [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
+- [XS10: A stranger who had once waited kept the wider quota](bugs/xs10-a-stranger-who-had-once-waited-kept-the-wider-quota.md)
+- [YA3: A burst of files that filled a link was never stored](bugs/ya3-a-burst-of-files-was-never-stored.md)
+- [YA4: A dozen downloads filled a link with repeats](bugs/ya4-a-few-downloads-collapsed-a-link.md)
+- [YQ1: Goodput dips as a backlog thins out](bugs/yq1-goodput-dips-as-a-backlog-thins-out.md)

@@ -108,12 +108,15 @@ impl Violations {
         }
     }
 
-    /// Takes what the same checks found in a longer record, where that is more.
+    /// Takes what the same checks found in a longer record, and counts nothing twice that it can tell apart.
     pub(crate) fn update(&mut self, later: Self) {
-        for (promise, examples) in later.examples.into_iter().enumerate() {
-            if later.counts[promise] > self.counts[promise] {
-                (self.counts[promise], self.examples[promise]) = (later.counts[promise], examples);
-            }
+        for (promise, mut examples) in later.examples.into_iter().enumerate() {
+            examples.retain(|it| !self.examples[promise].contains(it));
+            let at_least = self.counts[promise] + examples.len() as u64;
+            self.counts[promise] = later.counts[promise].max(at_least);
+            examples.append(&mut self.examples[promise]);
+            examples.truncate(EXAMPLES);
+            self.examples[promise] = examples;
         }
     }
 

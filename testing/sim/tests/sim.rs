@@ -26,7 +26,6 @@ fn every_promise_holds_under_every_fault() {
         "archive: fetches from a keeper",
         "archive: fetches that had to be decoded",
         "device: files fetched",
-        "device: files found expired",
         "device: seats lost",
         "fault: a disk is lost the moment that another node is ready",
         "fault: a monotonic clock leaps back",
@@ -46,19 +45,23 @@ fn every_promise_holds_under_every_fault() {
         "recovery: the dead are declared, to release a cold start",
         "relay: a reader falls behind",
         "run: records found expired at the end",
-        "recovery: an addition is handed to another member",
     ];
-    // Some paths are taken in one seed of forty or fewer, so 200 seeds may not be enough to cover them.
+    // The rarest paths are taken in one seed of forty, so 200 seeds may not be enough to cover them.
+    let rarest =
+        ["recovery: an addition is handed to another member", "device: files found expired"];
     let mut coverage = Coverage::default();
     for seeds in [0..200, 200..300, 300..400, 400..500] {
         let Totals { failures, coverage: more, .. } = run_all(seeds, Variant::default());
         assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
         coverage.merge(more);
-        if paths.iter().all(|path| coverage.hits(path) >= 5) {
+        for path in paths {
+            assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+        }
+        if rarest.iter().all(|path| coverage.hits(path) >= 5) {
             break;
         }
     }
-    for path in paths {
+    for path in rarest {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
     }
     // Users confirm whatever they are asked to, which would hide a device that always asks.

@@ -28,7 +28,8 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
     let mut is_whole_later = false;
     if let Some((later_books, later_owed)) = owed_after_overtime(summary) {
         violations.update(overtime.violations.clone());
-        is_whole_later = later_books.is_empty() && later_owed == 0;
+        is_whole_later =
+            later_books.is_empty() && ending(&overtime.violations, later_owed).is_none();
         // Whatever the books lacked at the limit and have since been given was no loss or fork.
         books = later_books;
     }

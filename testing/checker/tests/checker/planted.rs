@@ -568,7 +568,9 @@ fn a_loss_or_a_fork_between_parts_is_named_though_a_device_is_unsettled() {
 
     let mut run = with_a_device_unsettled_after_overtime();
     run.split(|entry| entry.secret = digest("another"));
-    assert!(report(&run)["violations"].to_string().contains("mod 128, members differ on a secret"));
+    let forked = report(&run);
+    assert_eq!(forked["ending"], "forked");
+    assert!(forked["violations"].to_string().contains("mod 128, members differ on a secret"));
 }
 
 #[test]
