@@ -514,6 +514,15 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [KA19: On full links, a send has waited for 51 s. That run has not been repeated since reads were paced](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
+- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
+- [ZC2: `block` of a stranger whose flood has paused his request waits 30 s and exits with 4, though the block holds](bugs/zc2-block-of-a-stranger-whose-flood-has-paused-his.md)
+- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
+- [ZC4: A piped `send --once --reply-to` that is resumed in a direct conversation's next group answers the wrong message](bugs/zc4-a-piped-send-once-reply-to-that-is-resumed.md)
+- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
+- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
+- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
+- [ZD1: A `decline` erases the restored history of a group in which the device has no seat, if somebody adds it again](bugs/zd1-a-decline-erases-the-restored-history-of-a-group.md)
+- [ZD2: Once earlier history has filled a hole, the storage limit deletes newer messages before older ones](bugs/zd2-once-earlier-history-has-filled-a-hole-the-storage.md)
 
 ### Fixed
 
