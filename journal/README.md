@@ -523,6 +523,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
 - [ZD1: A `decline` erases the restored history of a group in which the device has no seat, if somebody adds it again](bugs/zd1-a-decline-erases-the-restored-history-of-a-group.md)
 - [ZD2: Once earlier history has filled a hole, the storage limit deletes newer messages before older ones](bugs/zd2-once-earlier-history-has-filled-a-hole-the-storage.md)
+- [ZD3: `read` can list a newer edit before an older one](bugs/zd3-read-can-list-a-newer-edit-before-an-older.md)
+- [ZD4: After a storage limit and a restore, a reaction can be listed twice](bugs/zd4-after-a-storage-limit-and-a-restore-a-reaction.md)
+- [ZD5: A device that is linked while a request is paused never gets some of that group's messages](bugs/zd5-a-device-that-is-linked-while-a-request-is.md)
+- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)
+- [ZD8: A stranger's paused request reaches a linked device as history, and `decline` does not erase it](bugs/zd8-a-strangers-paused-request-reaches-a-linked-device-as.md)
 
 ### Fixed
 
