@@ -131,6 +131,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A node with 2.5 million fragments restarts in time, so it still checks every one](decisions/a-full-node-restarts-in-time.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](decisions/files-are-segments.md)
 - [A gateway peeks, and never asks for a page twice](decisions/a-gateway-peeks-and-never-asks-twice.md)
+- [Lateness shrinks a reader's demand](decisions/lateness-shrinks-a-readers-demand.md)
 
 ### Speed
 
@@ -232,6 +233,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Only declining stops reading, and only what is saved accepts](decisions/only-declining-stops-reading.md)
 - [Every device keeps every deletion that it learns of](decisions/every-deletion-is-kept.md)
 - [History carries all that is shown, and a device takes all that it lacks](decisions/history-carries-all-that-is-shown.md)
+- [Only an answer shows that a link works](decisions/only-an-answer-shows-that-a-link-works.md)
 
 ### Attack and overload
 
@@ -511,6 +513,22 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
+- [KA19: On full links, a send has waited for 51 s. That run has not been repeated since reads were paced](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
+- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
+- [ZC2: `block` of a stranger whose flood has paused his request waits 30 s and exits with 4, though the block holds](bugs/zc2-block-of-a-stranger-whose-flood-has-paused-his.md)
+- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
+- [ZC4: A piped `send --once --reply-to` that is resumed in a direct conversation's next group answers the wrong message](bugs/zc4-a-piped-send-once-reply-to-that-is-resumed.md)
+- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
+- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
+- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
+- [ZD1: A `decline` erases the restored history of a group in which the device has no seat, if somebody adds it again](bugs/zd1-a-decline-erases-the-restored-history-of-a-group.md)
+- [ZD2: Once earlier history has filled a hole, the storage limit deletes newer messages before older ones](bugs/zd2-once-earlier-history-has-filled-a-hole-the-storage.md)
+- [ZD3: `read` can list a newer edit before an older one](bugs/zd3-read-can-list-a-newer-edit-before-an-older.md)
+- [ZD4: After a storage limit and a restore, a reaction can be listed twice](bugs/zd4-after-a-storage-limit-and-a-restore-a-reaction.md)
+- [ZD5: A device that is linked while a request is paused never gets some of that group's messages](bugs/zd5-a-device-that-is-linked-while-a-request-is.md)
+- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)
+- [ZD8: A stranger's paused request reaches a linked device as history, and `decline` does not erase it](bugs/zd8-a-strangers-paused-request-reaches-a-linked-device-as.md)
 
 ### Fixed
 
@@ -1409,3 +1427,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZB1: A device forgot the blocks that it had heard of on an edge](bugs/zb1-a-device-forgot-the-blocks-that-it-heard-on-an-edge.md)
 - [ZB2: An edge ended a conversation by a block that the device had seen lifted](bugs/zb2-an-edge-replayed-a-lifted-block.md)
 - [ZB4: A read at the highest record number overflowed](bugs/zb4-a-read-at-the-highest-number-overflowed.md)
+- [XE2: A device that hears chatter stays on a link that carries nothing up](bugs/xe2-a-device-stays-on-a-link-that-carries-nothing-up.md)
+- [XL5: A command ends before its many groups are offered](bugs/xl5-a-command-ends-before-its-groups-are-offered.md)
+- [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
+- [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
+- [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
+- [XS10: A stranger who had once waited kept the wider quota](bugs/xs10-a-stranger-who-had-once-waited-kept-the-wider-quota.md)
+- [YA3: A burst of files that filled a link was never stored](bugs/ya3-a-burst-of-files-was-never-stored.md)
+- [YA4: A dozen downloads filled a link with repeats](bugs/ya4-a-few-downloads-collapsed-a-link.md)
+- [YQ1: Goodput dips as a backlog thins out](bugs/yq1-goodput-dips-as-a-backlog-thins-out.md)
