@@ -164,7 +164,8 @@ test("a backup brings back requests, ended chats and a group of one", async ({ h
   await next.sees("This device has only this group’s earlier messages");
   await next.manage("My notes");
   await next.tap("Delete this group here");
-  await next.tap("Delete it");
+  await next.follow(next.page.getByRole("button", { name: "Delete it" }));
+  await expect(next.page.getByRole("link", { name: GROUP })).toBeVisible();
   await expect(next.page.getByRole("link", { name: "My notes" })).toHaveCount(0);
   await restore(next, file, 'This leaves out 1 message of "My notes", as you deleted its messages');
 
