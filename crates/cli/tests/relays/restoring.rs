@@ -97,7 +97,9 @@ fn a_restore_is_dated_after_its_backup_although_every_clock_is_behind() {
     let old = ana.id("Dock");
     [&ben, &leaver].iter().for_each(|it| drop(it.ok(&["accept", &old])));
     leaver.ok(&["leave", &old]);
-    fleet.admin(&["backup", "people"]);
+    fleet.admin(&["backup", "misdated"]);
+    // The file is dated as if the operator's clock had agreed with the relays'. Otherwise this is ZA1.
+    write(&fleet, "people", time_ms(&fleet).unwrap(), &pages(&fleet, "misdated"));
 
     fleet.signal(0, "STOP");
     fleet.skip_to(0.0);
