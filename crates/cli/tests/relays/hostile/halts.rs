@@ -174,7 +174,8 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
         let device = text(&victim.ok(&["status"])[0]["device"]).parse().unwrap();
         let claimed = eventually("a key package", || {
             line.send(vec![Claim { id: 1, device, ..<_>::default() }.into()]);
-            match std::iter::from_fn(|| line.wait()).find(|it| !matches!(it, Kind::Busy(_))) {
+            let is_answer = |it: &Kind| !matches!(it, Kind::Busy(_) | Kind::Offered(_));
+            match std::iter::from_fn(|| line.wait()).find(is_answer) {
                 Some(Kind::Claimed(claimed)) => Some(claimed),
                 Some(Kind::Retry(_)) => None,
                 other => panic!("no key package: {other:?}"),
