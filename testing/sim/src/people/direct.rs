@@ -48,8 +48,9 @@ impl People {
     pub(crate) fn follow_moves(&mut self, world: &mut World) {
         let Wishes { pairs, messages, starts, leaves, .. } = &mut self.wishes;
         for (phone, from) in Vec::from_iter(starts.iter().map(|it| (it.0, it.1))) {
-            let to = world.phones[phone].device.moved_to(from);
-            if to == from || !world.phones[phone].device.is_account_settled() {
+            let device = &world.phones[phone].device;
+            let (to, is_saved) = (device.moved_to(from), device.is_account_settled());
+            if to == from || !(is_saved || device.rejection().is_some()) {
                 continue;
             }
             world.coverage.hit("people: a queue moves to another generation");
@@ -70,9 +71,7 @@ impl People {
 
     /// Whether it is a direct conversation that one of its people has asked to end, or that could not go on.
     pub(super) fn may_have_ended(&self, world: &World, group: GroupId) -> bool {
-        let Some((_, &[one, two])) = self.wishes.pairs.range(group.generations()).next() else {
-            return false;
-        };
+        let Some(&[one, two]) = self.wishes.pairs.get(&group) else { return false };
         let is_gone =
             |it| valid_phones(world).all(|phone| world.phones[phone].device.account() != it);
         self.wishes.leaves.iter().any(|it| it.0 == group)
@@ -97,8 +96,9 @@ impl People {
             }
             GroupEvent::NotCreated(_) => {
                 let me = world.phones[phone].device.account();
-                let mut others = world.phones.iter().filter(|it| it.device.account() != me);
-                !others.any(|it| world.ledger.was_member(group, it.device.id(), 1))
+                let others = world.phones.iter().filter(|it| it.device.account() != me);
+                let (ledger, mut ids) = (&world.ledger, others.map(|it| it.device.id()));
+                !ids.any(|it| ledger.has_seat(group, it) || ledger.has_lost_seat(group, it))
             }
             _ => false,
         })
@@ -136,7 +136,7 @@ impl People {
                 views.filter(|it| it.direct_state().is_some_and(|it| it != DirectState::Ended))
             {
                 let id = view.id();
-                let Some((_, &pair)) = self.wishes.pairs.range(id.generations()).next() else {
+                let Some(&pair) = self.wishes.pairs.get(&id) else {
                     broken!(Answered, "phone {phone} has {id}, which nobody has asked for");
                 };
                 let first = *open.entry(GroupId::direct(pair, 0)).or_insert(id);
