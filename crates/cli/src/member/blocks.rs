@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 use hawser_client::action::find_block;
-use hawser_client::native::CatchUp;
+use hawser_client::native::{CatchUp, Error};
 use hawser_client::{Absence, Device, GroupView};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Block;
 use serde_json::json;
 
 use super::changes::see_off_leave;
-use super::session::Session;
+use super::session::{SHORT_TIMEOUT, Session};
 use super::text::{count, line, short, table, title};
 use crate::exit::usage;
 
@@ -68,10 +68,24 @@ async fn end_direct(person: &str, session: &Session) -> Result<bool> {
         let is_joined = |id: &GroupId| me.group(*id).is_some_and(|it| !it.awaits_seat());
         Vec::from_iter(groups.into_iter().flatten().filter(is_joined))
     };
+    let has_ended =
+        async || Ok::<_, Error>(!session.client.lookup(person, false).await?.is_direct_open);
     for group in session.client.inspect(joined).await? {
-        see_off_leave(group, session).await?;
+        // A flood can pause a request before the device has read up to its own leave.
+        let relays_word = async {
+            loop {
+                tokio::time::sleep(SHORT_TIMEOUT).await;
+                if has_ended().await? {
+                    return Ok::<_, Error>(());
+                }
+            }
+        };
+        tokio::select! {
+            logged = see_off_leave(group, session) => logged?,
+            Ok(()) = relays_word => return Ok(true),
+        }
     }
-    Ok(!session.finish(session.client.lookup(person, false)).await?.is_direct_open)
+    session.finish(has_ended()).await
 }
 
 pub(super) async fn unblock(Person { person }: Person, session: &Session) -> Result<()> {

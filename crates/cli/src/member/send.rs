@@ -71,6 +71,10 @@ impl<'a> Destination<'a> {
         {
             return Ok(Self { which, group, is_repeat: true });
         }
+        Self::find_anew(which, manner, session).await
+    }
+
+    async fn find_anew(which: &'a Which, manner: &Manner, session: &Session) -> Result<Self> {
         let group = which.find_seat_to_send(!manner.no_wait, session).await?;
         if let Some(number) = manner.reply_to {
             which.check_number((group, number), false, session).await?;
@@ -86,8 +90,7 @@ impl<'a> Destination<'a> {
         session: &Session,
     ) -> Result<()> {
         if self.is_repeat && !session.client.has_sent(self.group, keys).await? {
-            self.group = self.which.find_seat_to_send(!manner.no_wait, session).await?;
-            self.is_repeat = false;
+            *self = Self::find_anew(self.which, manner, session).await?;
         }
         Ok(())
     }

@@ -214,3 +214,23 @@ fn a_device_that_hears_of_a_restart_late_does_not_undo_an_unmute() {
     eventually("the unmute", || is_muted(&laptop, &new).filter(|it| !it));
     assert_eq!(is_muted(&ben, &new), Some(false));
 }
+
+/// Bug ZC4.
+#[test]
+fn a_reply_that_is_resumed_in_the_next_group_is_refused() {
+    let (_fleet, ana, ben) = scene();
+    let number = ben.ok(&["send", "@ana", "Shall I bring cake?"])[0]["record"].to_string();
+    let reply = |lines: &str| {
+        let mut command = ana.command(&["send", "@ben", "--once=reply", "--reply-to", &number]);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
+        child.wait().unwrap().code()
+    };
+    ana.ok(&["status"]);
+    assert_eq!(reply("yes\n"), Some(0));
+    ben.ok(&["leave", "@ana"]);
+    ben.ok(&["send", "@ana", "Shall I cancel the shift?"]);
+    ana.ok(&["status"]);
+    assert_eq!(reply("yes\nplease do\n"), Some(2));
+    assert_eq!(ben.ok(&["search", "@ana", "please"]).len(), 0);
+}
