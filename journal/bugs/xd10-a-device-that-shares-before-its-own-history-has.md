@@ -4,8 +4,6 @@ Bug: XD10, XR13
 
 Found by: the independent test of a person's devices at `598afa08`. What follows is of that commit.
 
-Open: A device that shares before its own history has come passes on only a part.
-
 **As XD10.**
 
 - **Steps.** The old phone shares with a new phone. On an 8 Mbit/s link, the new phone's next command is `devices share LAPTOP`.
@@ -24,6 +22,6 @@ Open: A device that shares before its own history has come passes on only a part
 - **Cause:** crates/cli/src/member/devices.rs:218 gives history without waiting for its own parcels. An order is finished once it has reached the oldest entry that was there (crates/chat/src/siblings/orders.rs:188).
 - **Rule:** a group's order is not finished while parcels of that group are still awaited.
 
-**Fix.** None has been tried.
+**Fix.** Whatever an import adds is passed on to each standing order, when the device next runs. See [the decision](../decisions/history-carries-all-that-is-shown.md).
 
-**Test.** `audit/bugs/device/xd10_history_is_passed_on_before_it_has_come.py` and `audit/bugs/record/xr13_a_second_link_gets_part_of_the_history.py`, expected to fail.
+**Tests.** `history_that_comes_after_an_order_was_carried_out_is_passed_on`, and `audit/bugs/run.py BIN XD10 XR13`.

@@ -14,6 +14,6 @@ Open: History that was sent to a new device can fail to arrive, and nobody is to
 - **Cause.** A parcel waits while its group is not open (`crates/chat/src/earlier.rs`, `is_open`), and `siblings/inbox.rs:101` counts no loss for it. `siblings.rs:159` ignores a gap in the own channel.
 - **Rule.** A parcel for a group that the device has entered is taken, even if that has ended since. Any parcel that is dropped, and any gap in the own channel, is a loss.
 
-**Fix.** None has been tried.
+**Fix.** The first case ended with [XF1](xf1-a-backup-leaves-out-whole-chats.md), and a parcel that is dropped now counts as a loss. A gap in the own channel does not yet, so the second case stays.
 
 **Test.** `audit/bugs/device/xd12_history_never_comes_and_nobody_is_told.py`, expected to fail.

@@ -10,6 +10,6 @@ Open: The web app's restore has smaller faults of wording and order.
 - After "Delete messages here" in a group, a restore leaves that group out, and again advises "restore again once that is settled", which cannot help.
 - The result names none of the groups that it left out.
 
-**Fix.** None has been tried.
+**Fix.** A restore now names each group that it leaves out, with the true reason. A backup still holds no mutes.
 
 **Test.** None yet: it has only the steps above.
