@@ -21,7 +21,7 @@ use hawser_protocol::traits::{Aspect, Target};
 use hawser_protocol::wire::{Attachment, Payload};
 use serde::{Deserialize, Serialize};
 
-use crate::timeline::{Cause, Entry, Kind, Message, Position, RollChange};
+use crate::timeline::{Cause, EARLIER, Entry, KEEP_NOTHING, Kind, Message, Position, RollChange};
 pub use hawser_protocol::text::mentions;
 use message_view::Source;
 pub use message_view::{MessageView, Words};
@@ -338,7 +338,8 @@ impl Conversation {
     fn erase_request(&mut self, kept: Option<u64>) {
         let is_end = |item: &Item| matches!(&item.body, Body::Notice(it) if kept.is_some() && it.seat_end() == kept);
         // A reader that began after that removal has seen only the request.
-        let last = self.items.iter().rposition(is_end);
+        let is_earlier = |it: &Item| kept != KEEP_NOTHING && EARLIER.contains(&it.position);
+        let last = self.items.iter().rposition(|it| is_end(it) || is_earlier(it));
         for Item { position, time_ms, body } in self.items.split_off(last.map_or(0, |it| it + 1)) {
             match body {
                 Body::MessageView(said) => {

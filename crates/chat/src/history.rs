@@ -25,7 +25,7 @@ use hawser_protocol::GroupId;
 
 use crate::conversation::{self, Clock, Conversation, Item, Timer};
 use crate::preferences::Unread;
-use crate::timeline::{Entry, Kind, Position};
+use crate::timeline::{EARLIER, Entry, KEEP_NOTHING, Kind, Position};
 pub use earlier::HistoryStore;
 use ledger::Pages;
 pub use reminders::FailedEdit;
@@ -156,7 +156,12 @@ impl History {
 
     /// Queues the erasure of all that a group has so far.
     pub fn clear(&mut self, group: GroupId) {
-        self.push(Entry { group, time_ms: 0, ends: None, kind: Kind::Declined { kept: None } });
+        self.push(Entry {
+            group,
+            time_ms: 0,
+            ends: None,
+            kind: Kind::Declined { kept: KEEP_NOTHING },
+        });
     }
 
     /// Erases the item at a position, from this device only.
@@ -552,13 +557,15 @@ impl History {
     }
 }
 
-/// Items, in pieces of a segment's size. No piece is empty.
+/// Items, in pieces of a segment's size. No piece is empty, or has both earlier history and other items.
 fn cut(items: Vec<Item>) -> Vec<Vec<Item>> {
     let sizes = Vec::from_iter(items.iter().map(|item| encode(item).len()));
     let is_large = sizes.iter().sum::<usize>() > 2 * SEGMENT_BYTES;
     let (mut pieces, mut filled) = (Vec::<Vec<Item>>::new(), 0);
     for (item, size) in items.into_iter().zip(sizes) {
-        match pieces.last_mut().filter(|_| !is_large || filled < SEGMENT_BYTES) {
+        let is_alike =
+            |it: &[Item]| EARLIER.contains(&it[0].position) == EARLIER.contains(&item.position);
+        match pieces.last_mut().filter(|it| is_alike(it) && (!is_large || filled < SEGMENT_BYTES)) {
             Some(piece) => piece.push(item),
             None => {
                 pieces.push(vec![item]);

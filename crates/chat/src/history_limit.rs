@@ -3,7 +3,7 @@
 //! Every driver keeps it by one rule. What is never deleted does not count. Copies of files that can
 //! be fetched again go first, so they cost no message. Then each group loses entries from its start, the
 //! [oldest](Age) of all groups first, one at a time until the rest fits. A file's last copy goes with
-//! its message.
+//! its message. A group's earlier history counts as a group of its own, as it may fill a hole in the rest.
 
 use crate::timeline::{Kind, Position};
 

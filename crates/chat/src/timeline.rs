@@ -38,6 +38,11 @@ pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
 /// before the first.
 pub type Position = u64;
 
+/// The positions of [earlier history](crate::earlier). A store that has no room for that counts from 1.
+pub(crate) const EARLIER: std::ops::RangeInclusive<Position> = 1 << 32..=1 << 48;
+/// The `kept` of a [`Kind::Declined`] by which the user erases all of a group, earlier history included.
+pub(crate) const KEEP_NOTHING: Option<u64> = Some(u64::MAX);
+
 /// One thing that happened in a group.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -133,7 +138,8 @@ pub enum Kind {
     },
     /// The user declined the group, which was a request. That request's entries are to be erased.
     Declined {
-        /// They are those after the entry with this [`Kind::seat_end`], or else all before this one.
+        /// They are those after the entry with this [`Kind::seat_end`], or else all before this one but
+        /// earlier history, which the request did not bring.
         kept: Option<u64>,
     },
     /// An operation may or may not have succeeded, and the device will never know.

@@ -33,10 +33,8 @@ impl Transcript {
     /// For all that the device has of a group, if it shows that.
     pub fn new(device: &Device, siblings: &Siblings, group: GroupId) -> Option<Self> {
         let view = device.group(group);
-        let name = match view {
-            Some(it) => line(it.name()),
-            None => line(&siblings.seatless(device).remove(&group)?.name),
-        };
+        let title = siblings.seatless(device).remove(&group).map(|it| it.name);
+        let name = line(title.as_deref().or(view.map(|it| it.name()))?);
         let (doomed, before) = (queued_deletions(view), Position::MAX);
         Some(Self { group, name, doomed, before, messages: Vec::new() })
     }

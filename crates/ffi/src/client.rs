@@ -150,7 +150,8 @@ impl Client {
     pub async fn groups(&self) -> Result<Vec<Group>> {
         let seatless = call(self.0.seatless()).await?;
         let list = |device: &Device| {
-            let seatless = seatless.into_iter().filter(|it| device.group(it.0).is_none());
+            let seatless =
+                seatless.into_iter().filter(|it| device.groups().all(|listed| listed.id() != it.0));
             device.groups().map(Group::from).chain(seatless.map(Group::from)).collect()
         };
         call(self.0.inspect(list)).await

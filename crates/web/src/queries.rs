@@ -145,14 +145,11 @@ fn next_group(device: &Device, group: GroupView) -> Option<GroupId> {
 }
 
 pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing> {
-    let Some(group) = phone.device.group(id) else {
-        return Ok(phone.siblings.seatless(&phone.device).remove(&id).map(|title| Group {
-            summary: seatless_summary(phone, id, title),
-            departed: true,
-            read: phone.history.floor(),
-            ..Group::default()
-        }));
-    };
+    if let Some(title) = phone.siblings.seatless(&phone.device).remove(&id) {
+        let (summary, read) = (seatless_summary(phone, id, title), phone.history.floor());
+        return Ok(Some(Group { summary, departed: true, read, ..Group::default() }));
+    }
+    let Some(group) = phone.device.group(id) else { return Ok(None) };
     let (preferences, people) = (phone.notes.preferences.get(id), people(group));
     let admins = Vec::from_iter(people.iter().filter(|it| it.1.is_admin).map(|it| it.0.clone()));
     // The chat marks its count of unread messages, which includes the mentions that have been seen.

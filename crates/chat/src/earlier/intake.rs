@@ -89,10 +89,12 @@ impl Intake {
         device.groups().map(|it| it.id()).chain(self.groups.keys().copied()).collect()
     }
 
-    /// The conversations that have messages here, and of which the device knows nothing.
+    /// The conversations that have messages here, and that the device does not list: it knows nothing of
+    /// them, or only a request that was declined.
     pub(crate) fn seatless(&self, device: &Device) -> BTreeMap<GroupId, Title> {
+        let listed = BTreeSet::from_iter(device.groups().map(|it| it.id()));
         let shown = self.groups.iter().filter(|(_, it)| it.end > it.erased_before);
-        let seatless = shown.filter(|(id, _)| device.group(**id).is_none());
+        let seatless = shown.filter(|(id, _)| !listed.contains(id));
         seatless.map(|(id, it)| (*id, it.title.clone())).collect()
     }
 

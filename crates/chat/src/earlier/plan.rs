@@ -9,9 +9,9 @@ use hawser_protocol::wire::{Payload, Text};
 
 use super::ledger::{Deletion, Page};
 use super::parcel::{Content, Earlier, Written};
-use super::store::{FLOOR, GROUP_POSITIONS, Insertion};
+use super::store::{GROUP_POSITIONS, Insertion};
 use crate::conversation::{Item, MessageView};
-use crate::timeline::{Entry, Kind, LATEST_MS, Message, Position};
+use crate::timeline::{EARLIER, Entry, Kind, LATEST_MS, Message, Position};
 
 pub(super) struct Plan {
     pub(super) group: GroupId,
@@ -144,9 +144,9 @@ impl<'a> Origin<'a> {
     }
 }
 
-/// Whether the device has read a message itself. A store with no room counts its own from 1.
+/// Whether the device has read a message itself.
 pub(super) fn is_own(item: &Item) -> bool {
-    !(GROUP_POSITIONS..=FLOOR).contains(&item.position)
+    !EARLIER.contains(&item.position)
 }
 
 fn worded(payload: Payload, written: &Written) -> Bytes {

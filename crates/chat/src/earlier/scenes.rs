@@ -43,6 +43,8 @@ macro_rules! store_scenes {
             deletions_outlast_the_storage_limit,
             only_a_present_lack_of_room_keeps_history_out,
             no_older_copy_passes_for_a_message_that_the_limit_took_after_its_edit,
+            the_limit_takes_the_oldest_although_a_hole_has_been_filled,
+            a_decline_erases_the_request_and_no_earlier_history,
             a_reaction_that_was_read_here_is_listed_once,
             each_persons_last_reaction_counts_whoever_has_reacted_since,
             a_sibling_amends_what_was_read_here_only_before_a_hole,
@@ -186,6 +188,27 @@ pub fn no_older_copy_passes_for_a_message_that_the_limit_took_after_its_edit<D: 
     assert_eq!(phone.take(&older), (0, vec![(Obstacle::Outdated, 1)]));
     assert_eq!(phone.take(&newer), (1, vec![]));
     assert_eq!(phone.lines()[0], "gate 5");
+}
+
+/// Bug ZD2.
+pub fn the_limit_takes_the_oldest_although_a_hole_has_been_filled<D: Driver>() {
+    let (mut phone, mut laptop) = (Phone::<D>::new(), Phone::<D>::new());
+    phone.read_filler(1..101);
+    laptop.read_filler(1..61);
+    laptop.driver.set_limit(Some(LIMIT_BYTES));
+    laptop.take(&phone.pack(true));
+    let kept = laptop.shown();
+    assert!((41..100).contains(&kept.len()) && phone.shown().ends_with(&kept), "{}", kept.len());
+}
+
+/// Bug ZD1.
+pub fn a_decline_erases_the_request_and_no_earlier_history<D: Driver>() {
+    let (mut old, mut new) = (Phone::<D>::new(), Phone::<D>::new());
+    old.read([("bo", 1, Payload::text("Berth 4"))]);
+    new.take(&old.pack(true));
+    new.read([("eve", 9, Payload::text("spam"))]);
+    new.driver.append(vec![entry(GROUP, 10, Kind::Declined { kept: None })]);
+    assert_eq!(new.lines(), ["Berth 4"]);
 }
 
 /// Bugs XD7 and XR10.

@@ -9,12 +9,12 @@ use super::ledger::{Ledger, Page};
 use crate::Storage;
 use crate::conversation::Item;
 use crate::preferences::{GroupPreferences, Line};
-use crate::timeline::{Entry, Position};
+use crate::timeline::{EARLIER, Entry, Position};
 
 /// The positions up to here are for earlier history. JavaScript's numbers hold 31 times as many more.
-pub const FLOOR: Position = 1 << 48;
+pub const FLOOR: Position = *EARLIER.end();
 /// Each group has so many of them, one for each record. No group has the first so many.
-pub(super) const GROUP_POSITIONS: u64 = 1 << 32;
+pub(super) const GROUP_POSITIONS: u64 = *EARLIER.start();
 
 /// The position of a record, in the group that has this other one below [`FLOOR`].
 pub fn position_of(record: u64, other: Position) -> Position {
@@ -79,7 +79,7 @@ pub trait Store {
     /// How much it holds, and may hold.
     fn storage(&mut self) -> Result<Storage, Self::Error>;
 
-    /// The position up to which a group last lost its messages to the storage limit, or 0.
+    /// The position up to which a group last lost its earlier history to the storage limit, or 0.
     fn trimmed_to(&mut self, group: GroupId) -> Result<Position, Self::Error>;
 
     /// Takes all of this, or none of it.

@@ -198,7 +198,8 @@ impl Store for HistoryStore<'_> {
         self.gather(|history| {
             let Some(first) = history.ids(group).first() else { return Ok(0) };
             let (items, gap) = (history.segment(*first)?.items(), Body::Notice(trimmed_gap()));
-            Ok(items.iter().find(|it| it.body == gap).map_or(0, |it| it.position))
+            let found = items.iter().find(|it| it.body == gap && it.position <= history.floor());
+            Ok(found.map_or(0, |it| it.position))
         })
     }
 

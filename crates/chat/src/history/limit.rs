@@ -7,7 +7,7 @@ use hawser_device::internal::encode;
 use super::{History, Missing, SegmentId, stored};
 use crate::conversation::{Body, Conversation, Item};
 use crate::history_limit::{Age, is_kept, trimmed_gap};
-use crate::timeline::Position;
+use crate::timeline::{EARLIER, Position};
 
 /// No message takes less, so an excess bounds the number of groups that can lose one.
 const LEAST_MESSAGE_BYTES: u64 = 32;
@@ -86,11 +86,12 @@ impl History {
         self.is_trimming || (self.limit_bytes.is_some() && !self.dirty.is_empty())
     }
 
-    /// Each group's first segment that has anything to delete.
+    /// Each group's first segment that has anything to delete, in its earlier history and in the rest.
     fn fronts(&mut self) -> Result<BTreeMap<Age, SegmentId>, Missing> {
         let (mut fronts, mut unknown) = (BTreeMap::new(), Vec::new());
-        for ids in self.groups.values() {
-            for id in ids {
+        let sides = self.groups.values().flat_map(|ids| ids.chunk_by(|a, b| self.is_alike(*a, *b)));
+        for ids in Vec::from_iter(sides.map(Vec::from)) {
+            for id in &ids {
                 let summary = self.summaries.get_mut(id).expect("each segment has a summary");
                 summary.age = summary.age.or_else(|| Some(age(self.resident.get(id)?.items())));
                 match summary.age {
@@ -152,7 +153,13 @@ impl History {
     /// A segment, after the one before it, which may hold its group's gap.
     fn with_previous(&self, id: SegmentId) -> impl Iterator<Item = SegmentId> + use<> {
         let earlier = self.ids(self.summaries[&id].group).iter().take_while(|it| **it != id);
-        earlier.last().copied().into_iter().chain([id])
+        earlier.last().copied().filter(|it| self.is_alike(*it, id)).into_iter().chain([id])
+    }
+
+    /// Whether two segments are both of earlier history, or neither is.
+    fn is_alike(&self, one: SegmentId, other: SegmentId) -> bool {
+        let [one, other] = [one, other].map(|it| EARLIER.contains(&self.summaries[&it].first));
+        one == other
     }
 }
 

@@ -53,7 +53,7 @@ pub(super) struct Order {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Progress {
     pub(super) group: GroupId,
-    /// Once the first parcel has been made, the epoch of the sibling's seat, or the next if it has none.
+    /// Once the first parcel has been made, the epoch of the sibling's seat, or the greatest if it has none.
     /// What is logged later for an earlier epoch is out of its reach.
     pub(super) seat: Option<u64>,
     pub(super) outstanding: Outstanding,
@@ -88,11 +88,19 @@ impl Orders {
     /// Takes each of the device's own entries. Returns whether it has changed.
     pub(super) fn note(&mut self, device: &Device, entry: &Entry, now_ms: u64) -> bool {
         let Kind::Message(message) = &entry.kind else { return false };
-        let orders = self.0.iter_mut().filter(|it| it.scope == Scope::Everything);
-        let groups = orders.flat_map(|it| &mut it.groups);
-        let late = groups.filter(|it| it.group == entry.group && message.epoch < it.seat);
-        let record = || amended_record(entry).or(message.record);
-        let mut is_changed = late.map(|it| it.outstanding.add_records(record())).count() > 0;
+        let mut is_changed = false;
+        for order in self.0.iter_mut().filter(|it| it.scope == Scope::Everything) {
+            for it in order.groups.iter_mut().filter(|it| it.group == entry.group) {
+                if it.seat == Some(u64::MAX) {
+                    it.seat =
+                        device.group(it.group).and_then(|it| it.seated_in(order.to)).or(it.seat);
+                }
+                if message.epoch < it.seat {
+                    it.outstanding.add_records(amended_record(entry).or(message.record));
+                    is_changed = true;
+                }
+            }
+        }
         if device.device_list().devices().len() > 1
             && let Some(Target { record, aspect: Aspect::Whole }) = Target::of(&message.payload)
             && let Some(group) = device.group(entry.group).filter(|it| it.request().is_none())
@@ -273,7 +281,7 @@ impl Order {
         if seat.is_none() && !parcel.messages.is_empty() {
             parcel.title = Some(intake.title(device, group));
         }
-        let seat = seat.or(view.and_then(|it| Some(it.epoch()? + 1)));
+        let seat = seat.or(Some(u64::MAX));
         let note = |file| Note::Parcel { to, group, file }.to_payload();
         if !parcel.is_empty()
             && device.send_to_sibling((channel, to), &parcel.to_bytes(), note, now_ms).is_err()

@@ -31,6 +31,27 @@ const STEP_BYTES: u64 = 1 << 20;
 /// A group's next entries to go, up to its next logged message.
 type Front = VecDeque<(Position, Entry)>;
 
+/// A group's earlier history, or the rest of it. Each loses its entries from its own start.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Side {
+    group: GroupId,
+    is_earlier: bool,
+}
+
+impl Side {
+    fn earlier(group: GroupId) -> Self {
+        Self { group, is_earlier: true }
+    }
+
+    fn both(group: GroupId) -> [Self; 2] {
+        [true, false].map(|is_earlier| Self { group, is_earlier })
+    }
+
+    fn note(self, name: &str) -> String {
+        format!("{name}{}/{}", if self.is_earlier { " earlier" } else { "" }, self.group)
+    }
+}
+
 impl Store {
     pub(in crate::native) fn storage(&self) -> Result<Storage, Error> {
         let used_bytes = self.note(HISTORY_BYTES)?.unwrap_or(0);
@@ -67,37 +88,38 @@ impl Store {
         Ok(is_trimmed.then_some(Entry { group, time_ms: 0, ends: Some(operation), kind }))
     }
 
-    /// The position of the last entry that a group has lost, or 0.
+    /// The position of the last entry that a group's earlier history has lost, or 0.
     pub(super) fn trimmed_to(&self, group: GroupId) -> Result<Position, Error> {
-        Ok(self.note(&format!("{GAP}/{group}"))?.unwrap_or(0))
+        Ok(self.note(&Side::earlier(group).note(GAP))?.unwrap_or(0))
     }
 
     /// Earlier history is to take a position, which trimming may have passed.
     pub(super) fn trim_again_from(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        match position <= self.passed(group)? {
-            true => self.set_note(&format!("{PASSED}/{group}"), position - 1),
+        match position <= self.passed(Side::earlier(group))? {
+            true => self.set_note(&Side::earlier(group).note(PASSED), position - 1),
             false => Ok(()),
         }
     }
 
-    /// Earlier history has taken a position, which may have been that of the group's gap.
+    /// Earlier history has taken a position, which may have been that of a gap.
     pub(super) fn forget_gap_at(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        let mut delete =
-            self.db.prepare_cached("DELETE FROM notes WHERE name = ? AND number = ?")?;
-        Ok(delete.execute(params![format!("{GAP}/{group}"), position]).map(drop)?)
+        let delete = "DELETE FROM notes WHERE name IN (?, ?) AND number = ?";
+        let [earlier, own] = Side::both(group).map(|it| it.note(GAP));
+        Ok(self.db.prepare_cached(delete)?.execute(params![earlier, own, position]).map(drop)?)
     }
 
-    /// The position up to which trimming has passed in a group. It looks for no entry before that.
-    fn passed(&self, group: GroupId) -> Result<Position, Error> {
-        Ok(self.note(&format!("{PASSED}/{group}"))?.unwrap_or(0))
+    /// The position up to which trimming has passed. It looks for no entry before that.
+    fn passed(&self, side: Side) -> Result<Position, Error> {
+        let start = if side.is_earlier { 0 } else { self.floor()? };
+        Ok(self.note(&side.note(PASSED))?.unwrap_or(0).max(start))
     }
 
     /// Whether a record lies in what a group has lost to the limit.
     pub(super) fn is_trimmed(&self, group: GroupId, record: u64) -> Result<bool, Error> {
         let select = "SELECT 1 FROM summaries WHERE group_id = ? AND lowest <= ?";
         let terms = params![group.to_bytes(), super::clamp(record)];
-        Ok(self.note(&format!("{GAP}/{group}"))?.is_some()
-            && !self.db.prepare_cached(select)?.exists(terms)?)
+        let [earlier, own] = Side::both(group).map(|it| self.note(&it.note(GAP)));
+        Ok(earlier?.or(own?).is_some() && !self.db.prepare_cached(select)?.exists(terms)?)
     }
 
     /// Frees up to about so much of the excess, in one transaction. Returns whether anything could go.
@@ -112,47 +134,51 @@ impl Store {
     /// Returns whether there were any.
     fn drop_oldest_entries(&self, bytes: u64) -> Result<bool, Error> {
         let mut fronts = BTreeMap::new();
-        for group in self.groups_with_entries()? {
-            fronts.extend(by_age(self.front(group, self.passed(group)?)?));
+        for side in self.groups_with_entries()?.into_iter().flat_map(Side::both) {
+            fronts.extend(by_age(self.front(side, self.passed(side)?)?));
         }
+        let floor = self.floor()?;
         let (mut editor, mut lasts) = (TimelineEditor::new(self), BTreeMap::new());
         while -editor.growth_bytes < bytes as i64
             && let Some((_, mut front)) = fronts.pop_first()
             && let Some((position, entry)) = front.pop_front()
         {
             let group = entry.group;
+            let side = Side { group, is_earlier: position <= floor };
             if let Some(Operation::Message(id)) = entry.ends {
                 self.set_note(&format!("{LAST_SENT}/{group}"), id)?;
             }
             editor.unindex(group, position)?;
             // The gap that this entry is to become takes over from the group's former one, unless earlier
             // history has come in before that.
-            let former = match lasts.insert(group, position) {
-                None => self.note(&format!("{GAP}/{group}"))?.filter(|it| *it < position),
+            let former = match lasts.insert(side, position) {
+                None => self.note(&side.note(GAP))?.filter(|it| *it < position),
                 former => former,
             };
             editor.growth_bytes -= former.map_or(Ok(0), |it| self.delete_entry(it))?;
             editor.erase(vec![(position, Entry { ends: None, kind: trimmed_gap(), ..entry })])?;
             if front.is_empty() {
-                front = self.front(group, position)?;
+                front = self.front(side, position)?;
             }
             fronts.extend(by_age(front));
         }
-        for (group, position) in &lasts {
-            self.set_note(&format!("{GAP}/{group}"), *position)?;
-            self.pass(*group, *position)?;
+        for (side, position) in &lasts {
+            self.set_note(&side.note(GAP), *position)?;
+            self.pass(*side, *position)?;
         }
         editor.finish()?;
         Ok(!lasts.is_empty())
     }
 
     /// What follows a position. Entries at its start that are never to go are passed for good.
-    fn front(&self, group: GroupId, after: Position) -> Result<Front, Error> {
+    fn front(&self, side: Side, after: Position) -> Result<Front, Error> {
         let mut select = self.db.prepare_cached(
-            "SELECT * FROM timeline WHERE group_id = ? AND position > ? ORDER BY position",
+            "SELECT * FROM timeline WHERE group_id = ? AND position > ? AND position <= ? ORDER BY position",
         )?;
         let (mut front, mut passed) = (Front::new(), None);
-        for row in select.query_and_then(params![group.to_bytes(), after], |row| self.entry(row))? {
+        let end = if side.is_earlier { self.floor()? } else { i64::MAX as u64 };
+        let terms = params![side.group.to_bytes(), after, end];
+        for row in select.query_and_then(terms, |row| self.entry(row))? {
             let (position, entry) = row?;
             if is_spared(&entry) || entry.kind == trimmed_gap() {
                 passed = front.is_empty().then_some(position).or(passed);
@@ -164,12 +190,12 @@ impl Store {
                 break;
             }
         }
-        passed.map_or(Ok(()), |position| self.pass(group, position))?;
+        passed.map_or(Ok(()), |position| self.pass(side, position))?;
         Ok(front)
     }
 
-    fn pass(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        self.set_note(&format!("{PASSED}/{group}"), position.max(self.passed(group)?))
+    fn pass(&self, side: Side, position: Position) -> Result<(), Error> {
+        self.set_note(&side.note(PASSED), position.max(self.passed(side)?))
     }
 
     /// Returns how much it took.

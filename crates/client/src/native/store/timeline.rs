@@ -297,9 +297,11 @@ impl<'a> TimelineEditor<'a> {
     ) -> Result<(), Error> {
         self.ledger.note_erased(group, self.messages.store.ledger_pages(group)?);
         let is_start = |it: &Entry| kept.is_some() && it.kind.seat_end() == kept;
-        let (mut entries, mut end) = (Vec::new(), declined + 1);
+        let (mut entries, mut end, floor) =
+            (Vec::new(), declined + 1, self.messages.index.floor()?);
         while end > 0 {
-            let page = self.messages.store.entries(Some(group), 0..end, End::Newest, PAGE)?;
+            let page =
+                self.messages.store.entries(Some(group), floor + 1..end, End::Newest, PAGE)?;
             let start = page.iter().rposition(|(_, entry)| is_start(entry));
             end = page.first().filter(|_| start.is_none()).map_or(0, |(position, _)| *position);
             entries.extend(page.into_iter().skip(start.unwrap_or(0)).rev());
