@@ -1,5 +1,7 @@
 //! The node list. While nodes join or leave there are two lists, the present and the next.
 
+use std::collections::BTreeMap;
+
 use crate::{
     model::format,
     model::ids::{NodeId, SegmentId},
@@ -101,19 +103,26 @@ impl NodeList {
         self.get(id).is_some_and(|node| node.live)
     }
 
+    pub(crate) fn is_near(&self, me: NodeId, id: NodeId) -> bool {
+        self.get(me).zip(self.get(id)).is_some_and(|(me, node)| me.region == node.region)
+    }
+
     /// Lower for nodes that `me` would rather ask. None for one that is not listed.
     pub(crate) fn distance(&self, me: NodeId, id: NodeId) -> Option<u8> {
         let node = self.get(id)?;
-        let near = self.get(me).is_some_and(|me| me.region == node.region);
         Some(if id == me {
             0
         } else if !node.live {
             3
-        } else if near {
+        } else if self.is_near(me, id) {
             1
         } else {
             2
         })
+    }
+
+    pub(crate) fn one_of_each_region(&self) -> impl Iterator<Item = NodeId> {
+        BTreeMap::from_iter(self.nodes.iter().map(|node| (node.region, node.id))).into_values()
     }
 
     /// The nodes of the region of `me`, ranked as keepers of a segment by rendezvous hashing.

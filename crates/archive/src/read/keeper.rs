@@ -26,14 +26,63 @@ use crate::{
 /// The disk is listed again this long after listing it or removing from it has failed.
 const RELIST_AFTER: Duration = Duration::from_secs(10);
 
-/// The nodes of this region that may have a copy of a segment, the likeliest first. The second
-/// has one if the first was down, or not yet listed, when the segment was stored.
-pub(crate) fn keepers_of(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+/// The live nodes of one node's region that may have a copy of a segment, the likeliest first. The
+/// second has one if the first was down, or not yet listed, when the segment was stored.
+fn keepers_near(node: NodeId, segment: SegmentId, context: &Context) -> Vec<NodeId> {
     if !is_worth_keeping(segment, context) {
         return Vec::new();
     }
-    let ranked = context.node_list.keepers(context.me, segment).into_iter();
+    let ranked = context.node_list.keepers(node, segment).into_iter();
     ranked.filter(|node| node.live).map(|node| node.id).take(2).collect()
+}
+
+/// This region's keepers of a segment.
+pub(crate) fn near_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+    keepers_near(context.me, segment, context)
+}
+
+/// The keeper of each other region, the nearest first. One that only stands in for a node that is
+/// down comes last, as it may have yet to be refilled.
+pub(crate) fn far_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId> {
+    let list = &context.node_list;
+    let regions = list.one_of_each_region().filter(|node| !list.is_near(context.me, *node));
+    let keeper = |node| {
+        let (rank, keeper) =
+            list.keepers(node, segment).into_iter().enumerate().find(|(_, it)| it.live)?;
+        Some((rank > 0, context.transfers.round_trip(keeper.id), keeper.id))
+    };
+    let ranked = BTreeSet::from_iter(regions.filter_map(keeper));
+    ranked.into_iter().map(|(.., keeper)| keeper).collect()
+}
+
+/// How far back the keepers' copies go, if their disks are too small for all the hours.
+///
+/// They all drop their oldest first. So if no region has one segment, it is not worth crossing the wide
+/// area to ask for an older one whose plain rows are at hand, and cost the same.
+#[derive(Default)]
+pub(crate) struct Horizon {
+    /// The time of the latest segment that no keeper had, and until when that is believed.
+    time_ms: u64,
+    until: Duration,
+}
+
+impl Horizon {
+    const LIFETIME: Duration = Duration::from_secs(10);
+
+    /// Every keeper has said that it lacks this segment. One that stands in may just not be refilled.
+    pub(crate) fn note_unkept(&mut self, segment: SegmentId, context: &Context) {
+        if context.node_list.keepers(context.me, segment).first().is_some_and(|it| it.live)
+            && !self.excludes(segment, context)
+            && let Some(time_ms) = context.catalog(segment.shard).time_ms(segment.number)
+        {
+            *self = Self { time_ms, until: context.now + Self::LIFETIME };
+        }
+    }
+
+    pub(crate) fn excludes(&self, segment: SegmentId, context: &Context) -> bool {
+        context.now < self.until
+            && context.catalog(segment.shard).time_ms(segment.number) <= Some(self.time_ms)
+    }
 }
 
 /// A segment whose fragments are whole needs no copy, and neither a blob nor an old one gets any.
@@ -99,7 +148,7 @@ impl RegionCache {
 
     /// Keeps a newly stored segment, if that falls to this node.
     pub(crate) fn offer(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
-        if keepers_of(segment, context).first() == Some(&context.me) {
+        if near_keepers(segment, context).first() == Some(&context.me) {
             self.write(segment, bytes, context);
         }
     }
