@@ -2,16 +2,12 @@
 
 Bug: ZD1
 
-Found by: the independent test of the fixes that followed `598afa08`.
+Found by: the independent test of [the rules of earlier history](../decisions/history-carries-all-that-is-shown.md), before any release had them.
 
-Open: A `decline` erases the restored history of a group in which the device has no seat, if somebody adds it again.
+**How it showed.** A new phone had a group's history from a backup. She was added there again and declined, and that history went with the request.
 
-- **Steps.** Ana leaves a group, backs up, and restores on a new phone, which lists it as `history only`. Ben adds her again, which is a request. She declines.
-- **Expected.** The earlier membership's messages stay, as on a phone that read them itself (D88).
-- **Got.** They are erased, the group goes, and a restore refuses them ("as you declined it"). The same after a link (1 run), and in the web app (1 run), with one tap and no confirmation.
-- **Cause.** The device never had a seat, so `Declined { kept: None }` has `erase_request` (store/timeline.rs) erase from position 0. `Standing::is_declined` then bars imports.
-- **Rule.** A decline erases only records from that request's seat on, and bars only those.
+**Cause.** A decline erased all that came after the device's last seat, and this device had had none.
 
-**Fix.** None has been tried.
+**Fix.** It spares earlier history, unless all of that is known to be of the request. The conversation is then listed again as one with no seat.
 
-**Test.** `audit/bugs/device/zd1_a_decline_erases_restored_history.py`, expected to fail.
+**Tests.** `a_decline_erases_the_request_and_no_earlier_history` on both stores, and `audit/bugs/run.py BIN ZD1`.

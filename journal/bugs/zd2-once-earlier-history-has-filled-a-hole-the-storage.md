@@ -2,17 +2,12 @@
 
 Bug: ZD2
 
-Found by: the independent test of the fixes that followed `598afa08`.
+Found by: the independent test of [the rules of earlier history](../decisions/history-carries-all-that-is-shown.md), before any release had them.
 
-Open: Once earlier history has filled a hole, the storage limit deletes newer messages before older ones.
+**How it showed.** A laptop had been out of a group, and was given what it had missed. Its limit then took those messages, and another group's, and kept the oldest.
 
-- **Steps.** A laptop with a 1 MB limit has 600 old messages of one group and 100 later ones of another. It is out of the first for 400 more. `devices share`.
-- **Expected.** 320 old, 100 and 400, as in the control (D145, R106).
-- **Got.** All 600 old, none of the 100 that it had read itself, and 220 of the newest 400.
-- **Cause.** The hole lies below the floor, and trimming takes each group in order of position. The new front shields the old messages behind it.
-- **Rule.** A group has two fronts, one on each side of the floor, and the older goes first. `trimmed_to` needs the same.
-- On 598afa08 the script prints BROKEN too, but only because the hole is not filled (XD11). Nothing is deleted there.
+**Cause.** A group lost its entries in order of position, and what fills a hole lies below the floor.
 
-**Fix.** None has been tried.
+**Fix.** A group's earlier history and the rest of it each lose entries from their own start, the older first. Each has a gap of its own.
 
-**Test.** `audit/bugs/device/zd2_the_limit_deletes_newer_messages_after_a_hole_is_filled.py`, expected to fail.
+**Tests.** `the_limit_takes_the_oldest_although_a_hole_has_been_filled` on both stores, and `audit/bugs/run.py BIN ZD2`.

@@ -19,7 +19,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::earlier::{Intake, Outcome, Parcel, Store, Title};
-use crate::timeline::{Entry, Kind};
+use crate::timeline::{Entry, KEEP_NOTHING, Kind};
 use channel::{Channels, Note};
 use inbox::Inbox;
 use marks::Marks;
@@ -161,6 +161,15 @@ impl Siblings {
     /// The user has been told that some history was [lost](Exchange::lost).
     pub fn dismiss_loss(&mut self) {
         self.is_changed |= std::mem::take(&mut self.losses) > 0;
+    }
+
+    /// Has a decline erase the group's earlier history too, if all of that is of the request.
+    pub(crate) fn widen_decline(&mut self, entry: &mut Entry) {
+        if let Kind::Declined { kept: kept @ None } = &mut entry.kind
+            && self.intake.decline(entry.group)
+        {
+            (*kept, self.is_changed) = (KEEP_NOTHING, true);
+        }
     }
 
     /// Takes a batch's events, and the entries that were written for them.

@@ -40,7 +40,7 @@ pub type Position = u64;
 
 /// The positions of [earlier history](crate::earlier). A store that has no room for that counts from 1.
 pub(crate) const EARLIER: std::ops::RangeInclusive<Position> = 1 << 32..=1 << 48;
-/// The `kept` of a [`Kind::Declined`] by which the user erases all of a group, earlier history included.
+/// The `kept` of a [`Kind::Declined`] that erases all of a group, earlier history included.
 pub(crate) const KEEP_NOTHING: Option<u64> = Some(u64::MAX);
 
 /// One thing that happened in a group.

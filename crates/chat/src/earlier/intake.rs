@@ -37,6 +37,8 @@ pub(super) struct Known {
     end: u64,
     /// The user has erased the messages before this record.
     erased_before: u64,
+    /// Whether any that has been imported is not known to be of a request.
+    has_unrequested: bool,
     title: Title,
 }
 
@@ -74,6 +76,13 @@ impl Intake {
         let known = self.groups.entry(group).or_default();
         let cursor = device.group(group).map_or(0, |it| it.cursor());
         known.erased_before = known.erased_before.max(known.end).max(cursor);
+    }
+
+    /// The user has declined a request. Returns whether all of the group's earlier history is of that,
+    /// and so is to go with it.
+    pub(crate) fn decline(&mut self, group: GroupId) -> bool {
+        let known = self.groups.get_mut(&group).filter(|it| it.end > 0 && !it.has_unrequested);
+        known.map(|it| it.end = 0).is_some()
     }
 
     /// Gives the store what an earlier release kept here. Returns whether there was any.
@@ -115,7 +124,7 @@ impl Intake {
 
     pub(super) fn import_as<S: Store>(
         &mut self,
-        Standing { account, seat, is_declined }: Standing,
+        Standing { account, seat, is_declined, requested_in }: Standing,
         store: &mut S,
         parcel: &Parcel,
     ) -> Result<Outcome, S::Error> {
@@ -142,6 +151,8 @@ impl Intake {
         if !plan.insertion.is_empty() {
             store.insert(group, plan.insertion)?;
         }
+        known.has_unrequested |= !is_declined
+            && parcel.messages.iter().any(|it| requested_in.is_none_or(|since| it.epoch < since));
         known.retitle(account, parcel);
         outcome.is_changed = self.groups.insert(group, known.clone()) != Some(known);
         Ok(outcome)
@@ -180,6 +191,8 @@ pub(super) struct Standing {
     pub(super) account: AccountId,
     pub(super) seat: Option<Seat>,
     pub(super) is_declined: bool,
+    /// The epoch in which its person was added, if that is a request.
+    pub(super) requested_in: Option<u64>,
 }
 
 /// Where a device that follows a group began to, and how far it has come.
@@ -197,6 +210,7 @@ impl Standing {
             |it: GroupView| Some(Seat { epoch: it.seated_in(device.id())?, cursor: it.cursor() });
         Self {
             account: device.account(),
+            requested_in: group.and_then(|it| it.request().and(it.member_since(device.account()))),
             seat: followed.and_then(seat),
             is_declined: group.is_some() && device.groups().all(|it| it.id() != id),
         }

@@ -297,8 +297,8 @@ impl<'a> TimelineEditor<'a> {
     ) -> Result<(), Error> {
         self.ledger.note_erased(group, self.messages.store.ledger_pages(group)?);
         let is_start = |it: &Entry| kept.is_some() && it.kind.seat_end() == kept;
-        let (mut entries, mut end, floor) =
-            (Vec::new(), declined + 1, self.messages.index.floor()?);
+        let (mut entries, mut end) = (Vec::new(), declined + 1);
+        let floor = if kept.is_none() { self.messages.index.floor()? } else { 0 };
         while end > 0 {
             let page =
                 self.messages.store.entries(Some(group), floor + 1..end, End::Newest, PAGE)?;
