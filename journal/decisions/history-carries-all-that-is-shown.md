@@ -46,4 +46,4 @@ Linking 100,000 messages, with lengths from a Pareto distribution, took 3.4, 3.6
 ## In the simulator
 
 In the scene `earlier_history::rules`, linked phones leave groups, share again, restore old backups and run into a storage limit, while relays and phones fail. It checks this rule after each restore and after a last share, and [the rule of deletions](every-deletion-is-kept.md) before that share.
-The same ten scenes run on the command line's store and on the browser's.
+The same scenes run on the command line's store and on the browser's.
