@@ -37,6 +37,8 @@ pub(super) struct Known {
     end: u64,
     /// The user has erased the messages before this record.
     erased_before: u64,
+    /// Whether any that has been imported is not known to be of a request.
+    has_unrequested: bool,
     title: Title,
 }
 
@@ -76,6 +78,13 @@ impl Intake {
         known.erased_before = known.erased_before.max(known.end).max(cursor);
     }
 
+    /// The user has declined a request. Returns whether all of the group's earlier history is of that,
+    /// and so is to go with it.
+    pub(crate) fn decline(&mut self, group: GroupId) -> bool {
+        let known = self.groups.get_mut(&group).filter(|it| it.end > 0 && !it.has_unrequested);
+        known.map(|it| it.end = 0).is_some()
+    }
+
     /// Gives the store what an earlier release kept here. Returns whether there was any.
     pub(crate) fn file<S: Store>(&mut self, store: &mut S) -> Result<bool, S::Error> {
         let Some((group, _)) = self.unfiled.peek() else { return Ok(false) };
@@ -89,10 +98,12 @@ impl Intake {
         device.groups().map(|it| it.id()).chain(self.groups.keys().copied()).collect()
     }
 
-    /// The conversations that have messages here, and of which the device knows nothing.
+    /// The conversations that have messages here, and that the device does not list: it knows nothing of
+    /// them, or only a request that was declined.
     pub(crate) fn seatless(&self, device: &Device) -> BTreeMap<GroupId, Title> {
+        let listed = BTreeSet::from_iter(device.groups().map(|it| it.id()));
         let shown = self.groups.iter().filter(|(_, it)| it.end > it.erased_before);
-        let seatless = shown.filter(|(id, _)| device.group(**id).is_none());
+        let seatless = shown.filter(|(id, _)| !listed.contains(id));
         seatless.map(|(id, it)| (*id, it.title.clone())).collect()
     }
 
@@ -113,7 +124,7 @@ impl Intake {
 
     pub(super) fn import_as<S: Store>(
         &mut self,
-        Standing { account, seat, is_declined }: Standing,
+        Standing { account, seat, is_declined, requested_in }: Standing,
         store: &mut S,
         parcel: &Parcel,
     ) -> Result<Outcome, S::Error> {
@@ -140,6 +151,8 @@ impl Intake {
         if !plan.insertion.is_empty() {
             store.insert(group, plan.insertion)?;
         }
+        known.has_unrequested |= !is_declined
+            && parcel.messages.iter().any(|it| requested_in.is_none_or(|since| it.epoch < since));
         known.retitle(account, parcel);
         outcome.is_changed = self.groups.insert(group, known.clone()) != Some(known);
         Ok(outcome)
@@ -178,6 +191,8 @@ pub(super) struct Standing {
     pub(super) account: AccountId,
     pub(super) seat: Option<Seat>,
     pub(super) is_declined: bool,
+    /// The epoch in which its person was added, if that is a request.
+    pub(super) requested_in: Option<u64>,
 }
 
 /// Where a device that follows a group began to, and how far it has come.
@@ -195,6 +210,7 @@ impl Standing {
             |it: GroupView| Some(Seat { epoch: it.seated_in(device.id())?, cursor: it.cursor() });
         Self {
             account: device.account(),
+            requested_in: group.and_then(|it| it.request().and(it.member_since(device.account()))),
             seat: followed.and_then(seat),
             is_declined: group.is_some() && device.groups().all(|it| it.id() != id),
         }

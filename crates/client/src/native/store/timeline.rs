@@ -298,8 +298,10 @@ impl<'a> TimelineEditor<'a> {
         self.ledger.note_erased(group, self.messages.store.ledger_pages(group)?);
         let is_start = |it: &Entry| kept.is_some() && it.kind.seat_end() == kept;
         let (mut entries, mut end) = (Vec::new(), declined + 1);
+        let floor = if kept.is_none() { self.messages.index.floor()? } else { 0 };
         while end > 0 {
-            let page = self.messages.store.entries(Some(group), 0..end, End::Newest, PAGE)?;
+            let page =
+                self.messages.store.entries(Some(group), floor + 1..end, End::Newest, PAGE)?;
             let start = page.iter().rposition(|(_, entry)| is_start(entry));
             end = page.first().filter(|_| start.is_none()).map_or(0, |(position, _)| *position);
             entries.extend(page.into_iter().skip(start.unwrap_or(0)).rev());
