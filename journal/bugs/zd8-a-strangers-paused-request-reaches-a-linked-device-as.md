@@ -12,3 +12,5 @@ Open: A stranger's paused request reaches a linked device as history, and `decli
 **Fix.** None has been tried.
 
 **Test.** `audit/bugs/device/zd8_a_strangers_request_cannot_be_got_rid_of.py`, expected to fail.
+
+**A lead beside it.** A bar on imports takes the device's own record of the decline. So, by reading, a phone that is linked after a decline gets the declined messages back from an older backup. A test at `598afa08` covered that and the same after a block. None does now.

@@ -148,6 +148,7 @@ fn a_backup_of_a_cluster_whose_time_was_once_ahead_is_restored() {
     fleet.skip_to(0.0);
     fleet.admin(&["backup", "people"]);
     crate::backups::lose_and_restore(&mut fleet, "people");
+    assert!(is_ahead(&fleet).is_some(), "the restore is dated before the backup's entries");
     ana.ok(&["status"]);
     ben.fails(&["status"], 3, "revoked");
 }
