@@ -1,6 +1,6 @@
 //! What replication costs on forty simulated nodes, in virtual time.
 //!
-//! `cargo run --release -p hawser-cluster --example replication -- MESSAGES_PER_S BYTES PULSE_MS NODES_PER_LEADER SEED`
+//! `cargo run --release -p hawser-cluster --example replication -- MESSAGES_PER_S BYTES PULSE_MS NODES_PER_LEADER SEED [CASE]...`
 
 #[path = "../tests/cluster/relay_load.rs"]
 mod relay_load;
@@ -25,16 +25,29 @@ fn main() {
         ("paused", Fault::Paused(&[22])),
         ("slow", Fault::Slow(&[2, 9, 12, 22, 36])),
         ("jitter", Fault::Jittery),
+        ("edges", Fault::Shared(0.2)),
+        ("alone", Fault::Shared(0.5)),
     ];
-    for (name, fault) in faults {
+    let cases = Vec::from_iter(std::env::args().skip(6));
+    let is_wanted = |name: &str| cases.is_empty() || cases.iter().any(|it| it == name);
+    for (name, fault) in faults.into_iter().filter(|it| is_wanted(it.0)) {
         let mut relays = Relays::new(seed, load);
         let lasting = if matches!(fault, Fault::Paused(_)) { Fault::None } else { fault };
-        relays.run(Duration::from_secs(1), lasting);
-        let Figures { crossings, copies, busiest_over_mean, packets_per_s, interface_busy, excess } =
-            relays.run(Duration::from_secs(3), fault);
+        relays.run(Duration::from_secs(2), lasting);
+        let Figures {
+            crossings,
+            copies,
+            busiest_over_mean,
+            packets_per_s,
+            interface_busy,
+            excess,
+            whole_excess,
+            quorum,
+        } = relays.run(Duration::from_secs(3), fault);
         println!(
             "{name:6} crossings {crossings:.2}, copies {copies:.2}, busiest {busiest_over_mean:.2}, \
-             packets/s {packets_per_s:.0?}, interface {interface_busy:.2?}, excess {excess:.1?}"
+             packets/s {packets_per_s:.0?}, interface {interface_busy:.2?}, excess {excess:.1?}, \
+             from the first node {whole_excess:.1?}, quorum {quorum:.1?}"
         );
     }
 }

@@ -27,6 +27,11 @@ impl Interface {
         let time = self.per_packet * packets + self.per_megabyte * bytes as u32 / 1_000_000;
         self.packets += u64::from(packets);
         self.busy += time;
+        self.occupy(time, now)
+    }
+
+    /// Keeps it from frames for a while, as other traffic or a pause does. Returns when that ends.
+    pub fn occupy(&mut self, time: Duration, now: Instant) -> Instant {
         *self.free_at.insert(self.free_at.map_or(now, |at| at.max(now)) + time)
     }
 }

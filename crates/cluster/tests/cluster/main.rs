@@ -8,6 +8,7 @@ mod history;
 mod list_model;
 mod model;
 mod rack;
+#[expect(dead_code, reason = "the `replication` example has more cases than the tests")]
 mod relay_load;
 mod restart_markers;
 mod scenarios;

@@ -14,6 +14,9 @@ use hawser_cluster::*;
 /// One way between regions, in microseconds.
 const DELAYS: [[u64; 3]; 3] = [[250, 35_000, 40_000], [35_000, 250, 75_000], [40_000, 75_000, 250]];
 
+/// How often shared hosts are drawn for.
+const SHARING_STEP: Duration = Duration::from_micros(200);
+
 #[derive(Clone, Copy)]
 pub(crate) struct Load {
     pub(crate) regions: [u16; 3],
@@ -32,6 +35,18 @@ pub(crate) enum Fault {
     Slow(&'static [u16]),
     /// Every node stalls often, so that a frame waits some 15 ms at p90 and 50 ms at p99.
     Jittery,
+    /// Every node is a VM on a shared host, and devices take this share of its interface's time.
+    Shared(f64),
+}
+
+/// The share of the time that a [shared](Fault::Shared) host withholds from each of a node's threads,
+/// and the mean stall in milliseconds. See journal/decisions/the-quorums-wait-at-the-peak.md.
+fn host(node: NodeId) -> (f64, f64) {
+    match node.0 % 20 {
+        2 | 9 | 16 => (0.25, 6.0),
+        0 | 5 | 7 | 12 | 18 => (0.12, 3.0),
+        _ => (0.06, 1.5),
+    }
 }
 
 #[derive(Debug)]
@@ -49,22 +64,42 @@ pub(crate) struct Figures {
     /// From logging to applying, less the distance, where neither node has the fault: the median,
     /// p99 and the most.
     pub(crate) excess: [Duration; 3],
+    /// The same from a message's arrival at its first node, on every node.
+    pub(crate) whole_excess: [Duration; 3],
+    /// The mean time from proposing an entry until its leader applies it.
+    pub(crate) quorum: Duration,
+}
+
+/// The messages that await the pulse.
+#[derive(Clone, Default)]
+struct Batch {
+    bytes: usize,
+    /// When each would have reached the leader, if only distance delayed it.
+    due: Vec<Instant>,
 }
 
 pub(crate) struct Relays {
     load: Load,
     hardware: Hardware,
     rng: fastrand::Rng,
+    /// For shared hosts alone, so that every design meets the same stalls.
+    hosts: fastrand::Rng,
+    shared_until: Instant,
     regions: Vec<usize>,
     clusters: Vec<Cluster>,
-    /// For each node and shard, the bytes that are waiting for the pulse.
-    batches: Vec<Vec<usize>>,
+    /// For each node and shard.
+    batches: Vec<Vec<Batch>>,
+    /// Each entry's batch, and when it was proposed.
+    proposed: BTreeMap<(ShardId, u64), (Instant, Batch)>,
+    started: Instant,
     /// For each node, the entries that it has proposed and not yet logged.
     reserved: Vec<Vec<(ShardId, u64)>>,
     logged: BTreeMap<(ShardId, u64), Instant>,
     log_bytes: usize,
     faulty: &'static [u16],
     excess: Vec<Duration>,
+    whole_excess: Vec<Duration>,
+    quorum: Vec<Duration>,
 }
 
 impl Relays {
@@ -95,21 +130,29 @@ impl Relays {
             cluster.unwrap()
         };
         let clusters = nodes.iter().map(boot).collect();
-        let (batches, started) = (vec![vec![0; shards]; nodes.len()], hardware.now());
+        let (batches, started) =
+            (vec![vec![Batch::default(); shards]; nodes.len()], hardware.now());
         let reserved = vec![Vec::new(); nodes.len()];
-        let (logged, log_bytes, faulty, excess) = Default::default();
+        let (proposed, logged, log_bytes, faulty, excess, whole_excess, quorum) =
+            Default::default();
         let mut relays = Self {
             load,
             hardware,
             rng,
+            hosts: fastrand::Rng::with_seed(!seed),
+            shared_until: started,
             regions,
             clusters,
             batches,
+            proposed,
+            started,
             reserved,
             logged,
             log_bytes,
             faulty,
             excess,
+            whole_excess,
+            quorum,
         };
         while !relays.clusters.iter().all(Cluster::serving) {
             assert!(relays.hardware.now() < started + Duration::from_secs(3));
@@ -120,7 +163,8 @@ impl Relays {
 
     pub(crate) fn run(&mut self, time: Duration, fault: Fault) -> Figures {
         let (start, before) = (self.hardware.now(), self.counters());
-        (self.log_bytes, self.excess) = Default::default();
+        (self.log_bytes, self.excess, self.whole_excess, self.quorum) = Default::default();
+        self.shared_until = start;
         if let Fault::Paused(nodes) | Fault::Slow(nodes) = fault {
             self.faulty = nodes;
         }
@@ -147,7 +191,10 @@ impl Relays {
                 after.iter().zip(&before).map(|(a, b)| (a[at] - b[at]) / time.as_secs_f64());
             [rates.clone().sum::<f64>() / after.len() as f64, rates.fold(0.0, f64::max)]
         });
-        self.excess.sort_unstable();
+        let percentiles = |times: &mut Vec<Duration>| {
+            times.sort_unstable();
+            [50, 99, 100].map(|it| times[(times.len() - 1) * it / 100])
+        };
         Figures {
             crossings: wide_area[0] * after.len() as f64 * time.as_secs_f64()
                 / self.log_bytes as f64,
@@ -155,7 +202,9 @@ impl Relays {
             busiest_over_mean: bytes[1] / bytes[0],
             packets_per_s: packets,
             interface_busy: busy,
-            excess: [50, 99, 100].map(|it| self.excess[(self.excess.len() - 1) * it / 100]),
+            excess: percentiles(&mut self.excess),
+            whole_excess: percentiles(&mut self.whole_excess),
+            quorum: self.quorum.iter().sum::<Duration>() / self.quorum.len() as u32,
         }
     }
 
@@ -175,7 +224,14 @@ impl Relays {
 
     /// Begins the stalls that fall due in this much time.
     fn stall(&mut self, fault: Fault, passed_s: f64) {
-        for node in (0..self.clusters.len() as u16).map(NodeId) {
+        let nodes = (0..self.clusters.len() as u16).map(NodeId);
+        if let Fault::Shared(devices) = fault {
+            while self.shared_until < self.hardware.now() {
+                self.shared_until += SHARING_STEP;
+                nodes.clone().for_each(|node| self.share(node, devices));
+            }
+        }
+        for node in nodes {
             let (mean_run_s, longest_us) = match fault {
                 Fault::Slow(nodes) if nodes.contains(&node.0) => (0.08, 80_000),
                 Fault::Jittery => (0.005, if self.rng.u8(..40) == 0 { 70_000 } else { 16_000 }),
@@ -185,6 +241,28 @@ impl Relays {
                 self.hardware.freeze(node, Duration::from_micros(self.rng.u64(..longest_us)));
             }
         }
+    }
+
+    /// The host stalls a node and its interface's thread, each by itself. Devices' packets come in bursts.
+    fn share(&mut self, node: NodeId, devices: f64) {
+        let (withheld, stall_ms) = host(node);
+        // A slow relay gives up devices, until its link is no fuller than the others'.
+        let devices = (devices - withheld).max(0.0);
+        let draw = |(share, mean_ms): (f64, f64)| {
+            let rng = &mut fastrand::Rng::with_seed(self.hosts.u64(..));
+            (rng.f64() < 1000.0 * SHARING_STEP.as_secs_f64() * share / mean_ms).then(|| {
+                // One in forty is ten times as long as the others.
+                let scale = if rng.u8(..40) == 0 { 8.0 } else { 0.8 };
+                Duration::from_secs_f64(-(1.0 - rng.f64()).ln() * scale * mean_ms / 1000.0)
+            })
+        };
+        let [stall, busy @ ..] =
+            [(withheld, stall_ms), (withheld, stall_ms), (devices, 0.7)].map(draw);
+        let now = self.hardware.now();
+        for time in busy.into_iter().flatten() {
+            self.hardware.interface(node).as_mut().unwrap().occupy(time, now);
+        }
+        stall.into_iter().for_each(|time| self.hardware.freeze(node, time));
     }
 
     /// Nine messages in ten are for a shard of their own region.
@@ -197,6 +275,8 @@ impl Relays {
             && !self.hardware.is_frozen(cluster.id())
         {
             let mut message = shard.to_be_bytes().to_vec();
+            let way = delay(self.regions[from], self.regions[usize::from(leader.0)]);
+            message.put_u32((self.hardware.now() + way - self.started).as_micros() as u32);
             message.resize(self.rng.usize(mean / 2..mean * 3 / 2), 0);
             cluster.handle_timeout(self.hardware.now());
             let _ = cluster.send(leader, Lane::Log, message.into());
@@ -210,14 +290,17 @@ impl Relays {
             return;
         }
         self.clusters[node].handle_timeout(self.hardware.now());
-        for (len, shard) in self.batches[node].iter_mut().zip(0..).filter(|(len, _)| **len > 0) {
-            let mut entry = Vec::with_capacity(*len);
+        for (batch, shard) in self.batches[node].iter_mut().zip(0..).filter(|it| it.0.bytes > 0) {
+            let batch = std::mem::take(batch);
+            let mut entry = Vec::with_capacity(batch.bytes);
             entry.put_u16(node as u16);
-            entry.put_u32(*len as u32);
-            entry.resize(*len, 0);
-            self.log_bytes += std::mem::take(len);
-            let index = self.clusters[node].propose(ShardId(shard), entry.into());
-            self.reserved[node].extend(index.map(|index| (ShardId(shard), index)));
+            entry.put_u32(batch.bytes as u32);
+            entry.resize(batch.bytes, 0);
+            self.log_bytes += batch.bytes;
+            if let Ok(index) = self.clusters[node].propose(ShardId(shard), entry.into()) {
+                self.reserved[node].push((ShardId(shard), index));
+                self.proposed.insert((ShardId(shard), index), (self.hardware.now(), batch));
+            }
         }
         self.react(node);
     }
@@ -233,7 +316,10 @@ impl Relays {
         while let Some(event) = self.clusters[node].poll_event() {
             match event {
                 Event::Received { bytes, .. } => {
-                    self.batches[node][usize::from(bytes.clone().get_u16())] += bytes.len();
+                    let mut header = &bytes[..];
+                    let batch = &mut self.batches[node][usize::from(header.get_u16())];
+                    batch.bytes += bytes.len();
+                    batch.due.push(self.started + Duration::from_micros(header.get_u32().into()));
                 }
                 Event::Applied { shard, index, data } => {
                     self.time(node, (shard, index), data);
@@ -259,7 +345,12 @@ impl Relays {
             let home = self.regions[usize::from(leader)];
             let mut delays = Vec::from_iter(self.regions.iter().map(|other| delay(home, *other)));
             let floor = delays[node] + 2 * *delays.select_nth_unstable(self.regions.len() / 2).1;
-            self.excess.push((self.hardware.now() - self.logged[&place]).saturating_sub(floor));
+            let (now, (proposed, batch)) = (self.hardware.now(), &self.proposed[&place]);
+            self.excess.push((now - self.logged[&place]).saturating_sub(floor));
+            // Each node samples another of the messages.
+            let due = batch.due[(node * 7919 + place.1 as usize) % batch.due.len()];
+            self.whole_excess.push((now - due).saturating_sub(floor));
+            self.quorum.extend(Some(now - *proposed).filter(|_| usize::from(leader) == node));
         }
     }
 }
