@@ -91,6 +91,8 @@ pub(crate) struct Context {
     pub(crate) read_times: ReadTimes,
     /// The application's own work on the disk is overdue.
     pub(crate) storage_is_slow: bool,
+    /// The application is holding proposals back until earlier ones have committed.
+    pub(crate) is_throttled: bool,
     /// How far behind the application is with the events that it has polled.
     pub(crate) application_lag: Duration,
     /// For how much of that it has finished with none of them.
@@ -154,6 +156,7 @@ impl Context {
             sync_times: SyncTimes::default(),
             read_times: ReadTimes::default(),
             storage_is_slow: false,
+            is_throttled: false,
             application_lag: Duration::ZERO,
             application_pause: Duration::ZERO,
             disk_is_full: false,

@@ -334,6 +334,12 @@ impl Cluster {
         self.context.storage_is_slow = slow;
     }
 
+    /// Says whether the application is holding proposals back until earlier ones have committed. While
+    /// it is, and this node's link is full, an entry that waits for a quorum takes two round trips.
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        self.context.is_throttled = is_throttled;
+    }
+
     /// Says whether the application is far later with its own work than other nodes' are. The node
     /// keeps the shards that it has, but is the last to be given any.
     pub fn set_late(&mut self, is_late: bool) {

@@ -3,6 +3,10 @@
 //! It offers each entry that waits, whatever its size, to one node of each distant
 //! [region](super::quorum_regions) that it counts on. That node is asked to confirm the entry too, so
 //! its silence shows that it has stalled. The region's standby is then sent the entry, once that is logged.
+//!
+//! A leader whose link is full makes no offers while its application holds proposals back. Quicker
+//! commits would let more in, and outrun the forwarders of the regions that it does not wait for. At any
+//! other time offers add no load, and a link may seem full only because the machine has stalled.
 
 use std::time::{Duration, Instant};
 
@@ -21,10 +25,6 @@ use crate::wire::{Item, ShardItem};
 
 /// A collector has stalled if it answers this much later than is [allowed](patience), and than a quorum.
 const STALL_MARGIN: Duration = Duration::from_millis(3);
-
-/// A leader whose link is full, with this much uncommitted, makes no offers. Its commits would outrun
-/// the forwarders of the regions that it does not wait for. The size tells that from a passing stall.
-const BACKLOG_BYTES: usize = 32 << 10;
 
 /// An offer of one entry to one region.
 pub(super) struct Offered {
@@ -86,7 +86,7 @@ impl Replica {
         context: &mut Context,
     ) -> Vec<Offered> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
-        if context.egress.is_full(context.now) && self.uncommitted_bytes() >= BACKLOG_BYTES {
+        if context.is_throttled && context.egress.is_full(context.now) {
             return Vec::new();
         }
         let leader = Leader { id: self.id(), term: leadership.term() };

@@ -239,6 +239,7 @@ pub(super) struct Progress {
     /// The latest time that the node would go by, if it can tell.
     pub(super) time_limit: Option<Duration>,
     pub(super) is_storage_slow: bool,
+    pub(super) is_throttled: bool,
     pub(super) is_late: bool,
     pub(super) is_light: bool,
 }
@@ -254,6 +255,7 @@ impl Progress {
             logged_ms: 0,
             time_limit: None,
             is_storage_slow: false,
+            is_throttled: false,
             is_late: false,
             // Any other word would have every shard move whenever a node restarts.
             is_light: true,

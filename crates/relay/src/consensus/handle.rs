@@ -275,6 +275,11 @@ impl Handle {
         self.progress.is_storage_slow = is_slow;
     }
 
+    /// See [`hawser_cluster::Cluster::set_throttled`].
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        self.progress.is_throttled = is_throttled;
+    }
+
     /// See [`hawser_cluster::Cluster::set_late`].
     pub fn set_late(&mut self, is_late: bool) {
         self.progress.is_late = is_late;

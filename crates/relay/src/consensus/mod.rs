@@ -181,6 +181,7 @@ impl Consensus {
         self.cluster.set_application_lag(self.window.lag(self.clock.awake()));
         self.cluster.set_application_pause(self.window.pause(self.clock.awake()));
         self.cluster.set_storage_slow(self.window.progress.is_storage_slow);
+        self.cluster.set_throttled(self.window.progress.is_throttled);
         self.cluster.set_late(self.window.progress.is_late);
         self.cluster.set_light(self.window.progress.is_light);
         for shard in self.cluster.shards() {

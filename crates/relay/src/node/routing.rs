@@ -170,6 +170,7 @@ impl Node {
             self.tell_queued(shard);
         }
         self.stats.queued_posts = queued as u64;
+        self.cluster.set_throttled(queued > 0);
         let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
         let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
         self.base_delay.review(peers.map(|it| (it, round_trip(it))));

@@ -155,3 +155,25 @@ fn a_passing_delay_holds_up_no_later_entry() {
     world.run(ms(300));
     assert_one_round_trip(&mut world);
 }
+
+/// For a moment, what the leader sends is 30 ms late. Returns the median excess of the
+/// large entries that follow.
+fn excess_after_a_stall(is_throttled: bool) -> Duration {
+    let mut world = WideArea::serving(1, NINE, 1);
+    let leader = world.leader();
+    world.entry_bytes = 20_000;
+    world.clusters.get_mut(&leader).unwrap().set_throttled(is_throttled);
+    world
+        .hardware
+        .set_delay(move |from, to| NINE.delay(from, to) + ms(30) * (from == leader).into());
+    world.run(ms(300));
+    world.hardware.set_delay(|from, to| NINE.delay(from, to));
+    world.run(ms(800));
+    world.measure(secs(1)).excess[0]
+}
+
+#[test]
+fn a_link_that_seems_full_costs_a_second_round_trip_only_while_proposals_are_held_back() {
+    assert!(excess_after_a_stall(false) < ms(10));
+    assert!(excess_after_a_stall(true) > ms(60));
+}
