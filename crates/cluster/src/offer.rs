@@ -1,10 +1,13 @@
-//! The wire format of *offers*: entries that travel to a distant region while a quorum confirms them.
+//! The wire format of *offers*: entries that travel to the voters while a quorum confirms them.
 
 use crate::codec::{Malformed, Reader, Writer};
 use crate::payload::{Leader, Payload, PayloadId};
 use crate::promise::Prefix;
 
-/// An entry that its receiver may neither log nor pass on until a quorum has confirmed it.
+/// Stands for the voters of an offer that nobody witnesses to.
+const NO_VOTERS: u32 = 0;
+
+/// An entry that its receiver may neither log nor serve until a quorum has confirmed it.
 pub(crate) struct Offer {
     pub(crate) payload: Payload,
     /// Of the prefix that ends with it.
@@ -22,6 +25,20 @@ pub(crate) struct OfferId {
 }
 
 impl Offer {
+    /// One for a collector. Voters whose checksum is zero go unnamed, so it waits for the leader's word.
+    pub(crate) fn to_collect(payload: Payload, checksum: u32, voters: u32) -> Self {
+        Self { payload, checksum, voters: voters.max(NO_VOTERS + 1) }
+    }
+
+    /// One that is passed on at once, and that only its leader's word clears.
+    pub(crate) fn ahead(payload: Payload, checksum: u32) -> Self {
+        Self { payload, checksum, voters: NO_VOTERS }
+    }
+
+    pub(crate) fn is_ahead(&self) -> bool {
+        self.voters == NO_VOTERS
+    }
+
     pub(crate) fn id(&self) -> OfferId {
         let PayloadId { leader, index } = self.payload.id;
         OfferId { leader, prefix: Prefix { index, checksum: self.checksum } }

@@ -82,7 +82,7 @@ pub(crate) enum ShardItem {
     Offer(Box<Offer>),
     /// Tells an offer's collector that this replica has confirmed it.
     Witness(OfferId, ReplicaId),
-    /// Tells it that the leader has logged the entry.
+    /// Tells whoever has an offer that the leader has logged the entry.
     Cleared(OfferId),
 }
 

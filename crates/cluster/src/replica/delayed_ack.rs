@@ -100,6 +100,11 @@ impl Replica {
         context.now + if may_delay { self.delayed_ack.spare() / 2 } else { Duration::ZERO }
     }
 
+    /// When a leader or a forwarder should pass on an entry that goes [ahead](super::ahead).
+    pub(super) fn ahead_due(&self, context: &Context) -> Instant {
+        context.now + self.delayed_ack.spare() / 2
+    }
+
     pub(super) fn time_commits(&mut self, context: &Context) {
         let last = self.logged().max(self.feed().map_or(0, |it| it.head_start));
         self.delayed_ack.note(last, self.state.commit, context.now);

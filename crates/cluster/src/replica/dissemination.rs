@@ -5,7 +5,8 @@
 //! (Leitão, Pereira and Rodrigues, 2007), that announcement is how a follower knows what to ask
 //! for. `feed` is the follower's side.
 //!
-//! An entry that waits for a quorum has already been [offered](super::offers) to some regions.
+//! An entry that waits for a quorum has already been [offered](super::offers) to some regions, and may
+//! have gone [ahead](super::ahead) to the leader's own.
 //!
 //! A follower is referred to a payload at most once, so whatever Raft sends again goes whole.
 
@@ -37,6 +38,7 @@ struct Sent {
     at: Instant,
     /// Its recipients are those who have yet to be referred to it.
     path: Path,
+    /// Whether it went to a collector.
     is_offer: bool,
 }
 
@@ -76,13 +78,13 @@ pub(super) fn recipients(
 }
 
 impl Dissemination {
-    /// Sends a new entry's payload to each region that has had none of the `offers`, and in which
-    /// enough followers are fed.
+    /// Sends a new entry's payload to each region that it has not reached by the `offers` or gone
+    /// `ahead` to, and in which enough followers are fed.
     pub(super) fn send(
         &mut self,
         shard: ShardId,
         payload: &Payload,
-        offers: Vec<Path>,
+        (offers, ahead): (Vec<Path>, Option<Path>),
         is_fed: impl Fn(NodeId, &Context) -> bool,
         context: &mut Context,
     ) {
@@ -92,8 +94,11 @@ impl Dissemination {
         self.expire(now);
         for at in 0..context.regions.len() {
             let nodes = &context.regions[at].nodes;
-            let was_offered =
-                offers.iter().flat_map(|it| &it.recipients).any(|it| nodes.contains(it));
+            let was_offered = offers
+                .iter()
+                .chain(&ahead)
+                .flat_map(|it| &it.recipients)
+                .any(|it| nodes.contains(it));
             if was_offered || !payload.is_proposal() || !pays(nodes.len()) {
                 continue;
             }
@@ -107,6 +112,7 @@ impl Dissemination {
             }
         }
         self.0.extend(offers.into_iter().map(|path| Sent { index, at: now, path, is_offer: true }));
+        self.0.extend(ahead.map(|path| Sent { index, at: now, path, is_offer: false }));
     }
 
     /// Whether an entry that a node has yet to be sent was offered for it.
@@ -151,7 +157,18 @@ pub(super) fn send_payload(
     due: Instant,
     context: &mut Context,
 ) {
-    let item = Item::Replica(shard, ShardItem::Payload(payload));
+    send_large(shard, ShardItem::Payload(payload), to, due, context);
+}
+
+/// The same for any item that holds a payload.
+pub(super) fn send_large(
+    shard: ShardId,
+    item: ShardItem,
+    to: impl IntoIterator<Item = NodeId>,
+    due: Instant,
+    context: &mut Context,
+) {
+    let item = Item::Replica(shard, item);
     for node in to {
         if let Some(peer) = context.peers.get_mut(&node).filter(|peer| has_room(peer)) {
             peer.outbox(Lane::Log).push_by(&item, due);

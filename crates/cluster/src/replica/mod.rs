@@ -21,6 +21,7 @@
 //! - `adapter`: all that touches the `raft` crate's state.
 
 mod adapter;
+mod ahead;
 mod catch_up;
 mod cold_start;
 mod collector;
@@ -241,7 +242,7 @@ impl Replica {
             }
             ShardItem::Confirm(envelope, it) => self.answer_round(envelope, &it, context),
             ShardItem::Confirmed(envelope, it) => self.note_confirmation(envelope, it, context),
-            ShardItem::Offer(offer) => self.receive_offer(*offer, context),
+            ShardItem::Offer(offer) => self.receive_offer(from, *offer, context),
             ShardItem::Witness(id, by) => self.receive_witness(id, by, context),
             ShardItem::Cleared(id) => self.receive_clearance(id, context),
             ShardItem::Fetch(leader, item) => self.handle_fetch(from, leader, item, context),

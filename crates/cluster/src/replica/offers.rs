@@ -49,11 +49,13 @@ impl Replica {
         follower.is_some_and(|it| it.confirmations.index >= index)
     }
 
-    /// Tells an entry's collectors that it has been logged, ahead of any append that refers to it.
+    /// Tells an entry's collectors, and the nodes that it went `ahead` to, that it has been logged. That
+    /// comes before any append that refers to it.
     pub(super) fn clear_offers(
         &mut self,
         (prefix, payload): (Prefix, &Payload),
         offers: &[Offered],
+        ahead: Option<&Path>,
         context: &mut Context,
     ) {
         let item = Item::Replica(
@@ -61,10 +63,13 @@ impl Replica {
             ShardItem::Cleared(OfferId { leader: payload.id.leader, prefix }),
         );
         let by = context.now + context.config.timing.heartbeat;
-        for offer @ Offered { path, answer_due } in offers {
-            if let Some(outbox) = context.outbox(offer.collector(), Lane::Log) {
+        let holders = ahead.into_iter().flat_map(|it| &it.recipients).copied();
+        for node in offers.iter().map(Offered::collector).chain(holders) {
+            if let Some(outbox) = context.outbox(node, Lane::Log) {
                 outbox.push_by(&item, by);
             }
+        }
+        for offer @ Offered { path, answer_due } in offers {
             // A second copy would only add to this node's own queue.
             if !self.has_confirmed(offer.collector(), prefix.index)
                 && !context.egress.is_paced(context.now)
@@ -103,7 +108,7 @@ impl Replica {
                 false => Region::choose_steadily(&recipients, leader.id.node())?,
             };
             let path = Path::new(sources, &recipients);
-            let offer = Offer { payload: path.address(&payload), checksum, voters };
+            let offer = Offer::to_collect(path.address(&payload), checksum, voters);
             context.send(sources.forwarder, self.shard, ShardItem::Offer(Box::new(offer)));
             Some(Offered { path, answer_due: now + patience(sources.forwarder, context) })
         };

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use super::Replica;
+use super::dissemination::Path;
 use super::offers::Offered;
 use crate::context::Context;
 use crate::ids::ReplicaId;
@@ -45,6 +46,7 @@ struct Reservation {
     prefix: Prefix,
     needs_quorum: bool,
     offers: Vec<Offered>,
+    ahead: Option<Path>,
     came: Instant,
 }
 
@@ -97,13 +99,17 @@ impl Replica {
     /// Gives an entry the next index, which it returns. This replica must lead.
     pub(super) fn reserve(&mut self, entry: Entry, is_fenced: bool, context: &mut Context) -> u64 {
         let reservations = &self.leadership.as_ref().expect("it leads").reservations;
-        let ahead = reservations.waiting.len();
-        let checksum = reservations.checksum(ahead);
+        let earlier = reservations.waiting.len();
+        let checksum = reservations.checksum(earlier);
         let prefix = Prefix { index: self.reserved_end(), checksum }.then(&entry);
         let must_confirm = is_fenced || self.membership.is_even();
-        let offers = match must_confirm || ahead > 0 {
+        let offers = match must_confirm || earlier > 0 {
             true => self.offer(&entry, prefix, context),
             false => Vec::new(),
+        };
+        let ahead = match offers.is_empty() {
+            true => None,
+            false => self.send_ahead(&entry, prefix, context),
         };
         if offers.len() == 1 {
             self.note_head_start(prefix.index, context);
@@ -116,6 +122,7 @@ impl Replica {
             prefix,
             needs_quorum,
             offers,
+            ahead,
             came,
         });
         if needs_quorum {
@@ -145,7 +152,7 @@ impl Replica {
         let before = self.node.last_index();
         while self.reservation_due(context).is_some_and(|due| due <= context.now)
             && let Some(leadership) = &mut self.leadership
-            && let Some(Reservation { entry, prefix, offers, came, .. }) =
+            && let Some(Reservation { entry, prefix, offers, ahead, came, .. }) =
                 leadership.reservations.waiting.pop_front()
         {
             leadership.reservations.last = Some((came, context.now));
@@ -153,12 +160,12 @@ impl Replica {
             let leader = Leader { id: self.node.id(), term: self.node.term() };
             let payload = Payload::new(PayloadId { leader, index: prefix.index }, &entry);
             assert_eq!(self.node.append(entry), prefix.index, "only reservations extend the log");
-            self.clear_offers((prefix, &payload), &offers, context);
+            self.clear_offers((prefix, &payload), &offers, ahead.as_ref(), context);
             let leadership = self.leadership.as_mut().expect("it leads");
             let offers = offers.into_iter().map(|it| it.path).collect();
             let mut sent = std::mem::take(&mut leadership.dissemination);
             let is_fed = |node, context: &Context| leadership.feeds(node, context);
-            sent.send(self.shard, &payload, offers, is_fed, context);
+            sent.send(self.shard, &payload, (offers, ahead), is_fed, context);
             leadership.dissemination = sent;
         }
         if self.node.last_index() > before {

@@ -219,3 +219,21 @@ fn a_voter_confirms_nothing_that_its_own_log_contradicts() {
     });
     assert_eq!(world.halted, [LEADER]);
 }
+
+/// One neighbour gets the first entry, passes it ahead to the others, and loses power. They have promised
+/// nothing, so the second is logged at the same index. It goes ahead by the same way, and never comes.
+#[test]
+fn a_forgotten_entry_that_went_ahead_is_not_cleared_by_the_word_for_another() {
+    for forwarder in ids(1..4) {
+        put_back(TEN, LEADER, |world| {
+            let others = TEN.nodes().filter(|it| *it != forwarder);
+            others.for_each(|id| world.hardware.cut(LEADER, id));
+            world.hardware.cut(forwarder, LEADER);
+            world.entry_bytes = 9000;
+            world.propose(LEADER);
+            world.run(ms(30));
+            world.kill(forwarder);
+            world.hardware.cut_power(forwarder);
+        });
+    }
+}

@@ -177,3 +177,22 @@ fn a_link_that_seems_full_costs_a_second_round_trip_only_while_proposals_are_hel
     assert!(excess_after_a_stall(false) < ms(10));
     assert!(excess_after_a_stall(true) > ms(60));
 }
+
+/// A quorum needs two of the leader's three neighbours, and any forwarder among them stops just before
+/// the leader logs.
+#[test]
+fn a_large_entry_is_with_the_leaders_neighbours_before_it_is_logged() {
+    let mut world = WideArea::serving(1, Layout { regions: &[4, 3, 3], ..NINE }, 1);
+    for stopped in ids(1..4).repeat(3) {
+        world.entry_bytes = 0;
+        world.run(ms(400));
+        let commits = world.commits();
+        world.entry_bytes = 20_000;
+        world.propose(world.leader());
+        world.entry_bytes = 0;
+        world.run(ms(60));
+        world.hardware.freeze(stopped, ms(50));
+        world.run(ms(18));
+        assert_eq!(world.commits(), commits + 1, "node {stopped} held it up");
+    }
+}
