@@ -547,7 +547,7 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
-        self.batch_timer.adapt(self.cluster.commit_delay() + self.gateway_lag);
+        self.batch_timer.adapt(self.cluster.commit_delay(), self.gateway_lag);
         self.archive.set_log_delay(self.cluster.log_delay());
         for shard in 0..self.settings.layout.shards() {
             let state = &self.shards[usize::from(shard)];
