@@ -13,7 +13,7 @@ pub const BOUNDS_US: [u64; 15] = [
 pub enum Stage {
     /// From a gateway's passing a request on until its node takes it. The oldest of each round is sampled.
     Request,
-    /// From a device's node to the shard's leader, if that is another node. It relies on their clocks.
+    /// From a message's first node to the shard's leader, if that is another. It relies on their clocks.
     Forward,
     /// Waiting for the leader's next batch. The oldest entry of each batch is sampled.
     Batch,

@@ -497,11 +497,7 @@ impl Node {
     fn receive(&mut self, from: NodeId, bytes: Bytes) {
         match Datagram::decode(bytes) {
             Ok(Datagram::Request(caller, sent_ms, request)) => {
-                let took_ms = self.clock.latency_stamp().wrapping_sub(sent_ms).cast_signed().max(0);
-                self.record_latency(
-                    Stage::Forward,
-                    Duration::from_millis(took_ms.unsigned_abs().into()),
-                );
+                self.time_forwarding(sent_ms, &request);
                 let origin = self.origin(from, caller);
                 self.defer(Deferred { origin, request, stage: deferred::Stage::New });
             }

@@ -16,6 +16,7 @@ use self::in_transit::InTransit;
 use super::admission::{PostQueue, QueueLimits, Verdict, Window};
 use super::datagram::Datagram;
 use super::{Node, Shard};
+use crate::latency::Stage;
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
 
@@ -111,6 +112,15 @@ impl Node {
         let datagram = Datagram::Request(caller(origin), self.clock.latency_stamp(), request);
         let outcome = self.links.forward(&mut self.cluster, to, datagram.encode(), payer);
         outcome.inspect_err(|_| self.stats.unsent_datagrams += 1)
+    }
+
+    /// Times a message's way to its leader. Other requests, such as lookups, also go to distant nodes.
+    pub(super) fn time_forwarding(&mut self, sent_ms: u16, request: &Request) {
+        if is_post(request) {
+            let took_ms = self.clock.latency_stamp().wrapping_sub(sent_ms).cast_signed().max(0);
+            let took = Duration::from_millis(took_ms.unsigned_abs().into());
+            self.record_latency(Stage::Forward, took);
+        }
     }
 
     /// Whether a device is connected to this node.
