@@ -20,17 +20,26 @@ const SLOWEST: usize = 5;
 /// How many of a device's steps are shown.
 const STEPS: usize = 8;
 
-/// What happened to a device's connection. A relay is an index into [`Positions::relays`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a device's link leads to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Server {
+    /// An index into [`Positions::relays`].
+    Relay(u16),
+    /// The edge of this name.
+    Edge(Box<str>),
+}
+
+/// What happened to a device's connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// It went online.
     Online,
     /// It went offline.
     Offline,
-    /// It dialled this relay.
-    Dialled(u16),
-    /// This relay accepted it.
-    Accepted(u16),
+    /// It dialled this relay or edge.
+    Dialled(Server),
+    /// This one accepted it.
+    Accepted(Server),
     /// A link or a dial was ended by its other end.
     Broken,
     /// Its relay said that it was out of touch, or fell silent.
@@ -50,8 +59,8 @@ pub struct Position {
     pub cursors: Vec<Cursor>,
     /// What it has been waiting for, if anything.
     pub waits_for: Option<String>,
-    /// The relay that last accepted it.
-    pub relay: Option<u16>,
+    /// The relay or edge that last accepted it.
+    pub relay: Option<Server>,
     /// Its latest steps, each with its time in milliseconds.
     pub steps: Vec<(i32, Step)>,
 }
@@ -179,7 +188,7 @@ impl Positions {
                 device: position.device,
                 lacks,
                 waits_for: position.waits_for.clone(),
-                relay: position.relay.map(|relay| self.name(relay)),
+                relay: position.relay.as_ref().map(|relay| self.name(relay)),
                 steps: self.steps(position, Time::NEVER.as_secs()),
             })
         };
@@ -203,7 +212,7 @@ impl Positions {
     fn steps(&self, position: &Position, until_s: f64) -> Vec<String> {
         let seconds = |at_ms: i32| f64::from(at_ms) / 1e3;
         let count = position.steps.partition_point(|(at_ms, _)| seconds(*at_ms) <= until_s);
-        let describe = |&(at_ms, step): &(i32, Step)| {
+        let describe = |(at_ms, step): &(i32, Step)| {
             let what = match step {
                 Step::Online => "online".into(),
                 Step::Offline => "offline".into(),
@@ -214,12 +223,16 @@ impl Positions {
                 Step::Resumed => "resumed".into(),
                 Step::CaughtUp => "caught up".into(),
             };
-            format!("{:.1} s {what}", seconds(at_ms))
+            format!("{:.1} s {what}", seconds(*at_ms))
         };
         position.steps[count.saturating_sub(STEPS)..count].iter().map(describe).collect()
     }
 
-    fn name(&self, relay: u16) -> String {
+    fn name(&self, server: &Server) -> String {
+        let relay = match server {
+            Server::Relay(relay) => *relay,
+            Server::Edge(name) => return name.to_string(),
+        };
         self.relays.get(usize::from(relay)).cloned().unwrap_or_else(|| format!("relay {relay}"))
     }
 }

@@ -61,7 +61,7 @@ pub use error::Error;
 pub use event::{Commit, Content, Digest, Entry, Event, Flaw, Roster};
 pub use histogram::Spread;
 pub use history::history;
-pub use laggards::{Cursor, Position, Positions, Step};
+pub use laggards::{Cursor, Position, Positions, Server, Step};
 pub use observations::{Attack, Besieged, Footprint, Observations, RelayUse, Struck};
 pub use push::{Push, PushFigures, check_pushes};
 pub use record::{Record, Recorder};

@@ -1,6 +1,6 @@
 //! What the report says of the devices that are behind, and of the slowest deliveries.
 
-use hawser_checker::{Cursor, Event, Position, Positions, Report, Step, Summary};
+use hawser_checker::{Cursor, Event, Position, Positions, Report, Server, Step, Summary};
 use hawser_workload::DeviceId;
 use serde_json::json;
 
@@ -11,8 +11,12 @@ fn alone(device: u32, next: u64, members: u32) -> Positions {
         device: DeviceId(device),
         cursors: vec![Cursor { group: HALL, next, members }],
         waits_for: None,
-        relay: Some(1),
-        steps: vec![(500, Step::Dialled(1)), (700, Step::Accepted(1))],
+        relay: Some(Server::Relay(1)),
+        steps: vec![
+            (500, Step::Dialled(Server::Relay(1))),
+            (700, Step::Accepted(Server::Relay(1))),
+            (900, Step::Dialled(Server::Edge("east-a".into()))),
+        ],
     };
     Positions { relays: vec!["a".into(), "b".into()], devices: vec![position] }
 }
@@ -34,7 +38,7 @@ fn a_device_that_only_another_part_has_passed_is_named_by_the_merge() {
         "lacks": [{"group": HALL, "next": 60, "furthest": 90}],
         "waits_for": null,
         "relay": "b",
-        "steps": ["0.5 s dialled b", "0.7 s accepted by b"],
+        "steps": ["0.5 s dialled b", "0.7 s accepted by b", "0.9 s dialled east-a"],
     }]);
     assert_eq!(behind(2), expected);
     assert_eq!(behind(3)[0]["device"], 3, "the group has a member that has not entered");

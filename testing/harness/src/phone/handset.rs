@@ -20,7 +20,7 @@ use super::seat::{Notes, Seat};
 use super::shifts::Stage;
 use super::store::Store;
 use super::surroundings::Surroundings;
-use super::trail::Trail;
+use super::trail::{self, Trail};
 use crate::attack::Espionage;
 use crate::cast::{Dealt, Role};
 use crate::census::Census;
@@ -203,7 +203,7 @@ impl Phone {
     fn listen(&mut self) {
         while let Some(event) = self.next_event() {
             self.around.counters.note(&event);
-            self.trail.note_event(&event);
+            self.trail.note_event(&event, &self.device);
             match event {
                 // Its user accepts being added again by a stranger. A rejoin must need no user.
                 Event::Group(id, GroupEvent::Unconfirmed(unverified_rejoin))
@@ -271,8 +271,8 @@ impl Phone {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");
                 capture.write_all(frame).expect("the capture can be written");
             }
-            if let Action::Dial { relay, .. } = action {
-                self.trail.note(Step::Dialled(relay as u16));
+            if let Action::Dial { relay, to, .. } = &action {
+                self.trail.note(Step::Dialled(trail::server(*relay, Some(to))));
                 self.moved = self.device.is_settled().then(Instant::now).or(self.moved);
             }
             self.actions.push((Instant::now(), action));

@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use hawser_checker::{Cursor, Position, Step};
+use hawser_checker::{Cursor, Position, Server, Step};
 use hawser_client::{Device, Event, GroupView, Status};
+use hawser_protocol::EDGE_SUFFIX;
+use hawser_protocol::wire::Relay;
 use hawser_workload::DeviceId;
 
 use super::surroundings::Surroundings;
@@ -16,7 +18,7 @@ const GRACE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Trail {
     steps: VecDeque<(Instant, Step)>,
-    relay: Option<u16>,
+    relay: Option<Server>,
     /// When it went online or dialled, unless it has caught up or gone offline since.
     behind_since: Option<Instant>,
 }
@@ -24,10 +26,10 @@ pub(super) struct Trail {
 impl Trail {
     pub(super) fn note(&mut self, step: Step) {
         let now = Instant::now();
-        match step {
+        match &step {
             Step::Online | Step::Dialled(_) => _ = self.behind_since.get_or_insert(now),
             Step::Offline | Step::CaughtUp => self.behind_since = None,
-            Step::Accepted(relay) => self.relay = Some(relay),
+            Step::Accepted(server) => self.relay = Some(server.clone()),
             Step::Broken | Step::Stalled | Step::Resumed => {}
         }
         if self.steps.len() == STEPS {
@@ -36,9 +38,9 @@ impl Trail {
         self.steps.push_back((now, step));
     }
 
-    pub(super) fn note_event(&mut self, event: &Event) {
+    pub(super) fn note_event(&mut self, event: &Event, device: &Device) {
         match *event {
-            Event::Connected { relay } => self.note(Step::Accepted(relay as u16)),
+            Event::Connected { relay } => self.note(Step::Accepted(server(relay, device.edge()))),
             Event::Stalled(true) => self.note(Step::Stalled),
             Event::Stalled(false) => self.note(Step::Resumed),
             _ => {}
@@ -74,9 +76,17 @@ impl Trail {
             device: number,
             cursors: seated.map(cursor).collect(),
             waits_for: (is_online && is_overdue).then(|| waits_for(device, around)).flatten(),
-            relay: self.relay,
-            steps: self.steps.iter().map(|&(at, step)| (time_ms(at), step)).collect(),
+            relay: self.relay.clone(),
+            steps: self.steps.iter().map(|(at, step)| (time_ms(*at), step.clone())).collect(),
         }
+    }
+}
+
+/// Where a link leads. A device knows an edge by the index of the relay that led there.
+pub(super) fn server(relay: usize, to: Option<&Relay>) -> Server {
+    match to.and_then(|it| it.name.strip_suffix(EDGE_SUFFIX)) {
+        Some(edge) => Server::Edge(edge.into()),
+        None => Server::Relay(relay as u16),
     }
 }
 
