@@ -15,6 +15,8 @@ pub(crate) struct MorningWaits {
     pub(crate) wait: Histogram,
     pub(crate) excess: Histogram,
     pub(crate) removal: Histogram,
+    /// The excess of what was sent before the first return, to compare with.
+    pub(crate) before: Histogram,
 }
 
 impl MorningWaits {
@@ -22,17 +24,25 @@ impl MorningWaits {
         self.histograms_mut().into_iter().zip(other.histograms_mut()).for_each(|(a, b)| a.merge(b));
     }
 
-    pub(crate) fn histograms_mut(&mut self) -> [&mut Histogram; 5] {
-        [&mut self.reply, &mut self.backlog, &mut self.wait, &mut self.excess, &mut self.removal]
+    pub(crate) fn histograms_mut(&mut self) -> [&mut Histogram; 6] {
+        [
+            &mut self.reply,
+            &mut self.backlog,
+            &mut self.wait,
+            &mut self.excess,
+            &mut self.removal,
+            &mut self.before,
+        ]
     }
 
-    pub(crate) fn rows(&self) -> [(&'static str, Spread); 5] {
+    pub(crate) fn rows(&self) -> [(&'static str, Spread); 6] {
         [
             ("reply", self.reply.spread()),
             ("backlog", self.backlog.spread()),
             ("others", self.wait.spread()),
             ("excess", self.excess.spread()),
             ("removal", self.removal.spread()),
+            ("before", self.before.spread()),
         ]
     }
 }

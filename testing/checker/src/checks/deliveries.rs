@@ -198,6 +198,9 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
             measures.morning.wait.record(wait);
             measures.morning.excess.record(Wait::between(due + floor, t));
         }
+        if plan.workload().night.as_ref().is_some_and(|night| at.as_secs() < night.at_s) {
+            measures.morning.before.record(Wait::between(due + floor, t));
+        }
         if t != Time::NEVER && measures.slowest.has_room_for(wait.ms()) {
             measures.slowest.insert(SlowDelivery {
                 wait_ms: wait.ms(),

@@ -77,12 +77,13 @@ impl Scope<'_> {
         self.plan.workload().link_of(device).is_none()
     }
 
-    /// Whether what was asked at `t` counts among everyone else's waits in a morning. A failover is
-    /// taken to last from 2 s before a fault until the longest stall that a run may have.
+    /// Whether what was asked at `t` counts among everyone else's waits in a morning, which begins with
+    /// the first return. A failover is taken to last from 2 s before a fault until the longest stall that a
+    /// run may have.
     pub(super) fn is_calm_morning(&self, t: Time) -> bool {
         let (before, after) =
             (Duration::from_secs(2), Duration::from_millis(LONGEST_STALL_MS as u64));
-        self.plan.workload().night.is_some()
+        self.plan.workload().night.as_ref().is_some_and(|night| night.at_s <= t.as_secs())
             && !self.setting.faults.iter().any(|it| (it.at - before..it.at + after).contains(&t))
     }
 

@@ -36,7 +36,7 @@ pub(super) struct Figures {
     pub(super) links: Vec<LinkWaits>,
     pub(super) changes: [(&'static str, Spread); 4],
     pub(super) catch_up: [(&'static str, Spread); 3],
-    pub(super) morning: [(&'static str, Spread); 5],
+    pub(super) morning: [(&'static str, Spread); 6],
     pub(super) lateness_p99_ms: f64,
     pub(super) held: Spread,
     pub(super) offline: [(&'static str, Spread); 3],

@@ -158,7 +158,7 @@ fn waits(figures: &Figures) -> String {
     let changes = format!("From asking until committed. A rotation took {uploads:.2} uploads.");
     let catch_up = "From connecting until all that was owed is decrypted, or the opened group shows its newest message.";
     let offline = "Time for which all who could have acted were offline.";
-    let morning = "From a return until its reply is saved, and until its backlog is read. Then everyone else's waits, outside failovers.";
+    let morning = "From a return until its reply is saved, and until its backlog is read. Then everyone else's waits, outside failovers, and their excess before the first return.";
     let morning = Some(card("The morning", morning, &spreads("Wait", &figures.morning)))
         .filter(|_| figures.morning.iter().any(|(_, spread)| spread.n > 0));
     card("Waits by group", note, &table("", &head, rows))

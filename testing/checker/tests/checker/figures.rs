@@ -508,3 +508,13 @@ fn the_history_is_each_devices_events_in_its_own_order() {
     }
     assert!(printed.next().is_none());
 }
+
+#[test]
+fn what_is_sent_before_the_first_return_is_no_part_of_the_morning() {
+    let night = "night.devices=2 night.crews=1 night.missed=[3] night.at_s=4 night.over_s=1";
+    let report = Run::sound(&Vec::from_iter(night.split(' '))).whole().json();
+    let count = |spread: &serde_json::Value| spread["n"].as_u64().unwrap();
+    let [before, during] = ["before", "excess"].map(|row| count(&report["morning_wait_ms"][row]));
+    assert!(before > 0 && during > 0);
+    assert!(before + during <= count(&report["excess_ms"]["all"]));
+}
