@@ -1,24 +1,6 @@
 """What the ZC scripts share."""
 
-from kit import Phone
-
-
-def link(phone, name, share=True):
-    """Another device of the same person."""
-    new = Phone(phone.world, name).enrol(phone.must("devices", "link", "--no-wait")[0]["code"])
-    if share:
-        phone.must("devices", "share", new.device)
-    return new
-
-
-def settle(*phones, rounds=2):
-    for _ in range(rounds):
-        for phone in phones:
-            phone.must("status")
-
-
-def texts(lines):
-    return [it.get("text") for it in lines if it.get("kind", "message") == "message"]
+from xd_kit import link, settle, texts  # noqa: F401
 
 
 def directs(phone):

@@ -5,7 +5,7 @@ The relays run as a user of their own, whose limit on tasks (`ulimit -u`, as sys
 """
 import os, random, resource, subprocess, time
 
-from ya_kit import cluster, group_of, log
+from xc_kit import cluster, group_of, log
 from kit import THREE, expect, main, within
 
 USER = random.randrange(200_000, 900_000)

@@ -5,7 +5,7 @@ The disk fault is a preloaded library, like audit/bugs/leads/disk.c. It fails on
 """
 import os, random, subprocess, time
 
-from ya_kit import cluster, group_of, log
+from xc_kit import cluster, group_of, log
 from kit import THREE, expect, main, within
 
 FAULT = r"""

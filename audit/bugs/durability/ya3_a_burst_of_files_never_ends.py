@@ -7,7 +7,7 @@ People queue a photo each with no signal, and then connect together and write a 
 import random, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
 
-from ya_kit import cluster, group_of, on_loopback
+from xc_kit import cluster, group_of, on_loopback
 from kit import MIB, THREE, expect, main, note
 from shared.clusters import give_links_addresses, lift_limit, limit_wide_area
 

@@ -6,7 +6,7 @@ Nine relays on default settings. Each region receives a fixed rate from the othe
 import random, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
 
-from ya_kit import cluster, group_of, on_loopback
+from xc_kit import cluster, group_of, on_loopback
 from kit import MIB, NINE, expect, main
 from shared.clusters import give_links_addresses, lift_limit, limit_wide_area
 

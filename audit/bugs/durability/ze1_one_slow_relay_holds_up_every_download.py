@@ -6,7 +6,7 @@ Default settings. Run from the project's root with PYTHONPATH=audit/bugs:audit/p
 import os, random, signal, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
 
-from ya_kit import cluster, group_of, on_loopback, only
+from xc_kit import cluster, group_of, on_loopback, only
 from kit import MIB, NINE, expect, main
 from shared.clusters import give_links_addresses, lift_limit
 

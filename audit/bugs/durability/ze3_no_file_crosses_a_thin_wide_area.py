@@ -5,7 +5,7 @@ Nine relays on default settings. Run from the project's root with PYTHONPATH=aud
 """
 import os, random, subprocess, time
 
-from ya_kit import cluster, group_of, on_loopback, only
+from xc_kit import cluster, group_of, on_loopback, only
 from kit import NINE, expect, main
 from shared.clusters import give_links_addresses, limit_wide_area
 

@@ -1,15 +1,13 @@
-"""Edges beside the kit's relays, long-lived devices, and a captor on an edge's link."""
+"""A captor on an edge's link."""
 
 import json
 import os
-import select
-import sys
 import re
-import signal
+import select
 import subprocess
+import sys
 import threading
 import time
-from http.client import HTTPConnection, HTTPException
 
 sys.path[:0] = ["audit/bugs", "audit/promises", "audit/bugs/guards"]
 from xg_kit import *  # noqa: F403
@@ -17,114 +15,7 @@ import kit
 from kit import HAWSER, THREE, Phone, expect, main, note, offline, wait_until, within
 from shared.clusters import cluster
 from shared.people import gather, link
-from shared.commands import spawn
-
-
-
-
-class Edge:
-    def __init__(self, world, name, region="east", settings=""):
-        self.world, self.name, self.process, self.program = world, name, None, kit.HAWSER
-        world.edges = [*getattr(world, "edges", []), self]
-        self.host = f"{world.relays.network}.{100 + len(world.edges)}"
-        world.order("certify-edge", f"{name},{region},{self.host}")
-        self.folder = world.federation / "edges" / name
-        self.configure(lambda text: text + "\n[threads]\ngateways = 2\n" + settings)
-
-    def configure(self, edit):
-        config = self.folder / "edge.toml"
-        config.write_text(edit(config.read_text()))
-
-    def start(self, waits=True):
-        with open(self.folder / "log", "a") as log:
-            command = [self.program, "edge", "--config", self.folder / "edge.toml"]
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.world.relays.clock.environment)
-        self.world.children.append(self.process)
-        if waits:
-            wait_until(lambda: self.fetch("/readyz"), f"edge {self.name} is ready", 60)
-        return self
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-
-    def pause(self):
-        self.process.send_signal(signal.SIGSTOP)
-
-    def resume(self):
-        self.process.send_signal(signal.SIGCONT)
-
-    def fetch(self, path):
-        try:
-            connection = HTTPConnection(self.host, 7402, timeout=2)
-            connection.request("GET", path)
-            response = connection.getresponse()
-            return response.read() if response.status == 200 else None
-        except (OSError, HTTPException):
-            return None
-
-    def status(self):
-        return json.loads(self.fetch("/status") or "{}")
-
-    def connections(self):
-        return self.status().get("connections", 0)
-
-    def relay(self):
-        name = self.status().get("relay")
-        return next((it for it in self.world.nodes if it.name == name), None)
-
-    def log(self):
-        return re.sub(r"\x1b\[[0-9;]*m", "", (self.folder / "log").read_text())
-
-
-class Lines:
-    """A running command's JSON lines, each with when it came."""
-
-    def __init__(self, phone, *words):
-        self.phone, self.lines, self.errors = phone, [], []
-        self.process = spawn(phone, *words, stdin=subprocess.PIPE)
-        for pipe, into in (self.process.stdout, self.lines), (self.process.stderr, self.errors):
-            threading.Thread(target=self.gather, args=(pipe, into), daemon=True).start()
-
-    def gather(self, pipe, into):
-        for line in pipe:
-            try:
-                into.append((time.monotonic(), json.loads(line)))
-            except ValueError:
-                into.append((time.monotonic(), {"raw": line.strip()}))
-
-    def write(self, text):
-        self.process.stdin.write(text + "\n")
-        self.process.stdin.flush()
-        return time.monotonic()
-
-    def seen(self, text):
-        return next((at for at, it in list(self.lines) if it.get("text") == text), None)
-
-    def peers(self):
-        """The (protocol, own port, peer's host) of each of its connections."""
-        table = subprocess.run(["ss", "-tunpH"], capture_output=True, text=True).stdout.splitlines()
-        rows = [it.split() for it in table if f"pid={self.process.pid}," in it]
-        return [(it[0], int(it[4].rsplit(":", 1)[1]), it[5].rsplit(":", 1)[0]) for it in rows if it[1] == "ESTAB"]
-
-    def is_on(self, server):
-        return [it[2] for it in self.peers()] == [server.host]
-
-    def stop(self):
-        self.process.kill()
-        self.process.wait()
-
-
-def use(phone, transport):
-    phone.clock.environment = phone.clock.environment | {"HAWSER_TRANSPORT": transport}
-    return phone
-
-
-def drop(*rules):
-    """Replaces this namespace's rules for dropping packets."""
-    body = "".join(f"{it} drop\n" for it in rules)
-    script = f"flush ruleset\ntable inet xe {{\nchain in {{\ntype filter hook input priority 0\n{body}}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+from xe_kit import Edge, Lines, use
 
 
 class Captor:
