@@ -363,6 +363,7 @@ Measurements, soaks and independent checks.
 - [A newcomer follows the guides](runs/a-newcomer-follows-the-guides.md)
 - [Checking the promises on the final code](runs/checking-the-promises-on-the-final-code.md)
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
+- [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 
 ## Bugs
 
