@@ -26,6 +26,9 @@ const UNCOMMITTED_LIMITS: usize = 4;
 const QUEUED_LIMITS: usize = 4;
 /// How often messages that wait are let in, at least.
 const PACE: Duration = Duration::from_millis(20);
+/// A log counts as throttled for this long after messages were found waiting. In an overload the queue
+/// empties now and then, as their senders have been told to pause.
+const THROTTLE_HOLD: Duration = Duration::from_secs(5);
 /// A removal is refused only at this multiple of a limit, so the rest is kept for it.
 const RESERVE: usize = 4;
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
@@ -37,6 +40,7 @@ pub(super) struct Traffic {
     in_transit: InTransit,
     pub(super) window: Window,
     posts: PostQueue,
+    throttled_until: Option<Instant>,
 }
 
 impl Shard {
@@ -177,10 +181,14 @@ impl Node {
             traffic.in_transit.forget_old(now, !is_led);
             traffic.posts.review(now, timeout);
             queued += traffic.posts.count();
+            if !traffic.posts.is_empty() {
+                traffic.throttled_until = Some(now + THROTTLE_HOLD);
+            }
             self.tell_queued(shard);
         }
         self.stats.queued_posts = queued as u64;
-        self.cluster.set_throttled(queued > 0);
+        let is_throttled = self.shards.iter().any(|it| it.traffic.throttled_until > Some(now));
+        self.cluster.set_throttled(is_throttled);
         let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
         let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
         self.base_delay.review(peers.map(|it| (it, round_trip(it))));
