@@ -29,3 +29,7 @@ they added 0.8 ms at the median and 5.8 ms at p99 beyond the set delay, on a mac
 sockets had a p99 of 2.6 ms. We had hoped for well under a millisecond. A sender's 39 frames were all queueing
 on one thread, so routes are now dealt round the threads. That gave 0.2 ms at the median, and 3.6 and 5.5 ms
 at p99 in two runs (direct: 1.4 and 0.7 ms). The tail has not been measured on a quiet machine.
+
+**Deep backlogs yield to everything.** A backlog's work was due 15 s after its phone returned, so on a machine that could not keep up, every old backlog went before any other long work.
+In [a worst morning](../runs/the-worst-morning-on-many-machines.md), phones that had never left waited behind them, and sent up to 190 s late. That made the p99 of every other machine too.
+After 10,000 messages a backlog now goes to a third pool, at the lowest priority. A machine that is too small then shows in its own backlogs.

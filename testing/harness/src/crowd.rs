@@ -161,6 +161,7 @@ impl Crowd {
             distant: false.into(),
             brisk: Pool::start("brisk", casting.cores + 1, niceness(2))?,
             slow: Pool::start("slow", casting.cores * 2, niceness(12))?,
+            deep: Pool::start("deep", casting.cores, niceness(19))?,
             capture: Mutex::new(File::create(capture)?),
             on_commit: Box::new(move |group| {
                 if watched.contains(&group) {

@@ -10,6 +10,7 @@ use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{Chunk, Message, PushSubscription, RelayFrame, chunk::Rest};
 use hawser_workload::{GroupId, RequestId, Stamp};
 
+use super::pool::Pool;
 use super::surroundings::Surroundings;
 
 const MESSAGE: Duration = Duration::from_micros(60);
@@ -18,12 +19,14 @@ const JOIN: Duration = Duration::from_millis(10);
 
 /// Anything longer is taken off the event loop,
 pub(super) const BRIEF: Duration = Duration::from_micros(250);
-/// and anything longer than this goes to the threads that yield to all others.
-pub(super) const LONG: Duration = Duration::from_millis(3);
+/// and anything longer than this goes to threads that yield to the others.
+const LONG: Duration = Duration::from_millis(3);
 /// Work may be overtaken for this many times its own length.
 const TIMEOUT: u32 = 50;
 
 const THRONG_TIMEOUT: Duration = Duration::from_millis(250);
+/// A backlog is deep once it has been this much work, which is 10,000 messages.
+const DEEP: Duration = Duration::from_millis(600);
 /// Backlogs yield to other work, and go in order of return: taking turns would make all late.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -59,6 +62,14 @@ pub(crate) enum Operation {
     KeepBack,
 }
 
+/// A phone that has come online, and has yet to catch up.
+#[derive(Clone, Copy)]
+pub(super) struct Backlog {
+    pub(super) since: Instant,
+    /// What it has been given so far.
+    pub(super) work: Duration,
+}
+
 /// What some inputs ask of a processor.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
@@ -72,13 +83,24 @@ impl Load {
         Self { work: self.work + other.work, pressing: self.pressing || other.pressing }
     }
 
-    /// Until when later work may overtake this, for a phone that may have been catching up since
-    /// it `returned`.
-    pub(super) fn due(self, returned: Option<Instant>) -> Instant {
-        match returned {
-            Some(returned) if self.work > LONG => returned + BACKLOG_TIMEOUT,
+    /// Until when later work may overtake this, for a phone that may be catching up.
+    pub(super) fn due(self, backlog: Option<Backlog>) -> Instant {
+        match backlog {
+            Some(backlog) if self.work > LONG => backlog.since + BACKLOG_TIMEOUT,
             _ if self.pressing => Instant::now() + self.work * TIMEOUT,
             _ => Instant::now() + self.work * TIMEOUT + THRONG_TIMEOUT,
+        }
+    }
+
+    /// Where this is done. Deep backlogs get only what is left, so that a machine which is too small
+    /// for them does not make its other phones late too.
+    pub(super) fn pool(self, backlog: Option<Backlog>, around: &Surroundings) -> &Pool {
+        if self.work > LONG && backlog.is_some_and(|it| it.work > DEEP) {
+            &around.deep
+        } else if self.pressing && self.work <= LONG {
+            &around.brisk
+        } else {
+            &around.slow
         }
     }
 }

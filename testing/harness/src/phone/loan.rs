@@ -1,10 +1,9 @@
 //! A phone that has left its event loop, to do some long work in a pool.
 
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use super::handset::Phone;
-use super::input::{Input, LONG, Load};
+use super::input::{Backlog, Input, Load};
 use super::surroundings::Surroundings;
 
 type Parcel = Arc<Mutex<Option<(Box<Phone>, Vec<Input>)>>>;
@@ -20,14 +19,13 @@ impl Loan {
         phone: Box<Phone>,
         inbox: Vec<Input>,
         load: Load,
-        due: Instant,
+        backlog: Option<Backlog>,
         around: &Surroundings,
         done: impl FnOnce(Box<Phone>) + Send + 'static,
     ) -> Self {
         let loan = Self { parcel: Arc::new(Mutex::new(Some((phone, inbox)))), load };
         let parcel = loan.parcel.clone();
-        let pool = if load.pressing && load.work <= LONG { &around.brisk } else { &around.slow };
-        pool.run(due, move || {
+        load.pool(backlog, around).run(load.due(backlog), move || {
             if let Some((mut phone, inbox)) = take(&parcel) {
                 phone.handle(inbox);
                 done(phone);

@@ -42,6 +42,7 @@ pub(crate) struct Surroundings {
     pub(crate) stand_in: bool,
     pub(crate) brisk: Pool,
     pub(crate) slow: Pool,
+    pub(crate) deep: Pool,
     /// Takes all that the independent phones send, from inside TLS, for the search of P8.
     pub(crate) capture: Mutex<File>,
     pub(crate) poison: Option<Poison>,

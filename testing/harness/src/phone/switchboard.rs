@@ -19,7 +19,7 @@ use hawser_workload::{self as plan, ActionKind, Region, Stamp};
 use mio::{Events, Poll, Token, Waker};
 
 use super::handset::Phone;
-use super::input::{BRIEF, Input, Load, Operation};
+use super::input::{BRIEF, Backlog, Input, Load, Operation};
 use super::link::{Broken, Link};
 use super::loan::Loan;
 use super::poor_link::{Passage, PoorLink, Way};
@@ -91,8 +91,7 @@ struct Station {
     loan: Option<Loan>,
     /// Whether its user is waiting for something, when all that it gets is pressing.
     expectant: bool,
-    /// When it came online, until it has caught up.
-    returned: Option<Instant>,
+    backlog: Option<Backlog>,
     region: Region,
     is_quic: bool,
     poor_link: Option<Box<PoorLink>>,
@@ -147,7 +146,7 @@ impl Switchboard {
             throngs: Vec::new(),
             loan: None,
             expectant: false,
-            returned: None,
+            backlog: None,
             stalled: false,
             on_shift: false,
             wake_at: None,
@@ -410,7 +409,7 @@ impl Switchboard {
         station.load = station.load.and(input.load(&self.around, &station.throngs));
         station.load.pressing |= station.expectant;
         if matches!(input, Input::Online) {
-            station.returned = Some(Instant::now());
+            station.backlog = Some(Backlog { since: Instant::now(), work: Duration::ZERO });
         }
         station.inbox.push(input);
         if let Some(loan) = &station.loan
@@ -430,14 +429,16 @@ impl Switchboard {
         let idle = station.stalled || station.inbox.is_empty();
         let Some(mut phone) = station.phone.take_if(|_| !idle) else { return };
         let (inbox, load) = (std::mem::take(&mut station.inbox), std::mem::take(&mut station.load));
+        if let Some(backlog) = &mut station.backlog {
+            backlog.work += load.work;
+        }
         if load.work <= BRIEF {
             phone.handle(inbox);
             return self.take_back(place, phone);
         }
         let handle = self.handle.clone();
         let done = move |phone| handle.send(Order::Return(place, phone));
-        station.loan =
-            Some(Loan::new(phone, inbox, load, load.due(station.returned), &self.around, done));
+        station.loan = Some(Loan::new(phone, inbox, load, station.backlog, &self.around, done));
     }
 
     /// Carries out what the phone has decided.
@@ -484,7 +485,7 @@ impl Switchboard {
         if phone.testify(&mut self.recorder) && !station.on_shift {
             self.around.news.note();
         }
-        station.returned.take_if(|_| phone.is_settled());
+        station.backlog.take_if(|_| phone.is_settled());
         (station.expectant, station.throngs) = (phone.has_operations(), phone.throngs());
         (station.phone, station.loan) = (Some(phone), None);
     }
