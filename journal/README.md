@@ -161,6 +161,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A restart reads each entry alone, on all cores, and replays a bounded log](decisions/restarts-under-load.md)
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
+- [A stall is not a full link](decisions/the-quorums-wait-at-the-peak.md)
 
 ### Devices
 
