@@ -3,6 +3,10 @@
 //! A short queue overflows before heartbeats show it, and thousands of connections then retransmit
 //! together. That costs their devices seconds, where a quarter fewer writes cost a tenth of one.
 //! So, as in CUBIC (RFC 9438), that rate is approached again only slowly.
+//!
+//! Excess [`Retransmissions`] have a ceiling of their own. They also come when a carrier falters, at any
+//! rate of writes. So while heartbeats show that the link has room, a run of them is one overflow
+//! however long it lasts, and the ceiling rises quickly afterwards.
 
 use std::time::Duration;
 
@@ -19,6 +23,8 @@ const PATIENCE: f64 = 600.0;
 /// Growth also quickens in proportion to any longer wait of records, up to this many times. They
 /// then lose more by waiting than they would by another overflow.
 const TOLERABLE: (Duration, f64) = (Duration::from_millis(75), 16.0);
+/// The growth in a review after an overflow, on a link that has room.
+const RECOVERY: f64 = 0.02;
 
 #[derive(Debug)]
 pub(super) struct Ceiling {
@@ -41,8 +47,10 @@ impl Ceiling {
     }
 
     /// Takes the recent rate of writes, and the drops and the longest wait since the last review.
-    pub(super) fn review(&mut self, rate: f64, dropped: u64, lag: Duration) -> f64 {
-        self.age = self.age.saturating_add(1);
+    /// If the link `has_room`, something else has probably caused them.
+    pub(super) fn review(&mut self, rate: f64, dropped: u64, lag: Duration, has_room: bool) -> f64 {
+        let is_prolonged = has_room && dropped > 0 && self.age < EPISODE;
+        self.age = if is_prolonged { 0 } else { self.age.saturating_add(1) };
         if dropped > 0 && self.age > EPISODE {
             // A burst can overflow the queue at a low rate, and pacing it is then enough.
             self.rate = self.rate.min(rate / LEAST);
@@ -50,6 +58,7 @@ impl Ceiling {
         }
         let urgency = lag.div_duration_f64(TOLERABLE.0).clamp(1.0, TOLERABLE.1);
         let growth = GROWTH * (f64::from(self.age) / PATIENCE).powi(3).max(urgency);
+        let growth = if has_room && self.age > EPISODE { growth.max(RECOVERY) } else { growth };
         self.rate = self.least.max(self.rate * (1.0 + growth) - COST * dropped as f64);
         self.rate
     }
@@ -58,7 +67,7 @@ impl Ceiling {
 /// Tells retransmissions that this node causes from those that phones' own links always need.
 ///
 /// A full way in delays devices' acknowledgements by seconds and drops nothing. If it queues fairly,
-/// heartbeats do not show it either. Needless retransmissions do.
+/// heartbeats show only a little of it. Needless retransmissions show more.
 #[derive(Debug, Default)]
 pub(super) struct Retransmissions {
     /// Their usual share of segments.

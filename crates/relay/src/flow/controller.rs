@@ -38,6 +38,9 @@ const HASTE: (u32, f64) = (30, 0.002);
 /// After this many reviews in a row with at most that share of the target, it grows at the fastest,
 /// up to the third figure's share of where it was before the last queue stood.
 const EMPTY: (u32, f64, f64) = (5, 0.2, 0.8);
+/// The link has room while the smoothed delay is at most this share of the target. The second figure is
+/// each review's weight in that.
+const ROOM: (f64, f64) = (0.2, 0.1);
 /// The steepest cut and the fastest growth in a review.
 const STEP: (f64, f64) = (-0.15, 0.1);
 /// The share of writes that the machine dropped is shed besides for one review, up to this.
@@ -108,9 +111,11 @@ pub struct Controller {
     queued: u32,
     /// The latest delays, as multiples of their target.
     delays: [f64; STANDING as usize],
+    smoothed_delay: f64,
     /// Those at the last review, if it read them.
     counters: Option<PacketCounters>,
-    ceiling: Ceiling,
+    /// For the machine's drops, and for retransmissions.
+    ceilings: [Ceiling; 2],
     retransmissions: Retransmissions,
     /// The longest wait since the last review.
     lag: Duration,
@@ -165,14 +170,20 @@ impl Controller {
 
         let demand = self.rate.max(floor);
         let lag = std::mem::take(&mut self.lag);
-        let ceiling = self.ceiling.review(demand, dropped + resent, lag);
+        // One very late heartbeat must not count for many.
+        self.smoothed_delay += (delay.min(1.0) - self.smoothed_delay) * ROOM.1;
+        let [of_drops, of_retransmissions] = &mut self.ceilings;
+        let ceiling = f64::min(
+            of_drops.review(demand, dropped, lag, false),
+            of_retransmissions.review(demand, resent, lag, self.smoothed_delay <= ROOM.0),
+        );
         self.delays.rotate_right(1);
         self.delays[0] = delay;
         // This is LEDBAT's minimum filter.
         let delay =
             if lag > LONG_WAIT { self.delays.into_iter().fold(delay, f64::min) } else { delay };
         // Retransmissions go on for a while after the drops that the ceiling has already answered.
-        let is_recovering = self.ceiling.is_recent() && ceiling > 2.0 * floor;
+        let is_recovering = self.ceilings.iter().any(Ceiling::is_recent) && ceiling > 2.0 * floor;
         let loss = if is_recovering { 0.0 } else { loss };
         let shed = dropped as f64 / (demand * (now - then).as_secs_f64());
         let from = match is_standing {
@@ -445,6 +456,44 @@ mod tests {
         assert_eq!(least(&limits(|_| 1, |_| 0.03)), f64::INFINITY);
         let limits = limits(|_| 1, |review| if (50..80).contains(&review) { 0.05 } else { 0.0 });
         assert!((44_000.0..55_000.0).contains(&limits[80]), "{}", limits[80]);
+    }
+
+    /// On VMs such bursts took edges that had a core to spare down to the floor.
+    #[test]
+    fn a_carrier_that_falters_costs_a_quarter_of_the_limit_and_only_for_as_long() {
+        for reviews in [10, 40] {
+            let loss = |review| if review % 100 >= 100 - reviews { 0.2 } else { 0.0 };
+            let limits = limits(|_| 1, loss);
+            assert!(least(&limits) > 44_000.0, "{limits:.0?}");
+            assert!(limits[50..].iter().step_by(100).all(|it| *it >= 60_000.0), "{limits:.0?}");
+        }
+    }
+
+    /// It queues fairly, so heartbeats are only a little late, and it drops nothing.
+    #[test]
+    fn a_full_way_in_is_relieved_and_then_kept_short() {
+        let links = [20_000.0, 35_000.0, 50_000.0].map(|it| [(it, 12, 0.25), (it, 3, 0.4)]);
+        for (capacity, late_ms, most_s) in links.concat() {
+            let (mut controller, start) = (Controller::default(), Instant::now());
+            let (mut limit, mut tcp, mut queued) = (None::<f64>, PacketCounters::default(), 0.0);
+            let mut waits_s = Vec::from_iter((0..3000).map(|review| {
+                let demand = f64::min(12_000.0 + 200.0 * f64::from(review), 60_000.0);
+                let rate = limit.map_or(demand, |it| it.min(demand));
+                queued = f64::max(queued + (rate - capacity) / 10.0, 0.0).min(2.0 * capacity);
+                let wait_s = queued / capacity;
+                tcp.sent += rate as u64 / 10;
+                tcp.retransmitted += if wait_s > 0.2 { rate as u64 / 200 } else { 0 };
+                let is_loaded = rate > 0.9 * capacity || queued > 0.0;
+                let regional_delay = Duration::from_millis(if is_loaded { late_ms } else { 2 });
+                let lag = Duration::from_millis(200);
+                let signals = Signals { regional_delay, lag, spent: tcp.sent, ..<_>::default() };
+                limit = controller.review(start + REVIEW * review, signals, || tcp);
+                wait_s
+            }));
+            waits_s.sort_by(f64::total_cmp);
+            let [usual_s, worst_s] = [waits_s[2700], waits_s[2970]];
+            assert!(usual_s < most_s && worst_s < 0.6, "{capacity}: {usual_s}, {worst_s}");
+        }
     }
 
     #[test]
