@@ -38,8 +38,8 @@ const HASTE: (u32, f64) = (30, 0.002);
 /// After this many reviews in a row with at most that share of the target, it grows at the fastest,
 /// up to the third figure's share of where it was before the last queue stood.
 const EMPTY: (u32, f64, f64) = (5, 0.2, 0.8);
-/// The link has room while the smoothed delay is at most this share of the target. The second figure is
-/// each review's weight in that.
+/// The link has room while the delay that heartbeats in a row share is, on average, at most this share of
+/// the target. The second figure is each review's weight in that average.
 const ROOM: (f64, f64) = (0.2, 0.1);
 /// The steepest cut and the fastest growth in a review.
 const STEP: (f64, f64) = (-0.15, 0.1);
@@ -170,18 +170,17 @@ impl Controller {
 
         let demand = self.rate.max(floor);
         let lag = std::mem::take(&mut self.lag);
-        // One very late heartbeat must not count for many.
-        self.smoothed_delay += (delay.min(1.0) - self.smoothed_delay) * ROOM.1;
+        self.delays.rotate_right(1);
+        self.delays[0] = delay;
+        // This is LEDBAT's minimum filter.
+        let shared = self.delays.into_iter().fold(delay, f64::min);
+        let delay = if lag > LONG_WAIT { shared } else { delay };
+        self.smoothed_delay += (shared.min(1.0) - self.smoothed_delay) * ROOM.1;
         let [of_drops, of_retransmissions] = &mut self.ceilings;
         let ceiling = f64::min(
             of_drops.review(demand, dropped, lag, false),
             of_retransmissions.review(demand, resent, lag, self.smoothed_delay <= ROOM.0),
         );
-        self.delays.rotate_right(1);
-        self.delays[0] = delay;
-        // This is LEDBAT's minimum filter.
-        let delay =
-            if lag > LONG_WAIT { self.delays.into_iter().fold(delay, f64::min) } else { delay };
         // Retransmissions go on for a while after the drops that the ceiling has already answered.
         let is_recovering = self.ceilings.iter().any(Ceiling::is_recent) && ceiling > 2.0 * floor;
         let loss = if is_recovering { 0.0 } else { loss };
@@ -461,9 +460,10 @@ mod tests {
     /// On VMs such bursts took edges that had a core to spare down to the floor.
     #[test]
     fn a_carrier_that_falters_costs_a_quarter_of_the_limit_and_only_for_as_long() {
-        for reviews in [10, 40] {
+        // The last is of a machine that its host often pauses.
+        for (reviews, jitter) in [(10, [1; 5]), (40, [1; 5]), (10, [0, 4, 1, 5, 3])] {
             let loss = |review| if review % 100 >= 100 - reviews { 0.2 } else { 0.0 };
-            let limits = limits(|_| 1, loss);
+            let limits = limits(|review| jitter[review as usize % 5], loss);
             assert!(least(&limits) > 44_000.0, "{limits:.0?}");
             assert!(limits[50..].iter().step_by(100).all(|it| *it >= 60_000.0), "{limits:.0?}");
         }
