@@ -78,4 +78,39 @@ In the unit test of such a pause, it is back above 33,000 in one second and not 
 So it now grows in proportion to that wait, up to 8% a second.
 
 Over WebSocket that let relays [fill their way in](../runs/following-the-bottleneck.md#f-a-full-way-in-which-no-signal-saw), which drops nothing. So retransmissions beyond twice their usual share now count as drops.
-Phones' steady loss is part of the usual share. A carrier's outage is not, and will lower the ceiling for a few seconds. No VM has run this over WebSocket.
+Phones' steady loss is part of the usual share. A carrier's outage is not, and we expected it to lower the ceiling for a few seconds. **That was wrong.**
+
+## Retransmissions that phones cause
+
+[Edges on VMs](../bugs/phones-losses-took-the-write-limit-to-its-floor.md) were held far below what they could carry. Second by second, an edge's retransmissions had a correlation of 0.81 with those of its region's other edges, and of 0.16 with its own writes.
+Relays whose tunnels were 91 to 95% busy often retransmitted least, at 25 to 50 segments a second. So nothing in that run showed a node causing its own.
+
+We replayed the first 45 s of the 27 edges' deliveries, retransmissions and delays through the controller. Holds come from [a capture's curve](../runs/what-a-delivery-costs-in-packets.md#who-is-served-first), and are of the last 25 s.
+Samples were a second apart, so each range is between spreading a second's retransmissions over ten reviews and over seven. The replay takes delays as given, so it cannot show what more writes would do to them.
+
+| | Hold p50, ms | p99 | Writes a delivery |
+|---|---|---|---|
+| The VMs themselves | 70 | 252 | 0.61 |
+| The replay, as it was | 57 to 97 | 252 to 317 | 0.70 to 0.61 |
+| With room, [a dip](../tried/retransmissions-cause-a-dip.patch) that ends with them; without, the drops' ceiling | 34 to 37 | 155 to 254 | 0.77 to 0.74 |
+| A ceiling of their own, with room judged by the mean delay | 30 | 145 to 204 | 0.79 to 0.77 |
+| **The same, by the delay that three heartbeats in a row share** | **28** | **108 to 141** | 0.80 |
+
+The dip never gave back what had been cut in a moment without room. The mean delay took a host's pauses, or a starved relay at the other end, for a full link.
+We did not just drop the signal, as a full way in has [once cost 9 s](../runs/following-the-bottleneck.md#f-a-full-way-in-which-no-signal-saw).
+
+**On real processes,** `last-hop.toml` ran for 40 s under `scripts/faltering-carrier`, over WebSocket, on 32 quiet cores, alternately. One relay had 15,000 phones, of which an eighth heard nothing for one second in five.
+The later build is the fourth row's. A lone relay has no heartbeats, so the fifth acts alike there. Every promise held.
+
+| | `480ff0b2` | `33e54ee5` |
+|---|---|---|
+| Median wait in the last half of the run, of which 40 is distance, ms | 565 to 762 | 46 to 62 |
+| A pass through the gateway: p50 and p99, by bucket, ms | 1,000 and 2,000 in each run | 2 and 20 in each run |
+| Excess p99, which includes the phones that are cut off, s | 1.39, 1.30, 1.31 | 1.07, 1.09, 1.09 |
+| Writes a delivery | 0.17, 0.17, 0.16 | 0.95 in each |
+| The relay's CPU, s | 27, 23, 23 | 53, 56, 58 |
+
+**It costs** the packets and the CPU that the needless hold saved. In the model of a full way in that heartbeats do not show at all, the queue is 0.34 s at p90, where it was 0.20. If they are 12 ms late, it stays at 0.20.
+
+**Not changed.** A host's pauses also make a VM drop packets at any rate of writes, and those lower the other ceiling as before. In this run they left busy relays at 31,000 to 52,000.
+TCP's floor therefore stays at 0.5 writes a second a connection, which is a hold of over a second. A higher one would also give history more of a link that the log needs.
