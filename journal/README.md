@@ -322,6 +322,7 @@ Measurements, soaks and independent checks.
 - [Faults under load, up to release 0.1.0](runs/faults-under-load-up-to-0-1-0.md)
 - [The peak, after the redesigns](runs/the-peak-after-the-redesigns.md)
 - [What the machines carry](runs/what-the-machines-carry.md)
+- [What a delivery costs in packets, over WebSocket](runs/what-a-delivery-costs-in-packets.md)
 - [Following the bottleneck at the peak](runs/following-the-bottleneck.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](runs/thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](runs/checking-the-promises-again.md)
@@ -1094,6 +1095,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [O7: A push that its service keeps only briefly silences a group](bugs/o7-a-push-that-its-service-keeps-only.md)
 - [O8: Python's `multiprocessing` locks the device](bugs/o8-pythons-multiprocessing-locks-the-device-or-hangs.md)
 - [O9: The write limit reads the wrong count of dropped packets](bugs/o9-the-write-limit-reads-the-wrong-count.md)
+- [Phones' own losses took the write limit to its floor](bugs/phones-losses-took-the-write-limit-to-its-floor.md)
 - [O11: Any gateway reveals the reset token of another's QUIC connection](bugs/o11-any-gateway-reveals-the-reset-token-of.md)
 - [PD1: A kill between the witness and its seal cost a relay its votes](bugs/pd1-a-kill-before-the-seal-cost-the-votes.md)
 - [PD2: The month's check took key history for a leak](bugs/pd2-the-month-took-key-history-for-a-leak.md)

@@ -104,13 +104,15 @@ The later build is the fourth row's. A lone relay has no heartbeats, so the fift
 
 | | `480ff0b2` | `33e54ee5` |
 |---|---|---|
-| Median wait in the last half of the run, of which 40 is distance, ms | 565 to 762 | 46 to 62 |
+| Median wait in the last half of the run, of which 40 is distance, ms | 565 to 762 | 46 to 57 |
 | A pass through the gateway: p50 and p99, by bucket, ms | 1,000 and 2,000 in each run | 2 and 20 in each run |
 | Excess p99, which includes the phones that are cut off, s | 1.39, 1.30, 1.31 | 1.07, 1.09, 1.09 |
 | Writes a delivery | 0.17, 0.17, 0.16 | 0.95 in each |
 | The relay's CPU, s | 27, 23, 23 | 53, 56, 58 |
 
+`harbor-day` is no different. Over 22 s, alternately, `b16860a3` had an excess p99 of 78.8, 30.5 and 23.6 ms, and `c2f9957a` 37.7, 28.4 and 22.5. Each made 18,500 to 19,900 deliveries a CPU-second.
+
 **It costs** the packets and the CPU that the needless hold saved. In the model of a full way in that heartbeats do not show at all, the queue is 0.34 s at p90, where it was 0.20. If they are 12 ms late, it stays at 0.20.
 
-**Not changed.** A host's pauses also make a VM drop packets at any rate of writes, and those lower the other ceiling as before. In this run they left busy relays at 31,000 to 52,000.
+**Not changed.** A host's pauses also make a VM drop packets at any rate of writes, and those lower the other ceiling as before. In this run they left busy relays at 24,000 to 52,000.
 TCP's floor therefore stays at 0.5 writes a second a connection, which is a hold of over a second. A higher one would also give history more of a link that the log needs.

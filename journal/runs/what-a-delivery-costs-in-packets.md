@@ -1,16 +1,16 @@
 # What a delivery costs in packets, over WebSocket
 
-**Of a phone's packets, 88% are a write of records and its acknowledgement, and neither can be spared except by waiting.** What else could go is about 2%, so none of it was taken.
+**Of a phone's packets, 89% are a write of records and its acknowledgement, and neither can be spared except by waiting.** What else could go is about 2%, so none of it was taken.
 The last hop's waits on VMs were [the write limit's doing](../decisions/the-write-limit.md#retransmissions-that-phones-cause).
 
 ## Phones
 
 `scripts/count-packets` captured 30 s of `peak-mix.toml` at `ed4e775d`: 3,000 phones on three relays, with no write limit. [A patch](../tried/count-device-frames-by-kind.patch) counted the frames by kind in the same run.
-The phones are Linux sockets with `TCP_NODELAY`, as a browser's are. Loopback has no MTU to speak of, and nothing here was tried on iOS.
+The phones are Linux sockets with `TCP_NODELAY`, as a browser's are. Loopback has no distance and a large MTU, and nothing here was tried on iOS.
 
 | Each second, for 15,500 deliveries | Down | Up | Share | The fewest |
 |---|---|---|---|---|
-| Writes of records, and their ACKs | 12,960 | About 12,500 | 88% | Two packets a write |
+| Writes of records, and their ACKs | 12,960 | About 12,500 | 89% | Two packets a write |
 | Posts | | 740 | 2.6% | The same. The sender's own record is the only answer, and cursors are sent only in a Hello. |
 | The relay's bare ACKs of requests | 940 | | 3.3% | 660, measured |
 | Pings; Pongs and their ACKs | 220 | 440 | 2.3% | The same, or a dead relay is noticed later |
@@ -23,7 +23,7 @@ The phones are Linux sockets with `TCP_NODELAY`, as a browser's are. Loopback ha
 That is 1.84 packets a delivery. The machine was busy, which merged some writes. With it quieter, a run took 2.07. A write is about 410 bytes, of which TLS and WebSocket add 24 to 26, and never another packet.
 With edges, each connection shakes hands twice, which made that row 1.5%.
 
-**The acknowledgement cannot be avoided.** The phones sent 0.96 for each write. Linux delays one by about 40 ms at most on such a connection, and records come 200 ms apart.
+**The acknowledgement cannot be avoided.** The phones sent 0.96 for each write. Linux sends one at once after a pause, and otherwise within about 40 ms, but records come 200 ms apart.
 So the fewest packets for a delivery are twice the writes that it takes, and 0.2 for everything else.
 
 ### Tried, and not kept
