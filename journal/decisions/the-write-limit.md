@@ -110,6 +110,9 @@ The later build is the fourth row's. A lone relay has no heartbeats, so the fift
 | Writes a delivery | 0.17, 0.17, 0.16 | 0.95 in each |
 | The relay's CPU, s | 27, 23, 23 | 53, 56, 58 |
 
+**On VMs again,** with the peak's traffic, 27 edges had a median limit of 53,000 and held records for 1.5 ms, and at most 5.4, although they retransmitted as much as before. It had been 21,000, with 61 and 177 ms.
+Those edges had four cores and not two, and the build had other changes, so that is not this change's gain alone.
+
 `harbor-day` is no different. Over 22 s, alternately, `b16860a3` had an excess p99 of 78.8, 30.5 and 23.6 ms, and `c2f9957a` 37.7, 28.4 and 22.5. Each made 18,500 to 19,900 deliveries a CPU-second.
 
 **It costs** the packets and the CPU that the needless hold saved. In the model of a full way in that heartbeats do not show at all, the queue is 0.34 s at p90, where it was 0.20. If they are 12 ms late, it stays at 0.20.
