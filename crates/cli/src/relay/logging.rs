@@ -49,6 +49,8 @@ impl Write for Output {
 pub(crate) fn start(log: &Log) -> Result<()> {
     let level: Level = log.level.parse()?;
     let filter = Targets::new().with_default(level.min(Level::WARN)).with_target("hawser", level);
+    // It calls a sound log corrupt after every kill. The cluster says when more than zeros was cut.
+    let filter = filter.with_target("raft_engine::file_pipe_log::pipe_builder", Level::ERROR);
     let queue = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(QUEUED_LINES);
     let (queue, writer) = queue.thread_name("logging").finish(Output::default());
     DROPPED.get_or_init(|| queue.error_counter());

@@ -23,6 +23,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_millis(300);
 /// How long a dial waits for the resolver, if it has answered before.
 const LOOKUP: Duration = Duration::from_millis(500);
+/// The first and the longest gap between warnings of a silent peer. It doubles.
+const WARNING_GAP: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(3600));
 
 pub(super) struct Dialer {
     /// Addresses that replace all others, by the peer's name.
@@ -43,6 +45,8 @@ struct Attempts {
     race: Option<JoinHandle<io::Result<TcpStream>>>,
     /// The last reason that was logged, since the link was last up.
     failure: Option<String>,
+    /// When its silence was last warned of since then, and the gap until the next warning.
+    warned: Option<(Instant, Duration)>,
 }
 
 #[derive(Default)]
@@ -93,7 +97,12 @@ impl Dialer {
 
     pub(super) fn succeeded(&mut self, node: NodeId, lane: Lane) {
         let attempts = self.attempts.entry((node, lane)).or_default();
-        (attempts.count, attempts.failure) = (0, None);
+        (attempts.count, attempts.failure, attempts.warned) = (0, None, None);
+    }
+
+    /// Whether to warn that a dial of a peer's log lane has had no answer.
+    pub(super) fn is_silence_news(&mut self, node: NodeId, now: Instant) -> bool {
+        self.attempts.entry((node, Lane::Log)).or_default().is_silence_news(now)
     }
 
     /// Logs why a peer cannot be reached, unless the last attempt failed in the same way.
@@ -108,6 +117,16 @@ impl Dialer {
 }
 
 impl Attempts {
+    fn is_silence_news(&mut self, now: Instant) -> bool {
+        let gap = match self.warned {
+            Some((at, gap)) if now < at + gap => return false,
+            Some((_, gap)) => WARNING_GAP.1.min(2 * gap),
+            None => WARNING_GAP.0,
+        };
+        self.warned = Some((now, gap));
+        true
+    }
+
     /// `None` if a race has begun.
     fn connect(
         &mut self,
@@ -179,6 +198,15 @@ mod tests {
         while resolver.lookup.is_some() {
             assert_eq!(resolver.resolve(name, now + LOOKUP).unwrap().unwrap(), addresses);
         }
+    }
+
+    /// Bug XP7.
+    #[test]
+    fn a_silent_peer_is_warned_of_at_doubling_gaps() {
+        let (mut attempts, began) = (Attempts::default(), Instant::now());
+        let warned =
+            (0..100).filter(|it| attempts.is_silence_news(began + Duration::from_secs(*it)));
+        assert!(warned.eq([0, 5, 15, 35, 75]));
     }
 
     #[test]

@@ -347,6 +347,7 @@ impl Network {
         for token in stale {
             if let Some(Link { connection, route: Some((node, Lane::Log)), up: false, .. }) =
                 self.links.get(&token)
+                && self.dialer.is_silence_news(*node, now)
             {
                 // Without TCP the fault is the network's, and with it the peer's.
                 let tcp = connection.is_connected();

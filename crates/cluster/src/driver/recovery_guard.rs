@@ -61,9 +61,14 @@ impl RecoveryGuard {
         if lock(&self.unopened).is_empty() { Ok(()) } else { self.check_reads() }
     }
 
-    /// The log has opened, so what was cut off was a torn write.
+    /// The log has opened, so what was cut off was a torn write, or only zeros that were allocated ahead.
     pub(super) fn keep_cuts(&self) {
-        lock(&self.cuts).clear();
+        for Cut { path, offset, tail } in lock(&self.cuts).drain(..) {
+            if let Some(last) = tail.iter().rposition(|byte| *byte != 0) {
+                let (path, bytes) = (path.display(), last + 1);
+                tracing::warn!(%path, offset, bytes, "a torn write was cut from the log's end");
+            }
+        }
     }
 
     /// Puts back all that was cut off. The engine must have been dropped.
