@@ -62,6 +62,8 @@ impl Peer {
     const MAX_LATENESS: u32 = 4;
     /// The least of this many round trips is taken to be distance alone.
     const ROUND_TRIPS: usize = 16;
+    /// A queue is standing if this many round trips in a row have waited in it.
+    const STANDING: usize = 4;
     const BASE_CREEP: Duration = Duration::from_micros(200);
     /// Each round trip takes the peak one part in this many of the way down to itself.
     const PEAK_DECAY: u32 = 16;
@@ -172,6 +174,12 @@ impl Peer {
     /// How long the latest round trip spent in queues, both ways.
     pub(crate) fn round_trip_queued(&self) -> Option<Duration> {
         Some(self.round_trip()? - self.base_round_trip?)
+    }
+
+    /// How long each of the last few did at least. A queue delays them all, and a busy processor only some.
+    pub(crate) fn standing_queue(&self) -> Option<Duration> {
+        let least = self.round_trips.iter().take(Self::STANDING).min()?;
+        Some(least.saturating_sub(self.base_round_trip?))
     }
 
     /// The round trip to it, without even a queue that has stood for seconds.

@@ -202,25 +202,31 @@ impl Cluster {
     /// carry most of the log, and a network that queues fairly delays them long before any other.
     /// One neighbour alone cannot say whose the queue is.
     pub fn regional_delay(&self) -> Duration {
+        self.regional_median(Peer::round_trip_queued)
+    }
+
+    fn regional_median(&self, delay: impl Fn(&Peer) -> Option<Duration>) -> Duration {
         let context = &self.context;
         let region = |node: &NodeId| context.node_list.nodes.get(node).map(|(it, _)| &it.region);
         let (own, since) = (region(&context.config.id), context.now.checked_sub(STALE_ECHO));
         let heard = context.peers.iter().filter(|(_, peer)| peer.was_heard_after(since));
         let near = heard.filter(|(node, _)| region(node) == own);
-        let mut delays = Vec::from_iter(near.filter_map(|(_, peer)| peer.round_trip_queued()));
+        let mut delays = Vec::from_iter(near.filter_map(|(_, peer)| delay(peer)));
         delays.sort_unstable();
         if delays.len() > 1 { delays[(delays.len() - 1) / 2] } else { Duration::ZERO }
     }
 
-    /// How long a round trip waits in the queues of this node's own link. That is the delay within its
+    /// The queue that stands on this node's own link. That is the delay within its
     /// region, or what the round trips to most peers share, less what a starved processor explains.
     pub fn link_delay(&self) -> Duration {
         let since = self.context.now.checked_sub(STALE_ECHO);
         let heard = self.context.peers.values().filter(|peer| peer.was_heard_after(since));
-        let mut delays = Vec::from_iter(heard.filter_map(Peer::round_trip_queued));
+        let mut delays = Vec::from_iter(heard.filter_map(Peer::standing_queue));
         delays.sort_unstable();
         let shared = if delays.len() > 1 { delays[(delays.len() - 1) / 4] } else { Duration::ZERO };
-        shared.max(self.regional_delay()).saturating_sub(self.context.slowness.starvation() / 2)
+        shared
+            .max(self.regional_median(Peer::standing_queue))
+            .saturating_sub(self.context.slowness.starvation() / 2)
     }
 
     /// The round trip to the farthest live peer, without queues.
