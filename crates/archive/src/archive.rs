@@ -305,7 +305,7 @@ impl Archive {
                 Some(bytes) => {
                     context.outbox.send_datagram(from, Message::Got(piece).encode(bytes))
                 }
-                None => self.server.request(from, piece, context),
+                None => self.server.request(from, piece, &payload, context),
             },
             Message::Got(piece) => {
                 self.holder.report_progress(from, &piece, context);

@@ -31,6 +31,8 @@ const HASTE: (u32, f64) = (10, 0.2);
 const SLACK: f64 = 4.0;
 /// Time unused can be made up for this long, which is a little more than a tick.
 const BURST: Duration = Duration::from_millis(120);
+/// How far ahead of the limit pressing requests may go.
+const CREDIT: Duration = Duration::from_secs(1);
 
 /// How the log is faring on this node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,7 +87,7 @@ pub(crate) struct Pace {
     rate: f64,
     log_rate: f64,
     /// The link's delay in seconds while history makes next to no use of it. A busy processor causes
-    /// some, and aiming below that would hold history at the floor on an idle link.
+    /// some. It counts as no delay, and the target is at least twice it.
     noise_s: f64,
     /// The delay at the last review, as a multiple of the target.
     delay: f64,
@@ -97,6 +99,16 @@ pub(crate) struct Pace {
 impl Pace {
     pub(crate) fn allows(&self, direction: Direction, now: Duration) -> bool {
         self.limit.is_none() || self.paid_at[direction as usize] <= now
+    }
+
+    /// Whether it allows a pressing request, which others then wait for.
+    pub(crate) fn lends(&self, direction: Direction, now: Duration) -> bool {
+        self.allows(direction, now + CREDIT)
+    }
+
+    /// The part of the floor that goes by the log's bytes. Any link that carries the log has that much.
+    pub(crate) fn share_of_log(&self) -> f64 {
+        FLOOR.1 * self.log_rate
     }
 
     pub(crate) fn spend(&mut self, direction: Direction, bytes: usize, now: Duration) {
@@ -126,12 +138,12 @@ impl Pace {
         follow(&mut self.rate, served.max(asked) as f64, 0.5);
         follow(&mut self.log_rate, (log_bytes - log_bytes_then) as f64, 5.0);
 
-        let floor = FLOOR.0.max(FLOOR.1 * self.log_rate);
+        let floor = FLOOR.0.max(self.share_of_log());
         if self.rate < 2.0 * floor {
             follow(&mut self.noise_s, link.min(TARGET).as_secs_f64() * seconds, 2.0);
         }
-        let least = Duration::from_secs_f64(2.0 * self.noise_s).clamp(LATE.1, TARGET);
-        let delay = link.div_duration_f64(if is_late { least } else { TARGET });
+        let target_s = if is_late { LATE.1 } else { TARGET }.as_secs_f64().max(2.0 * self.noise_s);
+        let delay = (link.as_secs_f64() - self.noise_s).max(0.0) / (target_s - self.noise_s);
 
         let rise = delay - std::mem::replace(&mut self.delay, delay);
         self.queued = if delay > 1.0 { self.queued.saturating_add(1) } else { 0 };
@@ -194,10 +206,10 @@ mod tests {
 
     #[test]
     fn a_late_log_makes_a_short_queue_count_unless_that_is_there_without_history() {
-        // What is served in a tick after a minute, of a megabyte that is wanted.
+        // What is served in a tick after half a minute, of a megabyte that is wanted, and whether that is a limit.
         let served = |idle_delay_ms, busy_delay_ms| {
             let (mut pace, mut bytes) = (Pace::default(), 0);
-            for tick in 1..=600 {
+            for tick in 1..=300 {
                 let now = TICK * tick;
                 let ms = if bytes > 100_000 { busy_delay_ms } else { idle_delay_ms };
                 let link = Duration::from_millis(ms);
@@ -209,10 +221,10 @@ mod tests {
                     bytes += 1000;
                 }
             }
-            bytes
+            (bytes, pace.is_limited())
         };
-        assert!(served(2, 40) < 200_000, "{}", served(2, 40));
-        assert_eq!(served(40, 40), 1_000_000);
+        assert!(matches!(served(2, 40), (..200_000, true)), "{:?}", served(2, 40));
+        assert_eq!(served(40, 40), (1_000_000, false));
     }
 
     #[test]

@@ -58,6 +58,8 @@ pub struct Reader {
 pub enum ReaderOutput {
     /// Send a datagram to another node's reader. It may be lost, reordered or repeated.
     Send(NodeId, Bytes),
+    /// The same for a request, which is small. It should not wait behind answers.
+    Ask(NodeId, Bytes),
     /// Run a job, and hand its result back to the reader.
     Job(Job),
     /// The answer to a pending read.
@@ -128,7 +130,7 @@ impl Reader {
     pub fn handle_datagram(&mut self, from: NodeId, datagram: Bytes) -> Result<(), FormatError> {
         let context = &mut self.context;
         match Message::decode(datagram, context.shards.len())? {
-            (Message::Get(piece), _) => self.server.request(from, piece, context),
+            (Message::Get(piece), payload) => self.server.request(from, piece, &payload, context),
             (Message::Got(piece), payload) => context.transfers.answered(from, &piece, Ok(payload)),
             (Message::Absent(piece), _) => {
                 context.transfers.answered(from, &piece, Err(Miss::Absent));
@@ -185,7 +187,10 @@ impl Reader {
         Some(match self.context.outbox.outputs.pop_front() {
             Some(Output::Send { to, datagram }) => {
                 self.count_sent(to, datagram.len() as u64);
-                ReaderOutput::Send(to, datagram)
+                match Message::is_get(&datagram) {
+                    true => ReaderOutput::Ask(to, datagram),
+                    false => ReaderOutput::Send(to, datagram),
+                }
             }
             Some(Output::Job(job)) => ReaderOutput::Job(job),
             Some(Output::Read { ticket, result }) => {

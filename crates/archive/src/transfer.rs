@@ -28,7 +28,7 @@ use crate::{
     config::Config,
     model::fragment::Fragment,
     model::ids::NodeId,
-    model::message::{BUSY, Message, Piece},
+    model::message::{BUSY, Message, PRESSING, Piece},
     output::Outbox,
     pace::{Direction, Pace},
 };
@@ -72,6 +72,9 @@ pub(crate) enum Priority {
     /// A new fragment, which its leader keeps only until enough other nodes have theirs. It waits for no
     /// room, as the leader bounds how many there are, and a missed one is repaired at many times the bytes.
     Perishable,
+    /// An urgent read of a few bytes. It has room of its own in the window, and credit with the pace at
+    /// both ends, so a send waits for no crowd.
+    Pressing,
     Urgent,
     Normal,
     /// Nobody is waiting for it.
@@ -79,13 +82,13 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    const COUNT: usize = 4;
+    const COUNT: usize = 5;
     const ALL: [Self; Self::COUNT] =
-        [Self::Perishable, Self::Urgent, Self::Normal, Self::Background];
+        [Self::Perishable, Self::Pressing, Self::Urgent, Self::Normal, Self::Background];
 
     /// What a byte counts as when the priorities take turns. So none starves.
     fn cost(self) -> u64 {
-        [0, 1, 3, 12][self as usize]
+        [0, 1, 1, 3, 12][self as usize]
     }
 }
 
@@ -269,6 +272,20 @@ impl Transfers {
         self.active.get(&id).is_none_or(|it| it.unasked.len() < it.piece_count())
     }
 
+    /// Raises the priority of what a transfer has still to ask for.
+    pub(crate) fn hasten(&mut self, id: u64, priority: Priority) {
+        let Some(transfer) = self.active.get_mut(&id) else { return };
+        let (node, bytes) = (transfer.request.node, transfer.unasked_bytes());
+        let old = std::mem::replace(&mut transfer.request.priority, priority);
+        if self.source(node).waiting[old as usize].remove(&id) {
+            self.source(node).waiting[priority as usize].insert(id);
+            if node != self.me {
+                self.unasked_bytes[old as usize] -= bytes;
+                self.unasked_bytes[priority as usize] += bytes;
+            }
+        }
+    }
+
     /// Asks for no more of a transfer.
     pub(crate) fn cancel(&mut self, id: u64) {
         let Some(transfer) = self.active.remove(&id) else { return };
@@ -284,9 +301,7 @@ impl Transfers {
         if self.now >= self.asked_at + IDLE && self.in_flight() == 0 {
             self.window.reopen();
         }
-        while let Some((node, priority, id)) =
-            self.next_waiting(pace.allows(Direction::Asking, now))
-        {
+        while let Some((node, priority, id)) = self.next_waiting(pace) {
             let (start, bytes) = (self.virtual_time[priority as usize], self.ask_piece(id, outbox));
             if node != self.me {
                 self.virtual_time = self.virtual_time.map(|it| it.max(start));
@@ -316,7 +331,7 @@ impl Transfers {
         self.has_recovery |= source.is_silent && !is_busy;
         // A refusal for want of room passes the queue, and so says nothing of what is in it.
         match is_busy {
-            true => source.set_busy(now),
+            true => source.set_busy(asked.is_some_and(|it| it.priority == Priority::Pressing), now),
             false => {
                 source.hear(timed.map_or_else(|| source.time_of_probe(id), |it| Some(it.at)), now)
             }
@@ -376,19 +391,16 @@ impl Transfers {
     }
 
     /// The transfer whose turn it is, of those that there is room for.
-    fn next_waiting(&mut self, is_paid: bool) -> Option<(NodeId, Priority, u64)> {
-        let fits = Priority::ALL.map(|priority| is_paid && self.fits(priority));
+    fn next_waiting(&mut self, pace: &Pace) -> Option<(NodeId, Priority, u64)> {
+        let fits = Priority::ALL.map(|priority| self.fits(priority, pace));
         let mut first = None;
         self.wanted.retain(|&node| {
             let source = &self.sources[&node];
             for (priority, waiting) in Priority::ALL.into_iter().zip(&source.waiting) {
                 let Some(&id) = waiting.first() else { continue };
                 // This node's own disk takes nothing from its link.
-                let may_ask = match (priority, source.standing(self.now)) {
-                    (Priority::Perishable, Standing::Ready | Standing::Late) => true,
-                    (_, Standing::Ready) => node == self.me || fits[priority as usize],
-                    _ => false,
-                };
+                let may_ask = source.takes(priority, self.now)
+                    && (node == self.me || fits[priority as usize]);
                 let turn = (self.virtual_time[priority as usize], priority, id, node);
                 if may_ask && first.is_none_or(|first| turn < first) {
                     first = Some(turn);
@@ -405,11 +417,23 @@ impl Transfers {
 
     /// On a thin link one piece fills the window. A read may then exceed it by a little, or each of
     /// its round trips would wait for a background piece to end, and then behind the next.
-    fn fits(&self, priority: Priority) -> bool {
-        let reads = [Priority::Urgent, Priority::Normal];
-        let read_bytes: usize = reads.iter().map(|it| self.in_flight_bytes[*it as usize]).sum();
-        self.in_flight() < self.window.bytes()
-            || reads.contains(&priority) && read_bytes < self.window.least_bytes()
+    fn fits(&self, priority: Priority, pace: &Pace) -> bool {
+        let has_room = self.in_flight() < self.window.bytes();
+        let are_few = |priorities: &[Priority]| {
+            let bytes: usize = priorities.iter().map(|it| self.in_flight_bytes[*it as usize]).sum();
+            bytes < self.window.least_bytes(pace.share_of_log())
+        };
+        let is_paid = pace.allows(Direction::Asking, self.host_time);
+        match priority {
+            Priority::Perishable => true,
+            Priority::Pressing => {
+                pace.lends(Direction::Asking, self.host_time) && (has_room || are_few(&[priority]))
+            }
+            Priority::Urgent | Priority::Normal => {
+                is_paid && (has_room || are_few(&[Priority::Urgent, Priority::Normal]))
+            }
+            Priority::Background => is_paid && has_room,
+        }
     }
 
     /// Returns what the piece costs the link.
@@ -443,7 +467,8 @@ impl Transfers {
             (source.heard_at, source.is_late) = (now, false);
         }
         source.awaited.insert((id, offset), asked);
-        outbox.send(node, &Message::Get(piece));
+        let payload = if priority == Priority::Pressing { PRESSING } else { &[] };
+        outbox.send_datagram(node, Message::Get(piece).encode(payload));
         wire_bytes
     }
 
@@ -460,7 +485,9 @@ impl Transfers {
     /// Lets all that have not begun go to another holder than this busy one.
     fn divert(&mut self, node: NodeId, id: u64, offset: u32) {
         self.queue(id, offset);
-        let waiting = self.sources[&node].waiting.iter().flatten().copied();
+        let source = &self.sources[&node];
+        let refused = Priority::ALL.into_iter().filter(|it| !source.takes(*it, self.now));
+        let waiting = refused.flat_map(|it| &source.waiting[it as usize]).copied();
         let may_leave =
             |id: &u64| !self.has_begun(*id) || self.now >= self.active[id].progressed + STALL;
         for id in Vec::from_iter(waiting.filter(may_leave)) {

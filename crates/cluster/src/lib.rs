@@ -89,7 +89,7 @@ mod wire;
 pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use config::{Config, ConfigError, Timing};
-pub use driver::{DirectLinks, DirectSender, Driver, DriverError, Site, Tls, Waker};
+pub use driver::{Datagrams, DirectLinks, DirectSender, Driver, DriverError, Site, Tls, Waker};
 pub use driver::{OPERATOR_NAME, is_reserved_name};
 pub use egress::CROWDED;
 pub use event::Event;

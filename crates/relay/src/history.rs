@@ -84,6 +84,8 @@ pub enum Output {
     Update(Update),
     /// For another node, on the direct lane. It may be lost.
     Send(NodeId, Bytes),
+    /// The same, but a request, which should pass any of those that are waiting.
+    Ask(NodeId, Bytes),
     /// To run on any thread. Its result must be handed back.
     Job(ArchiveJob),
     /// For the node, which should get it before a gateway gets any later update.
@@ -156,6 +158,9 @@ impl History {
             let output = match self.reader.poll()? {
                 ReaderOutput::Send(to, bytes) => {
                     Output::Send(NodeId(to.0 as u16), stand_in::encode(self.versions, bytes))
+                }
+                ReaderOutput::Ask(to, bytes) => {
+                    Output::Ask(NodeId(to.0 as u16), stand_in::encode(self.versions, bytes))
                 }
                 ReaderOutput::Job(job) => Output::Job(ArchiveJob(job, self.versions)),
                 ReaderOutput::Report(done) => Output::Report(Report(Finding::Archive(done.into()))),

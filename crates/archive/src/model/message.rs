@@ -20,12 +20,16 @@ pub const VERSION: u8 = 9;
 /// does not know of it takes the rest for what it says, and asks another node.
 pub(crate) const BUSY: &[u8] = &[1];
 
+/// What follows a [`Get`](Message::Get) for the little that somebody's send waits for. A holder that
+/// does not know of it takes no notice.
+pub(crate) const PRESSING: &[u8] = &[1];
+
 /// The most segments that a [`Report`] names.
 pub(crate) const MAX_REPORTED: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Asks for some bytes of a fragment, or for none as a probe.
+    /// Asks for some bytes of a fragment, or for none as a probe. [`PRESSING`] may follow.
     Get(Piece),
     /// Answers `Get`. The bytes follow.
     Got(Piece),
@@ -106,6 +110,11 @@ impl Message {
         format::put(&mut out, self);
         out.extend_from_slice(payload);
         out.into()
+    }
+
+    /// Whether a datagram of this node's own is a [`Get`](Self::Get).
+    pub(crate) fn is_get(datagram: &[u8]) -> bool {
+        matches!(format::take::<Self>(&mut &datagram[1..]), Some(Self::Get(_)))
     }
 
     /// The message and its payload, checked against the number of shards.

@@ -51,9 +51,11 @@ pub(crate) enum Failure {
 pub(crate) struct Fetches {
     fetches: BTreeMap<Extent, Fetch>,
     /// Those that have not begun, by [`Operation`] and then by arrival.
-    queued: [BTreeMap<u64, Extent>; 5],
+    queued: [BTreeMap<u64, Extent>; 6],
     arrivals: u64,
     turn: usize,
+    /// Those that have begun, and have become more pressing since the last poll.
+    hastened: Vec<Extent>,
     admitted: usize,
     admitted_bytes: usize,
     /// Those, and the queued ones'.
@@ -68,6 +70,8 @@ pub(crate) struct Fetches {
 /// What a fetch is part of, from the most pressing to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Operation {
+    /// An urgent read that lacks only a few bytes.
+    Pressing,
     /// A read that somebody is watching, or that a send waits for.
     Urgent,
     /// A read that needs only a few.
@@ -80,10 +84,12 @@ pub(crate) enum Operation {
 }
 
 impl Operation {
-    const TURNS: [Self; 4] = [Self::Urgent, Self::Short, Self::Urgent, Self::Long];
+    const TURNS: [Self; 6] =
+        [Self::Pressing, Self::Urgent, Self::Short, Self::Pressing, Self::Urgent, Self::Long];
 
     fn priority(self) -> Priority {
         match self {
+            Self::Pressing => Priority::Pressing,
             Self::Urgent => Priority::Urgent,
             Self::Short | Self::Long | Self::Ahead => Priority::Normal,
             Self::Background => Priority::Background,
@@ -125,6 +131,8 @@ impl Fetches {
             if let Some(arrival) = fetch.arrival {
                 self.queued[fetch.operation as usize].remove(&arrival);
                 self.queued[operation as usize].insert(arrival, extent);
+            } else if operation.priority() < Priority::Normal {
+                self.hastened.push(extent);
             }
             fetch.operation = operation;
         }
@@ -157,6 +165,10 @@ impl Fetches {
         &mut self,
         context: &mut Context,
     ) -> Option<(Extent, Result<Bytes, Failure>)> {
+        for fetch in self.hastened.drain(..).filter_map(|extent| self.fetches.get(&extent)) {
+            let ids = fetch.attempt.iter().flat_map(|it| &it.transfers);
+            ids.for_each(|id| context.transfers.hasten(*id, fetch.operation.priority()));
+        }
         while let Some(extent) = self.dequeue(context) {
             let fetch = self.fetch(&extent);
             (fetch.arrival, fetch.is_admitted) = (None, fetch.operation != Operation::Background);

@@ -25,18 +25,19 @@ pub(crate) struct Use {
 }
 
 /// Calls `visit` for each run and index page of the query's page, and of the next `ahead_bytes`.
-/// It goes below an index page only if `visit` gives its bytes.
+/// It goes below an index page only if `visit` gives its bytes. Returns about how many bytes of records those have.
 pub(crate) fn plan(
     query: &Query,
     shard: &Shard,
     ahead_bytes: usize,
     visit: &mut dyn FnMut(Extent, Use) -> Option<Bytes>,
-) {
-    let Span::From { number: from, through, max_bytes } = query.span else { return };
+) -> u64 {
+    let Span::From { number: from, through, max_bytes } = query.span else { return 0 };
     let page_bytes = max_bytes.max(1) as u64;
     let (floor, limit_bytes) = (shard.catalog().floor(), page_bytes + ahead_bytes as u64);
     let mut plan = Plan { query, from, through, floor, bytes: 0, page_bytes, limit_bytes, visit };
     plan.descend(shard.index().spine(&query.stream));
+    plan.bytes
 }
 
 struct Plan<'a> {

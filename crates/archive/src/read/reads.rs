@@ -18,6 +18,8 @@ use crate::{
 
 /// A read that needs no more fetches than this is a short one.
 const FEW: usize = 8;
+/// An urgent read is pressing if its records come to less than this, with any that it would read ahead.
+const LITTLE_BYTES: u64 = 32 << 10;
 
 /// How a [`Reader`](crate::Reader) should go about a read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +50,8 @@ struct Pending {
     needs: Vec<Extent>,
     awaited: usize,
     failed: Vec<Extent>,
+    /// About the size of the page's sealed records, with those that may be read ahead.
+    wanted_bytes: u64,
 }
 
 impl Reads {
@@ -99,8 +103,9 @@ impl Reads {
     pub(crate) fn hasten(&mut self, ticket: Ticket, fetches: &mut Fetches) {
         let Some(read) = self.pending.get_mut(&ticket) else { return };
         read.hint.iter_mut().for_each(|hint| hint.is_urgent = true);
+        let operation = read.operation(&read.needs);
         let awaited = read.needs.iter().filter(|extent| self.waiters.contains_key(extent));
-        awaited.for_each(|extent| fetches.want(*extent, Operation::Urgent));
+        awaited.for_each(|extent| fetches.want(*extent, operation));
     }
 
     pub(crate) fn pending_count(&self) -> u64 {
@@ -206,35 +211,36 @@ impl Reads {
         let (mut needs, mut later) = (Vec::new(), Vec::new());
         let ahead_bytes = hint.ahead_bytes.min(self.ahead.window_bytes());
         let shard = &context.shards[read.query.shard.index()];
-        plan(&read.query, shard, ahead_bytes, &mut |extent, Use { is_needed, is_ahead }| {
-            if let Some(bytes) = in_memory(&extent, context) {
-                return Some(bytes);
-            }
-            let held = match is_ahead {
-                true => self.ahead.touch(&extent, context.now),
-                false => self
-                    .ahead
-                    .take(&extent)
-                    .inspect(|it| drop(self.cache.insert(extent, it.clone())))
-                    .map(Some),
-            };
-            let should_hold = is_ahead && ahead_bytes > 0 && held.is_none();
-            let found = held
-                .flatten()
-                .or_else(|| read.pinned.get(&extent).or_else(|| self.cache.get(&extent)).cloned());
-            match &found {
-                Some(bytes) if is_needed => {
-                    if should_hold && self.ahead.reserve(extent, context.now) {
-                        self.ahead.fetched(&extent, &found);
-                    }
-                    read.pinned.insert(extent, bytes.clone());
+        read.wanted_bytes =
+            plan(&read.query, shard, ahead_bytes, &mut |extent, Use { is_needed, is_ahead }| {
+                if let Some(bytes) = in_memory(&extent, context) {
+                    return Some(bytes);
                 }
-                None if is_needed => needs.push(extent),
-                None if should_hold => later.push(extent),
-                _ => {}
-            }
-            found
-        });
+                let held = match is_ahead {
+                    true => self.ahead.touch(&extent, context.now),
+                    false => self
+                        .ahead
+                        .take(&extent)
+                        .inspect(|it| drop(self.cache.insert(extent, it.clone())))
+                        .map(Some),
+                };
+                let should_hold = is_ahead && ahead_bytes > 0 && held.is_none();
+                let found = held.flatten().or_else(|| {
+                    read.pinned.get(&extent).or_else(|| self.cache.get(&extent)).cloned()
+                });
+                match &found {
+                    Some(bytes) if is_needed => {
+                        if should_hold && self.ahead.reserve(extent, context.now) {
+                            self.ahead.fetched(&extent, &found);
+                        }
+                        read.pinned.insert(extent, bytes.clone());
+                    }
+                    None if is_needed => needs.push(extent),
+                    None if should_hold => later.push(extent),
+                    _ => {}
+                }
+                found
+            });
         (needs, later)
     }
 
@@ -259,7 +265,7 @@ impl Reads {
         fetches: &mut Fetches,
     ) {
         read.awaited = needs.len();
-        let operation = read.operation(needs.len());
+        let operation = read.operation(&needs);
         for &extent in &needs {
             self.waiters.entry(extent).or_default().push(ticket);
             fetches.want(extent, operation);
@@ -271,13 +277,14 @@ impl Reads {
 impl Pending {
     fn new(query: Query, hint: Option<ReadHint>) -> Self {
         let (pinned, needs, failed) = Default::default();
-        Self { query, hint, pinned, needs, awaited: 0, failed }
+        Self { query, hint, pinned, needs, awaited: 0, failed, wanted_bytes: 0 }
     }
 
-    fn operation(&self, fetches: usize) -> Operation {
+    fn operation(&self, needs: &[Extent]) -> Operation {
         match self.hint {
+            Some(hint) if hint.is_urgent && self.wanted_bytes < LITTLE_BYTES => Operation::Pressing,
             Some(hint) if hint.is_urgent => Operation::Urgent,
-            _ if fetches <= FEW => Operation::Short,
+            _ if needs.len() <= FEW => Operation::Short,
             _ => Operation::Long,
         }
     }

@@ -1,7 +1,8 @@
 //! Serving ranges of this node's files, at the [`Pace`](crate::pace::Pace) that its log allows.
 //!
 //! Requests wait here and not on the link, where the log would be behind their answers. One that would
-//! wait for long is refused as busy, so that its reader can go elsewhere.
+//! wait for long is refused as busy, so that its reader can go elsewhere. A [pressing](PRESSING) one
+//! keeps its place, but is served on credit, at the cost of those that come after it.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -11,7 +12,7 @@ use crate::{
     context::Context,
     job::Work,
     model::ids::NodeId,
-    model::message::{BUSY, Message, Piece},
+    model::message::{BUSY, Message, PRESSING, Piece},
     pace::Direction,
     transfer::wire_bytes,
 };
@@ -25,10 +26,17 @@ const MAX_AT_DISK: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Server {
-    /// With when each came.
-    queue: VecDeque<(Duration, NodeId, Piece)>,
+    queue: VecDeque<Waiting>,
     queued_bytes: usize,
     at_disk: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    came: Duration,
+    from: NodeId,
+    piece: Piece,
+    is_pressing: bool,
 }
 
 impl Server {
@@ -36,16 +44,25 @@ impl Server {
         self.queue.is_empty()
     }
 
-    pub(crate) fn request(&mut self, from: NodeId, piece: Piece, context: &mut Context) {
+    pub(crate) fn request(
+        &mut self,
+        from: NodeId,
+        piece: Piece,
+        payload: &[u8],
+        context: &mut Context,
+    ) {
+        let is_pressing = payload == PRESSING;
         // An empty piece is a probe, whose answer must follow those to all earlier requests.
-        let is_long = piece.length > 0 && context.pace.time_of(self.queued_bytes) > LONGEST_WAIT;
+        let is_long = piece.length > 0
+            && !is_pressing
+            && context.pace.time_of(self.queued_bytes) > LONGEST_WAIT;
         if from == context.me && self.at_disk < MAX_QUEUED {
             self.read(from, piece, context);
         } else if from == context.me || is_long || self.queue.len() >= MAX_QUEUED {
             refuse(from, piece, context);
         } else {
             self.queued_bytes += wire_bytes(piece.length);
-            self.queue.push_back((context.now, from, piece));
+            self.queue.push_back(Waiting { came: context.now, from, piece, is_pressing });
             self.advance(context);
         }
     }
@@ -60,9 +77,11 @@ impl Server {
 
     /// Serves what the pace allows by now, and refuses what has waited too long.
     pub(crate) fn advance(&mut self, context: &mut Context) {
-        while let Some(&(came, from, piece)) = self.queue.front() {
+        while let Some(&Waiting { came, from, piece, is_pressing }) = self.queue.front() {
             let (now, bytes) = (context.now, wire_bytes(piece.length));
-            let is_paid = piece.length == 0 || context.pace.allows(Direction::Serving, now);
+            let is_paid = piece.length == 0
+                || context.pace.allows(Direction::Serving, now)
+                || is_pressing && context.pace.lends(Direction::Serving, now);
             if is_paid && self.at_disk < MAX_AT_DISK {
                 context.pace.spend(Direction::Serving, bytes, now);
                 self.read(from, piece, context);

@@ -64,7 +64,8 @@ pub(super) struct Source {
     pub is_down: bool,
     pub is_silent: bool,
     pub is_late: bool,
-    busy_until: Duration,
+    /// After any refusal, and after that of a pressing request.
+    busy_until: [Duration; 2],
     /// The least round trips of this period and the last, and when this one began.
     least: [Option<Duration>; 2],
     period: Duration,
@@ -74,7 +75,7 @@ impl Source {
     pub(super) fn standing(&self, now: Duration) -> Standing {
         if self.is_silent {
             Standing::Silent
-        } else if now < self.busy_until {
+        } else if now < self.busy_until[0] {
             Standing::Busy
         } else if self.is_late && !self.awaited.is_empty() {
             Standing::Late
@@ -83,8 +84,17 @@ impl Source {
         }
     }
 
-    pub(super) fn set_busy(&mut self, now: Duration) {
-        self.busy_until = now + BUSY_FOR;
+    /// Whether it may be asked for more of this priority, if there is room.
+    pub(super) fn takes(&self, priority: Priority, now: Duration) -> bool {
+        match (priority, self.standing(now)) {
+            (_, Standing::Ready) | (Priority::Perishable, Standing::Late) => true,
+            (Priority::Pressing, Standing::Late | Standing::Busy) => now >= self.busy_until[1],
+            _ => false,
+        }
+    }
+
+    pub(super) fn set_busy(&mut self, was_pressing: bool, now: Duration) {
+        self.busy_until[..=usize::from(was_pressing)].fill(now + BUSY_FOR);
     }
 
     pub(super) fn probe(&mut self, number: u64, now: Duration) {

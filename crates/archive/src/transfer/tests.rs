@@ -137,6 +137,31 @@ fn a_lost_request_is_repeated_once_a_later_one_or_a_probe_has_been_answered() {
 }
 
 #[test]
+fn a_transfer_that_is_always_passed_over_fails_though_its_holder_answers_probes() {
+    let mut path = Path::new(1_000_000, 1);
+    path.is_lost = |request, _| request > 0;
+    let id = path.start(1, Priority::Normal)[0];
+    path.run(10_000);
+    assert_eq!((&path.ended[..], path.asked.len()), (&[(id, Err(Miss::Unknown))][..], LOSSES));
+    assert!(path.transfers.is_idle() && path.transfers.standing(NodeId(1)) == Standing::Ready);
+}
+
+/// Bug XP8. The holders are near, and every request waits 450 ms to leave.
+#[test]
+fn lateness_that_is_none_of_its_making_leaves_a_reader_an_eighth_of_the_logs_bytes() {
+    let mut path = Path::new(100_000_000, 1);
+    for tick in 1..=300 {
+        path.pace.pressure.log_bytes += 4_800_000;
+        path.pace.review(Duration::from_millis(100) * tick);
+    }
+    path.start(20_000, Priority::Normal);
+    path.round_trip = Duration::from_millis(450);
+    path.run(9000);
+    let bytes_per_s = path.run(4500).0 as u32 * RUN_BYTES / 9 * 2;
+    assert!(bytes_per_s > 5_000_000, "{bytes_per_s}");
+}
+
+#[test]
 fn a_silent_holder_fails_its_transfers_and_is_only_probed_until_it_answers() {
     let mut path = Path::new(1_000_000, 1);
     path.is_lost = |_, holder| holder == NodeId(1);
@@ -158,6 +183,18 @@ fn an_urgent_transfer_passes_a_crowds_and_a_background_one_is_not_starved() {
     path.run(2000);
     let ids = [Priority::Urgent, Priority::Background].map(|it| path.start(1, it)[0]);
     path.run(500);
+    assert!(ids.iter().all(|id| path.ended.contains(&(*id, Ok(())))));
+}
+
+/// Bug XP9.
+#[test]
+fn a_pressing_transfer_passes_a_crowd_of_urgent_ones_even_if_it_began_among_them() {
+    let mut path = Path::new(100_000, 1);
+    let hastened = path.start(1000, Priority::Urgent)[999];
+    path.run(5000);
+    path.transfers.hasten(hastened, Priority::Pressing);
+    let ids = [hastened, path.start(1, Priority::Pressing)[0]];
+    path.run(1000);
     assert!(ids.iter().all(|id| path.ended.contains(&(*id, Ok(())))));
 }
 

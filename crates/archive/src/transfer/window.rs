@@ -31,8 +31,10 @@ impl Window {
         self.bytes
     }
 
-    pub(super) fn least_bytes(&self) -> usize {
-        LEAST_BYTES.min(self.most_bytes)
+    /// What reads may have in flight however late answers are: enough for this rate, at twice the target.
+    pub(super) fn least_bytes(&self, bytes_per_s: f64) -> usize {
+        let bytes = 2.0 * TARGET.as_secs_f64() * bytes_per_s;
+        LEAST_BYTES.max(bytes as usize).min(self.most_bytes)
     }
 
     /// Forgets a crowd that has gone.

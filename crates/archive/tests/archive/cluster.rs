@@ -396,7 +396,7 @@ impl<D: Disk> Cluster<D> {
         archive.poll_publication().into_iter().for_each(|it| reader.handle_publication(it));
         while let Some(output) = self.process(node).reader.poll() {
             match output {
-                ReaderOutput::Send(to, datagram) => {
+                ReaderOutput::Send(to, datagram) | ReaderOutput::Ask(to, datagram) => {
                     self.send(node, to, &datagram, Event::ReaderDatagram)
                 }
                 ReaderOutput::Job(job) => self.schedule(node, 0..4, Event::ReaderRun(job)),

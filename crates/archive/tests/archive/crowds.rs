@@ -108,6 +108,23 @@ fn when_every_holder_is_busy_reads_wait_and_get_no_dearer() {
     assert!(10 * decoded < all, "{decoded} of {all}");
 }
 
+/// Bug XP9.
+#[test]
+fn the_little_that_a_send_waits_for_passes_urgent_backlogs_though_every_node_is_at_its_floor() {
+    for config in [keeping(), uncached()] {
+        let mut world = stored(config, 9);
+        world.cluster.nodes().into_iter().for_each(|node| crowd_link(&mut world, node));
+        world.cluster.run_for(seconds(1));
+        world.hint.is_urgent = true;
+        (0..9).for_each(|n| _ = ask(&mut world, n));
+        world.cluster.run_for(seconds(3));
+        let ask = Ask::From { number: SEGMENTS as u64 - 2, max_bytes: 1 << 20 };
+        let (began, little) = (world.cluster.now, Question { ask, ..question(9) });
+        assert_eq!(world.answer(&little).unwrap().records.len(), 2);
+        assert!(world.cluster.now - began < seconds(1), "{:?}", world.cluster.now - began);
+    }
+}
+
 #[test]
 fn a_withdrawn_read_is_not_fetched_or_answered_and_leaves_what_it_shared() {
     let mut world = stored(keeping(), 5);

@@ -2,10 +2,13 @@
 //!
 //! The network dials and authenticates them like any others, and then hands them over. From there
 //! on each frame is one of the application's datagrams, and an empty one shows that the link is alive.
+//!
+//! Requests pass whatever else waits, and are not paced. Behind the answers that a busy node owes,
+//! its own would be so late that it asked for next to nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -13,6 +16,7 @@ use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use super::connection::Connection;
+use crate::egress::CROWDED;
 use crate::ids::NodeId;
 
 const WAKER: Token = Token(usize::MAX);
@@ -24,13 +28,26 @@ const CLOSE_AFTER: u32 = 40;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// About the most that is encrypted for one write.
 const WRITE_BYTES: usize = 256 << 10;
-/// The pace of all the links together while the node's way out is [crowded](crate::CROWDED). The
-/// peak's steady catching up takes 50 MiB a second, and with less than that its backlog would grow.
-const PACED_BYTES_PER_S: u32 = 64 << 20;
+/// The least and most pace of all the links together, once the node's way out has been [crowded](CROWDED).
+/// The peak's steady catching up takes 50 MiB a second, and with less than that its backlog would grow.
+const PACED_BYTES_PER_S: (u32, u32) = (64 << 20, 512 << 20);
+/// That pace loses one part in the first of these at each review that finds the way crowded, and gains
+/// one in the second at any other. So it settles where a third of them do.
+const PACE_STEPS: (u32, u32) = (8, 16);
+const PACE_REVIEW: Duration = Duration::from_millis(100);
 
 enum Command {
     Open(NodeId, Box<Link>),
-    Send(Vec<(NodeId, Bytes)>),
+    Send(Datagrams),
+}
+
+/// What to send on the direct lane. Each list keeps its order.
+#[derive(Default)]
+pub struct Datagrams {
+    /// Small ones, which pass any of the others that are waiting.
+    pub requests: Vec<(NodeId, Bytes)>,
+    /// The others.
+    pub answers: Vec<(NodeId, Bytes)>,
 }
 
 /// Sends datagrams on the direct lane, from any thread.
@@ -56,23 +73,30 @@ pub struct DirectLinks {
 
 /// The network's hold on the links that it has handed over.
 pub(super) struct Handover {
-    is_paced: Arc<AtomicBool>,
+    pace: Pace,
     sender: DirectSender,
     /// Each is shared with a link, which lasts only while both sides keep theirs.
     claims: BTreeMap<NodeId, Arc<()>>,
 }
 
+/// Decides the [`Pacer`]'s rate, on the network's thread.
+struct Pace {
+    in_force: Arc<AtomicU32>,
+    bytes_per_s: u32,
+    next_review: Option<Instant>,
+}
+
 #[derive(Default)]
 struct Pacer {
-    is_on: Arc<AtomicBool>,
+    /// Zero while there is no limit.
+    bytes_per_s: Arc<AtomicU32>,
     next_write: Option<Instant>,
 }
 
 struct Link {
     connection: Connection,
     claim: Arc<()>,
-    queue: VecDeque<Bytes>,
-    queued_bytes: usize,
+    queue: Queue,
     /// The socket may have more to read.
     is_unread: bool,
     is_closing: bool,
@@ -81,10 +105,18 @@ struct Link {
     idle: u32,
 }
 
+/// The datagrams that wait for one peer.
+#[derive(Default)]
+struct Queue {
+    requests: VecDeque<Bytes>,
+    answers: VecDeque<Bytes>,
+    bytes: usize,
+}
+
 impl DirectSender {
     /// Each datagram must fit in a frame, and is lost if its peer is not connected or is far behind.
-    pub fn send(&self, datagrams: Vec<(NodeId, Bytes)>) {
-        if !datagrams.is_empty() {
+    pub fn send(&self, datagrams: Datagrams) {
+        if !(datagrams.requests.is_empty() && datagrams.answers.is_empty()) {
             self.command(Command::Send(datagrams));
         }
     }
@@ -98,15 +130,12 @@ impl DirectSender {
 
 impl Handover {
     pub(super) fn new(links: &DirectLinks) -> Self {
-        Self {
-            is_paced: links.pacer.is_on.clone(),
-            sender: links.sender(),
-            claims: BTreeMap::new(),
-        }
+        Self { pace: Pace::new(&links.pacer), sender: links.sender(), claims: BTreeMap::new() }
     }
 
-    pub(super) fn set_paced(&self, is_paced: bool) {
-        self.is_paced.store(is_paced, Relaxed);
+    /// Takes the delay on the node's way out, and whether that has lately been crowded.
+    pub(super) fn review_pace(&mut self, delay: Duration, is_paced: bool, now: Instant) {
+        self.pace.review(delay, is_paced, now);
     }
 
     pub(super) fn is_open(&self, peer: NodeId) -> bool {
@@ -118,8 +147,7 @@ impl Handover {
         let link = Link {
             connection,
             claim: Arc::default(),
-            queue: VecDeque::new(),
-            queued_bytes: 0,
+            queue: Queue::default(),
             is_unread: true,
             is_closing: false,
             silent: 0,
@@ -191,12 +219,15 @@ impl DirectLinks {
     }
 
     fn write(&mut self) {
-        while self.pacer.allows(Instant::now()) {
-            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write());
+        loop {
+            let is_paid = self.pacer.allows(Instant::now());
+            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write(is_paid));
             let next = ready.min_by_key(|(peer, _)| (**peer <= self.last_written, **peer));
             let Some((&peer, link)) = next else { return };
-            self.last_written = peer;
-            match link.write() {
+            if is_paid {
+                self.last_written = peer;
+            }
+            match link.write(is_paid) {
                 Ok(bytes) => self.pacer.spend(bytes, Instant::now()),
                 Err(_) => drop(self.links.remove(&peer)),
             }
@@ -213,15 +244,36 @@ impl DirectLinks {
                         self.links.insert(peer, link);
                     }
                 }
-                Command::Send(datagrams) => {
-                    for (peer, datagram) in datagrams {
-                        if let Some(link) = self.links.get_mut(&peer) {
-                            link.push(datagram);
+                Command::Send(Datagrams { requests, answers }) => {
+                    for (datagrams, is_request) in [(requests, true), (answers, false)] {
+                        for (peer, datagram) in datagrams {
+                            if let Some(link) = self.links.get_mut(&peer) {
+                                link.queue.push(datagram, is_request);
+                            }
                         }
                     }
                 }
             }
         }
+    }
+}
+
+impl Pace {
+    fn new(pacer: &Pacer) -> Self {
+        let in_force = pacer.bytes_per_s.clone();
+        Self { in_force, bytes_per_s: PACED_BYTES_PER_S.0, next_review: None }
+    }
+
+    fn review(&mut self, delay: Duration, is_paced: bool, now: Instant) {
+        if self.next_review.is_none_or(|at| at <= now) {
+            self.next_review = Some(now + PACE_REVIEW);
+            let (rate, (least, most)) = (self.bytes_per_s, PACED_BYTES_PER_S);
+            self.bytes_per_s = match delay >= CROWDED {
+                true => least.max(rate - rate / PACE_STEPS.0),
+                false => most.min(rate + rate / PACE_STEPS.1),
+            };
+        }
+        self.in_force.store(if is_paced { self.bytes_per_s } else { 0 }, Relaxed);
     }
 }
 
@@ -240,25 +292,46 @@ impl Pacer {
     }
 
     fn spend(&mut self, bytes: usize, now: Instant) {
-        let time = Duration::from_secs(bytes as u64) / PACED_BYTES_PER_S;
-        self.next_write = self.is_on.load(Relaxed).then(|| self.next_write.unwrap_or(now) + time);
+        let time = Duration::from_secs(bytes as u64).checked_div(self.bytes_per_s.load(Relaxed));
+        self.next_write = time.map(|time| self.next_write.unwrap_or(now) + time);
+    }
+}
+
+impl Queue {
+    fn push(&mut self, datagram: Bytes, is_request: bool) {
+        if self.bytes < MAX_QUEUED_BYTES {
+            self.bytes += datagram.len();
+            if is_request { &mut self.requests } else { &mut self.answers }.push_back(datagram);
+        }
+    }
+
+    /// Whether anything may leave. Answers may only once the pace `is_paid` for.
+    fn has_write(&self, is_paid: bool) -> bool {
+        !self.requests.is_empty() || is_paid && !self.answers.is_empty()
+    }
+
+    /// The frames of the next write, and their size.
+    fn take_write(&mut self, is_paid: bool) -> (Vec<Bytes>, usize) {
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        while bytes < WRITE_BYTES
+            && let Some(frame) =
+                self.requests.pop_front().or_else(|| self.answers.pop_front_if(|_| is_paid))
+        {
+            bytes += frame.len();
+            frames.push(frame);
+        }
+        self.bytes -= bytes;
+        (frames, bytes)
     }
 }
 
 impl Link {
-    fn push(&mut self, datagram: Bytes) {
-        if self.queued_bytes < MAX_QUEUED_BYTES {
-            self.queued_bytes += datagram.len();
-            self.queue.push_back(datagram);
-        }
-    }
-
     /// Returns whether the link should stay open.
     fn tend(&mut self) -> bool {
         self.silent = if self.connection.take_news() { 0 } else { self.silent + 1 };
         self.idle += 1;
-        if self.idle >= PING_AFTER && self.queue.is_empty() {
-            self.push(Bytes::new());
+        if self.idle >= PING_AFTER && !self.queue.has_write(true) {
+            self.queue.push(Bytes::new(), true);
         }
         self.silent < CLOSE_AFTER && Arc::strong_count(&self.claim) > 1
     }
@@ -276,18 +349,14 @@ impl Link {
         Ok(())
     }
 
-    fn can_write(&self) -> bool {
-        !self.queue.is_empty() && !self.connection.is_busy()
+    fn can_write(&self, is_paid: bool) -> bool {
+        self.queue.has_write(is_paid) && !self.connection.is_busy()
     }
 
     /// Sends some of what is queued, and returns how much.
-    fn write(&mut self) -> io::Result<usize> {
-        let (mut frames, mut bytes) = (Vec::new(), 0);
-        while let Some(frame) = self.queue.pop_front_if(|_| bytes < WRITE_BYTES) {
-            bytes += frame.len();
-            frames.push(frame);
-        }
-        (self.queued_bytes, self.idle) = (self.queued_bytes - bytes, 0);
+    fn write(&mut self, is_paid: bool) -> io::Result<usize> {
+        let (frames, bytes) = self.queue.take_write(is_paid);
+        self.idle = 0;
         self.connection.send_all(&frames).map(|()| bytes)
     }
 }
@@ -300,7 +369,7 @@ mod tests {
     fn a_crowded_node_sends_at_the_pace_however_small_its_writes() {
         for bytes in [1000, WRITE_BYTES] {
             let (mut pacer, began, mut sent) = (Pacer::default(), Instant::now(), 0);
-            pacer.is_on.store(true, Relaxed);
+            Pace::new(&pacer).review(CROWDED, true, began);
             for now in (0..1000).map(|ms| began + Duration::from_millis(ms)) {
                 while pacer.allows(now) {
                     pacer.spend(bytes, now);
@@ -309,5 +378,35 @@ mod tests {
             }
             assert_eq!(sent >> 20, 64);
         }
+    }
+
+    /// Bug XP8.
+    #[test]
+    fn the_pace_follows_what_the_way_out_has_room_for_and_is_never_below_its_least() {
+        for (room_mib, least_mib, most_mib) in [(10, 64, 64), (150, 125, 160), (1000, 512, 512)] {
+            let (pacer, began) = (Pacer::default(), Instant::now());
+            let mut pace = Pace::new(&pacer);
+            for review in 0..200 {
+                let mib = pacer.bytes_per_s.load(Relaxed) >> 20;
+                assert!(review < 50 || (least_mib..=most_mib).contains(&mib), "{mib}");
+                pace.review(
+                    CROWDED * u32::from(mib > room_mib),
+                    true,
+                    began + PACE_REVIEW * review,
+                );
+            }
+        }
+    }
+
+    /// Bug XP8.
+    #[test]
+    fn requests_pass_answers_and_do_not_wait_for_the_pace() {
+        let (mut queue, answer) = (Queue::default(), Bytes::from(vec![0; WRITE_BYTES]));
+        (0..2).for_each(|_| queue.push(answer.clone(), false));
+        queue.push("first".into(), true);
+        assert_eq!(queue.take_write(false).0, ["first"]);
+        assert!(!queue.has_write(false) && queue.has_write(true));
+        queue.push("second".into(), true);
+        assert_eq!(queue.take_write(true).0, ["second".into(), answer]);
     }
 }

@@ -333,7 +333,7 @@ impl Network {
     /// Closes links that are silent, stuck in their handshake, or no longer wanted.
     fn prune(&mut self, cluster: &mut Cluster, now: Instant) {
         if let Some(direct) = &mut self.direct {
-            direct.set_paced(cluster.is_egress_paced(now));
+            direct.review_pace(cluster.egress_delay(), cluster.is_egress_paced(now), now);
             direct.retain(|peer| cluster.links().iter().any(|it| it.id == peer));
         }
         let is_stale = |link: &Link| {

@@ -95,15 +95,16 @@ fn a_peers_snapshot_replaces_an_old_log_and_survives_a_restart() {
 fn the_direct_lane_passes_the_cluster_by_and_is_dialled_again_after_a_restart() {
     let mut rack = Rack::serving(3);
     let mut near = rack.node(0).driver.open_direct_lane().unwrap();
+    let answers = |answers| hawser_cluster::Datagrams { answers, requests: Vec::new() };
     for round in 0..2 {
         let mut far = rack.node(1).driver.open_direct_lane().unwrap();
         let datagram = Bytes::from(vec![round; 1 << 20]);
         rack.run_until("a datagram has been echoed", |_| {
-            near.sender().send(vec![(NodeId(1), datagram.clone())]);
+            near.sender().send(answers(vec![(NodeId(1), datagram.clone())]));
             // This also ends the wait of its turn.
-            far.sender().send(vec![(NodeId(2), "not connected".into())]);
+            far.sender().send(answers(vec![(NodeId(2), "not connected".into())]));
             let received = far.turn().unwrap();
-            far.sender().send(received);
+            far.sender().send(answers(received));
             near.turn().unwrap().contains(&(NodeId(1), datagram.clone()))
         });
         assert!(rack.node(1).received.is_empty());

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select};
 use hawser_archive::FileDisk;
-use hawser_cluster::{DirectLinks, DirectSender};
+use hawser_cluster::{Datagrams, DirectLinks, DirectSender};
 
 use super::allocator::collecting;
 use super::job_queue::JobQueue;
@@ -127,11 +127,12 @@ fn run(
             history.handle_input(input);
             taken += 1;
         }
-        let (mut datagrams, mut updates) = (Vec::new(), Vec::new());
+        let (mut datagrams, mut updates) = (Datagrams::default(), Vec::new());
         while let Some(output) = history.poll() {
             match output {
                 Output::Update(update) => updates.push(update),
-                Output::Send(to, bytes) => datagrams.push((to, bytes)),
+                Output::Ask(to, bytes) => datagrams.requests.push((to, bytes)),
+                Output::Send(to, bytes) => datagrams.answers.push((to, bytes)),
                 Output::Job(job) if job.is_decoding() => ports.decoding.push(job),
                 Output::Job(job) => ports.disk.push(job),
                 Output::Report(report) => {

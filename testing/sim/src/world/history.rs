@@ -55,7 +55,7 @@ impl World {
         while let Some(output) = self.process(server).history.core.poll() {
             match output {
                 Output::Update(update) => self.pass_update(server, update),
-                Output::Send(to, bytes) => {
+                Output::Send(to, bytes) | Output::Ask(to, bytes) => {
                     self.hardware.send_direct(NodeId(server as u16), to, bytes)
                 }
                 Output::Job(job) => {
