@@ -40,6 +40,15 @@ No format changed. A probe is a `Get` of no bytes, and "busy" is `Unreadable` wi
 - **That deposits of files belong under the window.** A leader keeps a new fragment only until enough nodes have theirs. Followers that asked late missed 60 of 360, and repairing those sent three times the stored bytes. They are asked for at once, as before.
 - **That any later answer shows a loss.** Requests that leave together may be answered in any order, and a thin link draws that out to seconds: 43 MiB were sent for 24. The later request must be later by a quarter of a second.
 
+## A busy processor is not a full link
+
+On optimised programs the correction above was not enough. With seven runnable threads to a core, heartbeats' round trips were 50 to 150 ms late. One region's relays sat at the floor for 40 s with their links a tenth full.
+
+- **The signal is now the queue that stands:** for each peer, the least of its last four round trips. A queue delays every heartbeat, and a processor only some.
+- **The delay that remains while history is idle counts as none.** It used only to raise the target, so the limit climbed back from the floor at 2.5% a tick, which took 30 s. The unit test had shown that, and had been given 600 ticks in place of 300. It has 300 again, with both of its assertions.
+
+Two more faults showed on many machines: [XP8](../bugs/xp8-a-relay-that-served-much-history-could-read-none.md) and [XP9](../bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md).
+
 ## Measured
 
 Each figure is one run, of a debug build on a shared machine with two to five runnable threads to a core. All are from before the last of the corrections above.
