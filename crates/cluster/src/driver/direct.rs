@@ -2,21 +2,19 @@
 //!
 //! The network dials and authenticates them like any others, and then hands them over. From there
 //! on each frame is one of the application's datagrams, and an empty one shows that the link is alive.
-//!
-//! Requests pass whatever else waits, and are not paced. Behind the answers that a busy node owes,
-//! its own would be so late that it asked for next to nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+mod pacing;
+
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker};
 
+use self::pacing::{Allowance, Pace, Pacer, Queue};
 use super::connection::Connection;
-use crate::egress::CROWDED;
 use crate::ids::NodeId;
 
 const WAKER: Token = Token(usize::MAX);
@@ -24,17 +22,6 @@ const TEND_INTERVAL: Duration = Duration::from_millis(250);
 /// These count tendings, so that a stall of this process is not taken for its peers' silence.
 const PING_AFTER: u32 = 8;
 const CLOSE_AFTER: u32 = 40;
-/// Datagrams are dropped while this much waits for their peer.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// About the most that is encrypted for one write.
-const WRITE_BYTES: usize = 256 << 10;
-/// The least and most pace of all the links together, once the node's way out has been [crowded](CROWDED).
-/// The peak's steady catching up takes 50 MiB a second, and with less than that its backlog would grow.
-const PACED_BYTES_PER_S: (u32, u32) = (64 << 20, 512 << 20);
-/// That pace loses one part in the first of these at each review that finds the way crowded, and gains
-/// one in the second at any other. So it settles where a third of them do.
-const PACE_STEPS: (u32, u32) = (8, 16);
-const PACE_REVIEW: Duration = Duration::from_millis(100);
 
 enum Command {
     Open(NodeId, Box<Link>),
@@ -65,8 +52,8 @@ pub struct DirectLinks {
     commands: mpsc::Receiver<Command>,
     links: BTreeMap<NodeId, Box<Link>>,
     pacer: Pacer,
-    /// The peer whose link was written to last. The next in order has the next turn.
-    last_written: NodeId,
+    /// How many writes there have been.
+    writes: u64,
     next_tend: Instant,
     buffer: Box<[u8]>,
 }
@@ -79,38 +66,18 @@ pub(super) struct Handover {
     claims: BTreeMap<NodeId, Arc<()>>,
 }
 
-/// Decides the [`Pacer`]'s rate, on the network's thread.
-struct Pace {
-    in_force: Arc<AtomicU32>,
-    bytes_per_s: u32,
-    next_review: Option<Instant>,
-}
-
-#[derive(Default)]
-struct Pacer {
-    /// Zero while there is no limit.
-    bytes_per_s: Arc<AtomicU32>,
-    next_write: Option<Instant>,
-}
-
 struct Link {
     connection: Connection,
     claim: Arc<()>,
     queue: Queue,
+    /// The numbers of its last write, and of the last that could have answers. The oldest has the next turn.
+    written: [u64; 2],
     /// The socket may have more to read.
     is_unread: bool,
     is_closing: bool,
     /// Tendings since anything was heard, and since anything was sent.
     silent: u32,
     idle: u32,
-}
-
-/// The datagrams that wait for one peer.
-#[derive(Default)]
-struct Queue {
-    requests: VecDeque<Bytes>,
-    answers: VecDeque<Bytes>,
-    bytes: usize,
 }
 
 impl DirectSender {
@@ -148,6 +115,7 @@ impl Handover {
             connection,
             claim: Arc::default(),
             queue: Queue::default(),
+            written: [0; 2],
             is_unread: true,
             is_closing: false,
             silent: 0,
@@ -174,7 +142,7 @@ impl DirectLinks {
             commands,
             links: BTreeMap::new(),
             pacer: Pacer::default(),
-            last_written: NodeId(0),
+            writes: 0,
             next_tend: Instant::now(),
             buffer: vec![0; 128 << 10].into(),
         })
@@ -190,8 +158,10 @@ impl DirectLinks {
         let has_unread = self.links.values().any(|link| link.is_unread);
         let wait = if has_unread {
             Duration::ZERO
+        } else if self.links.values().any(|link| link.can_write(Allowance::ALL)) {
+            self.pacer.wait(Instant::now())
         } else {
-            self.pacer.wait(Instant::now()).unwrap_or(TEND_INTERVAL)
+            TEND_INTERVAL
         };
         match self.poll.poll(&mut self.events, Some(wait)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
@@ -220,14 +190,13 @@ impl DirectLinks {
 
     fn write(&mut self) {
         loop {
-            let is_paid = self.pacer.allows(Instant::now());
-            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write(is_paid));
-            let next = ready.min_by_key(|(peer, _)| (**peer <= self.last_written, **peer));
-            let Some((&peer, link)) = next else { return };
-            if is_paid {
-                self.last_written = peer;
-            }
-            match link.write(is_paid) {
+            let allowed = self.pacer.allowance(Instant::now());
+            let kind = usize::from(allowed.answers);
+            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write(allowed));
+            let Some((&peer, link)) = ready.min_by_key(|(_, it)| it.written[kind]) else { return };
+            self.writes += 1;
+            link.written[..=kind].fill(self.writes);
+            match link.write(allowed) {
                 Ok(bytes) => self.pacer.spend(bytes, Instant::now()),
                 Err(_) => drop(self.links.remove(&peer)),
             }
@@ -258,79 +227,12 @@ impl DirectLinks {
     }
 }
 
-impl Pace {
-    fn new(pacer: &Pacer) -> Self {
-        let in_force = pacer.bytes_per_s.clone();
-        Self { in_force, bytes_per_s: PACED_BYTES_PER_S.0, next_review: None }
-    }
-
-    fn review(&mut self, delay: Duration, is_paced: bool, now: Instant) {
-        if self.next_review.is_none_or(|at| at <= now) {
-            self.next_review = Some(now + PACE_REVIEW);
-            let (rate, (least, most)) = (self.bytes_per_s, PACED_BYTES_PER_S);
-            self.bytes_per_s = match delay >= CROWDED {
-                true => least.max(rate - rate / PACE_STEPS.0),
-                false => most.min(rate + rate / PACE_STEPS.1),
-            };
-        }
-        self.in_force.store(if is_paced { self.bytes_per_s } else { 0 }, Relaxed);
-    }
-}
-
-impl Pacer {
-    /// Timers are coarser than a small write's share of the pace, so writes may be this far ahead.
-    const SLACK: Duration = Duration::from_millis(2);
-
-    fn allows(&mut self, now: Instant) -> bool {
-        self.next_write.take_if(|at| *at <= now);
-        self.next_write.is_none_or(|at| at <= now + Self::SLACK)
-    }
-
-    fn wait(&self, now: Instant) -> Option<Duration> {
-        let left = self.next_write?.saturating_duration_since(now + Self::SLACK);
-        Some(left.max(Duration::from_millis(1)))
-    }
-
-    fn spend(&mut self, bytes: usize, now: Instant) {
-        let time = Duration::from_secs(bytes as u64).checked_div(self.bytes_per_s.load(Relaxed));
-        self.next_write = time.map(|time| self.next_write.unwrap_or(now) + time);
-    }
-}
-
-impl Queue {
-    fn push(&mut self, datagram: Bytes, is_request: bool) {
-        if self.bytes < MAX_QUEUED_BYTES {
-            self.bytes += datagram.len();
-            if is_request { &mut self.requests } else { &mut self.answers }.push_back(datagram);
-        }
-    }
-
-    /// Whether anything may leave. Answers may only once the pace `is_paid` for.
-    fn has_write(&self, is_paid: bool) -> bool {
-        !self.requests.is_empty() || is_paid && !self.answers.is_empty()
-    }
-
-    /// The frames of the next write, and their size.
-    fn take_write(&mut self, is_paid: bool) -> (Vec<Bytes>, usize) {
-        let (mut frames, mut bytes) = (Vec::new(), 0);
-        while bytes < WRITE_BYTES
-            && let Some(frame) =
-                self.requests.pop_front().or_else(|| self.answers.pop_front_if(|_| is_paid))
-        {
-            bytes += frame.len();
-            frames.push(frame);
-        }
-        self.bytes -= bytes;
-        (frames, bytes)
-    }
-}
-
 impl Link {
     /// Returns whether the link should stay open.
     fn tend(&mut self) -> bool {
         self.silent = if self.connection.take_news() { 0 } else { self.silent + 1 };
         self.idle += 1;
-        if self.idle >= PING_AFTER && !self.queue.has_write(true) {
+        if self.idle >= PING_AFTER && !self.queue.has_write(Allowance::ALL) {
             self.queue.push(Bytes::new(), true);
         }
         self.silent < CLOSE_AFTER && Arc::strong_count(&self.claim) > 1
@@ -349,64 +251,14 @@ impl Link {
         Ok(())
     }
 
-    fn can_write(&self, is_paid: bool) -> bool {
-        self.queue.has_write(is_paid) && !self.connection.is_busy()
+    fn can_write(&self, allowed: Allowance) -> bool {
+        self.queue.has_write(allowed) && !self.connection.is_busy()
     }
 
     /// Sends some of what is queued, and returns how much.
-    fn write(&mut self, is_paid: bool) -> io::Result<usize> {
-        let (frames, bytes) = self.queue.take_write(is_paid);
+    fn write(&mut self, allowed: Allowance) -> io::Result<usize> {
+        let (frames, bytes) = self.queue.take_write(allowed);
         self.idle = 0;
         self.connection.send_all(&frames).map(|()| bytes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_crowded_node_sends_at_the_pace_however_small_its_writes() {
-        for bytes in [1000, WRITE_BYTES] {
-            let (mut pacer, began, mut sent) = (Pacer::default(), Instant::now(), 0);
-            Pace::new(&pacer).review(CROWDED, true, began);
-            for now in (0..1000).map(|ms| began + Duration::from_millis(ms)) {
-                while pacer.allows(now) {
-                    pacer.spend(bytes, now);
-                    sent += bytes;
-                }
-            }
-            assert_eq!(sent >> 20, 64);
-        }
-    }
-
-    /// Bug XP8.
-    #[test]
-    fn the_pace_follows_what_the_way_out_has_room_for_and_is_never_below_its_least() {
-        for (room_mib, least_mib, most_mib) in [(10, 64, 64), (150, 125, 160), (1000, 512, 512)] {
-            let (pacer, began) = (Pacer::default(), Instant::now());
-            let mut pace = Pace::new(&pacer);
-            for review in 0..200 {
-                let mib = pacer.bytes_per_s.load(Relaxed) >> 20;
-                assert!(review < 50 || (least_mib..=most_mib).contains(&mib), "{mib}");
-                pace.review(
-                    CROWDED * u32::from(mib > room_mib),
-                    true,
-                    began + PACE_REVIEW * review,
-                );
-            }
-        }
-    }
-
-    /// Bug XP8.
-    #[test]
-    fn requests_pass_answers_and_do_not_wait_for_the_pace() {
-        let (mut queue, answer) = (Queue::default(), Bytes::from(vec![0; WRITE_BYTES]));
-        (0..2).for_each(|_| queue.push(answer.clone(), false));
-        queue.push("first".into(), true);
-        assert_eq!(queue.take_write(false).0, ["first"]);
-        assert!(!queue.has_write(false) && queue.has_write(true));
-        queue.push("second".into(), true);
-        assert_eq!(queue.take_write(true).0, ["second".into(), answer]);
     }
 }
