@@ -44,7 +44,17 @@ No format changed. A probe is a `Get` of no bytes, and "busy" is `Unreadable` wi
 
 On optimised programs the correction above was not enough. With seven runnable threads to a core, heartbeats' round trips were 50 to 150 ms late. One region's relays sat at the floor for 40 s with their links a tenth full.
 
-- **The signal is now the queue that stands:** for each peer, the least of its last four round trips. A queue delays every heartbeat, and a processor only some.
+- **The signal is now what all round trips share:** the least over the peers of the latest, or the region's median of each peer's least of four. A queue delays every heartbeat, and a processor only some.
+- **A longer route is not a queue either.** The load generator adds the wide area's delay after the start, and the base round trip takes minutes to follow. In the smallest region over three quarters of the peers are distant, so the lower quartile showed 60 ms on an idle link.
+
+| Median and 90th percentile in one traced run of XP3, in ms | The old signal | Least of four, by the old quartile | Least over the peers |
+|---|---|---|---|
+| The thin link, during the reads | 248; 744 | 177; 294 | 148; 280 |
+| Its region's other relays, before any read | 60; 74 | 56; 64 | 0; 10 |
+| The other regions' relays, with links a third full | 42; 84 | 2; 30 | 0; 18 |
+
+The middle column was tried first. It lags by four heartbeats, so the thin link's limit overshot tenfold.
+
 - **The delay that remains while history is idle counts as none.** It used only to raise the target, so the limit climbed back from the floor at 2.5% a tick, which took 30 s. The unit test had shown that, and had been given 600 ticks in place of 300. It has 300 again, with both of its assertions.
 
 Two more faults showed on many machines: [XP8](../bugs/xp8-a-relay-that-served-much-history-could-read-none.md) and [XP9](../bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md).

@@ -140,7 +140,7 @@ impl Pace {
 
         let floor = FLOOR.0.max(self.share_of_log());
         if self.rate < 2.0 * floor {
-            follow(&mut self.noise_s, link.min(TARGET).as_secs_f64() * seconds, 2.0);
+            follow(&mut self.noise_s, link.min(TARGET / 2).as_secs_f64() * seconds, 2.0);
         }
         let target_s = if is_late { LATE.1 } else { TARGET }.as_secs_f64().max(2.0 * self.noise_s);
         let delay = (link.as_secs_f64() - self.noise_s).max(0.0) / (target_s - self.noise_s);

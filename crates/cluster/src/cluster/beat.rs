@@ -216,17 +216,16 @@ impl Cluster {
         if delays.len() > 1 { delays[(delays.len() - 1) / 2] } else { Duration::ZERO }
     }
 
-    /// The queue that stands on this node's own link. That is the delay within its
-    /// region, or what the round trips to most peers share, less what a starved processor explains.
+    /// How long a round trip waits in the queues of this node's own link, less what a starved processor
+    /// explains. That is what the latest ones to all peers share, or what stands within its region.
+    /// A busy processor delays only some round trips, and a longer route only those to other regions.
     pub fn link_delay(&self) -> Duration {
         let since = self.context.now.checked_sub(STALE_ECHO);
         let heard = self.context.peers.values().filter(|peer| peer.was_heard_after(since));
-        let mut delays = Vec::from_iter(heard.filter_map(Peer::standing_queue));
-        delays.sort_unstable();
-        let shared = if delays.len() > 1 { delays[(delays.len() - 1) / 4] } else { Duration::ZERO };
-        shared
-            .max(self.regional_median(Peer::standing_queue))
-            .saturating_sub(self.context.slowness.starvation() / 2)
+        let delays = heard.filter_map(Peer::round_trip_queued);
+        let shared = delays.clone().nth(1).and(delays.min()).unwrap_or_default();
+        let standing = self.regional_median(Peer::standing_queue);
+        shared.max(standing).saturating_sub(self.context.slowness.starvation() / 2)
     }
 
     /// The round trip to the farthest live peer, without queues.
