@@ -3,6 +3,9 @@
 //! There is no limit until the log's own packets queue. From then on the limit shrinks in proportion to
 //! any delay above a target, and grows while there is less, as in LEDBAT (RFC 6817). It applies to what
 //! the node serves, and separately to what it asks for.
+//!
+//! A link that queues while history is idle has little room. There history starts from near the floor,
+//! as a burst would stall the log before any heartbeat had told of it.
 
 use std::time::Duration;
 
@@ -149,16 +152,18 @@ impl Pace {
         self.queued = if delay > 1.0 { self.queued.saturating_add(1) } else { 0 };
         self.idle = if delay <= IDLE { self.idle.saturating_add(1) } else { 0 };
         let demand = self.rate.max(floor);
+        let is_wary = self.rate < 2.0 * floor && self.noise_s > LATE.1.as_secs_f64();
         let from = match self.limit {
             // To cut a limit that does not bind would change nothing.
             limit if self.queued >= STANDING => limit.map_or(demand, |it| it.min(1.25 * demand)),
             Some(limit) => limit,
+            None if is_wary => SLACK * demand,
             None => return,
         };
         let change = (GAIN * (1.0 - delay) - DAMPING * rise).clamp(-STEP, STEP);
         let change = if self.idle >= HASTE.0 { HASTE.1 } else { change };
         let limit = floor.max(from * (1.0 + change));
-        self.limit = (limit < SLACK * demand).then_some(limit);
+        self.limit = (limit < SLACK * demand || is_wary).then_some(limit.min(SLACK * demand));
     }
 }
 
@@ -225,6 +230,18 @@ mod tests {
         };
         assert!(matches!(served(2, 40), (..200_000, true)), "{:?}", served(2, 40));
         assert_eq!(served(40, 40), (1_000_000, false));
+    }
+
+    /// Bug XP3.
+    #[test]
+    fn history_starts_slowly_only_on_a_link_that_queues_without_it() {
+        let limit = |delay_ms| {
+            let (mut pace, link) = (Pace::default(), Duration::from_millis(delay_ms));
+            pace.pressure.set_delay(LogDelay { link, ..LogDelay::default() });
+            (1..=50).for_each(|tick| pace.review(TICK * tick));
+            pace.limit
+        };
+        assert_eq!([10, 30].map(limit), [None, Some(SLACK * FLOOR.0)]);
     }
 
     #[test]
