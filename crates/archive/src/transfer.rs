@@ -40,6 +40,9 @@ pub(crate) const PIECE_BYTES: u32 = 128 << 10;
 const LATE_AFTER: u32 = 2;
 const SILENT_AFTER: [u32; 2] = [4, 24];
 
+/// A holder is slow if an answer takes the peers' timeout, and this many times as long as the latest ones did.
+const SLOW_FACTOR: u32 = 4;
+
 /// A transfer fails once one of its pieces has been lost this often.
 const LOSSES: usize = 3;
 
@@ -220,6 +223,11 @@ impl Transfers {
 
     pub(crate) fn standing(&self, node: NodeId) -> Standing {
         self.sources.get(&node).map_or(Standing::Ready, |it| it.standing(self.now))
+    }
+
+    /// Whether a node has lately refused, or been far slower than the others.
+    pub(crate) fn is_slow(&self, node: NodeId) -> bool {
+        self.sources.get(&node).is_some_and(|it| it.is_slow(self.now))
     }
 
     /// The round trip to a node without queues, or zero if that is not known.
@@ -516,6 +524,9 @@ impl Transfers {
         let source = self.source(node);
         let Some(oldest) = source.oldest() else { return };
         source.is_late = now >= oldest.at + source.base() + LATE_AFTER * timeout;
+        if now >= oldest.at + timeout.max(SLOW_FACTOR * delay) {
+            source.set_slow(now);
+        }
         // Its answers may be behind earlier ones on this node's own link.
         if earliest_answered < oldest.order {
             source.heard_at = now;

@@ -2,7 +2,8 @@
 //!
 //! A keeper's copy and a plain row cost the band's own bytes, and decoding costs them once for each
 //! row that it needs. So a search waits for a cheap holder that is only slow, and moves to a dearer
-//! one only if that holder is down or silent, or has refused.
+//! one only if that holder is down or silent, or has refused. A band of whole rows costs the
+//! same from any, so it goes round slow holders.
 
 use std::collections::BTreeSet;
 
@@ -64,7 +65,13 @@ impl Search {
         ranked.sort_by_key(|(second, ..)| *second);
         let untried =
             Vec::from_iter(ranked.into_iter().map(|(_, position, node)| (position, node)));
-        let is_plain = template.needed > 1 && has_plain_rows(band, &untried, context);
+        let is_slow = |(position, node): &Holder| {
+            band.positions.contains(position) && context.transfers.is_slow(*node)
+        };
+        let may_go_round = band.positions.len() >= template.needed.into();
+        let is_plain = template.needed > 1
+            && has_plain_rows(band, &untried, context)
+            && !(may_go_round && untried.iter().any(is_slow));
         let way = if is_plain { Way::PlainRows } else { Way::Decoding };
         Self { way, untried, awaited: 0, silent: 0 }
     }
@@ -94,7 +101,8 @@ impl Search {
             Way::Decoding => true,
         };
         let suited = self.untried.iter().enumerate().filter(|(_, holder)| suits(holder));
-        let (index, _) = suited.min_by_key(|(_, holder)| standing(holder))?;
+        let is_slow = |node| self.way == Way::Decoding && context.transfers.is_slow(node);
+        let (index, _) = suited.min_by_key(|(_, holder)| (standing(holder), is_slow(holder.1)))?;
         self.awaited += 1;
         Some(self.untried.remove(index))
     }

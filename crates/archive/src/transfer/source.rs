@@ -14,6 +14,10 @@ use crate::model::fragment::Fragment;
 /// A holder that has said that it is busy is left alone for this long.
 const BUSY_FOR: Duration = Duration::from_millis(400);
 
+/// One that has refused, or answered far later than the others, is passed over for this long wherever
+/// another costs the same.
+const SLOW_FOR: Duration = Duration::from_secs(10);
+
 /// How many probes are remembered.
 const PROBES: usize = 32;
 
@@ -66,6 +70,7 @@ pub(super) struct Source {
     pub is_late: bool,
     /// After any refusal, and after that of a pressing request.
     busy_until: [Duration; 2],
+    slow_until: Duration,
     /// The least round trips of this period and the last, and when this one began.
     least: [Option<Duration>; 2],
     period: Duration,
@@ -95,6 +100,15 @@ impl Source {
 
     pub(super) fn set_busy(&mut self, was_pressing: bool, now: Duration) {
         self.busy_until[..=usize::from(was_pressing)].fill(now + BUSY_FOR);
+        self.set_slow(now);
+    }
+
+    pub(super) fn set_slow(&mut self, now: Duration) {
+        self.slow_until = now + SLOW_FOR;
+    }
+
+    pub(super) fn is_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
     }
 
     pub(super) fn probe(&mut self, number: u64, now: Duration) {

@@ -185,6 +185,27 @@ fn many_blobs_are_read_over_a_thin_link_and_cross_it_once() {
     }
 }
 
+/// Bug ZE1. A row takes a second on that link.
+#[test]
+fn blobs_are_read_from_other_holders_than_one_with_a_thin_link() {
+    let mut world = World::new(9, 1, uncached(), 1);
+    (0..30).for_each(|name| put(&mut world, name, 1000));
+    world.cluster.run_for(seconds(2));
+    world.cluster.uplinks.insert(NodeId(8), (60_000, world.cluster.now));
+    let mut late = 0;
+    for name in 0..30 {
+        let began = world.cluster.now;
+        world.cluster.archive(NodeId(1)).read_blob(SHARD, [name; 32]);
+        while !world.cluster.process(NodeId(1)).blobs_read.contains_key(&[name; 32]) {
+            world.cluster.run_for(Duration::from_millis(10));
+        }
+        late += usize::from(world.cluster.now - began > seconds(1) / 2);
+    }
+    assert!((1..=2).contains(&late), "{late} waited for it");
+    let read = &world.cluster.process(NodeId(1)).blobs_read;
+    assert!(read.iter().all(|(name, bytes)| *bytes == Ok(content(name[0]))));
+}
+
 #[test]
 fn either_of_two_disks_can_be_changed_as_soon_as_a_blob_is_stored() {
     let mut world = World::new(2, 1, uncached(), 1);

@@ -106,6 +106,8 @@ pub(crate) struct Cluster<D> {
     pub deaf: Vec<NodeId>,
     /// Nodes with a slow link inward: its bytes a second, and when it is next idle.
     pub links: BTreeMap<NodeId, (u64, Duration)>,
+    /// The same for links outward.
+    pub uplinks: BTreeMap<NodeId, (u64, Duration)>,
     /// The jobs of the nodes whose disks are held up.
     held_jobs: BTreeMap<NodeId, Vec<Job>>,
     /// How long a reader's reports wait for its node's thread.
@@ -138,6 +140,7 @@ impl<D: Disk> Cluster<D> {
             loss: 0.0,
             deaf: Vec::new(),
             links: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
             held_jobs: BTreeMap::new(),
             report_delay_ms: 0,
             trims: true,
@@ -425,7 +428,8 @@ impl<D: Disk> Cluster<D> {
         self.sent_bytes += datagram.len() as u64;
         for _ in 0..if self.deaf.contains(&to) { 0 } else { self.arrivals() } {
             let delay_ms = if far { 35..76 } else { 0..2 };
-            let queued_ms = self.links.get_mut(&to).map_or(0, |(rate, idle)| {
+            let link = self.links.get_mut(&to).or(self.uplinks.get_mut(&node));
+            let queued_ms = link.map_or(0, |(rate, idle)| {
                 let takes = Duration::from_micros(datagram.len() as u64 * 1_000_000 / *rate);
                 *idle = self.now.max(*idle) + takes;
                 (*idle - self.now).as_millis() as u64
