@@ -68,7 +68,7 @@ pub(super) enum Phase {
     /// Logging its reservations, to hand over to this heir, and giving up on that at this time.
     Draining(ReplicaId, Duration),
     /// Handing over, and giving up on that at this time.
-    Transferring(Duration),
+    Transferring(ReplicaId, Duration),
 }
 
 impl Leadership {

@@ -6,6 +6,8 @@
 //! The voting nodes are always those of one list. A mixture of the old list and the new, such as the
 //! nodes that are on both, would not outlast a minority of either.
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 
 use super::Replica;
@@ -161,8 +163,8 @@ impl Replica {
 
     /// Hands leadership to a better node, if there is one.
     pub(super) fn pass_on(&mut self, context: &mut Context) {
-        if let Some(Phase::Draining(_, until) | Phase::Transferring(until)) = self.phase()
-            && until <= context.awake
+        if let Some(Phase::Draining(heir, until) | Phase::Transferring(heir, until)) = self.phase()
+            && until + overtime(heir, context) <= context.awake
         {
             self.node.abort_leader_transfer();
             self.set_phase(Phase::Opening(self.reserved_end()), context);
@@ -185,7 +187,7 @@ impl Replica {
             && self.reserved_end() == self.node.last_index()
         {
             let until = context.awake + context.config.timing.election_timeout;
-            self.set_phase(Phase::Transferring(until), context);
+            self.set_phase(Phase::Transferring(heir, until), context);
             self.node.transfer_leader(heir);
         }
     }
@@ -247,4 +249,12 @@ impl Replica {
                 .then_some(follower.id)
         })
     }
+}
+
+/// How much longer than an election timeout a hand-over may take. A slow leader's messages are all late.
+/// If it opened again, every sender would repeat its messages, and the next try would be later still.
+fn overtime(heir: ReplicaId, context: &Context) -> Duration {
+    const TIMEOUTS: u32 = 4;
+    let is_patient = context.slowness.is_slow() && context.is_live(heir.node());
+    context.config.timing.election_timeout * if is_patient { TIMEOUTS } else { 0 }
 }
