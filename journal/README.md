@@ -488,7 +488,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
 - [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
 - [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
-- [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
 - [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
 - [XR15: A phone that enrols while the disks are full misses messages that are written later](bugs/xr15-a-phone-that-enrols-while-the-disks-are-full.md)
 - [XR16: A repeated `enrol` can succeed, and that device never gets a group](bugs/xr16-a-repeated-enrol-can-succeed-and-that-device-never.md)
@@ -526,10 +525,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
 - [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)
 - [ZD8: A stranger's paused request reaches a linked device as history, and `decline` does not erase it](bugs/zd8-a-strangers-paused-request-reaches-a-linked-device-as.md)
-- [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
-- [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
 - [ZE2: Until an upgrade is finished, a new device in many groups may never settle on a thin uplink](bugs/ze2-until-an-upgrade-is-finished-a-new-device-in.md)
-- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 
 ### Fixed
 
@@ -1432,6 +1428,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XL5: A command ends before its many groups are offered](bugs/xl5-a-command-ends-before-its-groups-are-offered.md)
 - [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
+- [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
+- [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
+- [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
+- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s (only a lead)](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
+- [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
+- [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
+- [XP10: A leader with a full link gave up each hand-over](bugs/xp10-a-slow-leader-gave-up-each-hand-over.md)
 - [XS10: A stranger who had once waited kept the wider quota](bugs/xs10-a-stranger-who-had-once-waited-kept-the-wider-quota.md)
 - [YA3: A burst of files that filled a link was never stored](bugs/ya3-a-burst-of-files-was-never-stored.md)
 - [YA4: A dozen downloads filled a link with repeats](bugs/ya4-a-few-downloads-collapsed-a-link.md)
