@@ -153,6 +153,8 @@ const NODE: &[Metric<Report>] = &[
         |it| it.archive.fetches_kept_far),
     ("archive_fragment_fetches_total", "Fetches from fragments, which may be in any region.",
         |it| it.archive.fetches_direct + it.archive.fetches_decoded),
+    ("archive_peer_sent_bytes_total", "Bytes of history, and of requests for it, sent to other nodes.",
+        |it| it.archive.reader_sent_bytes),
     ("archive_refused_requests_total", "Other nodes' requests for history that this one was too busy for.",
         |it| it.archive.requests_refused),
     ("archive_refilled_bytes_total", "Segments fetched in order to keep them for the region.",
