@@ -22,6 +22,9 @@ pub struct Config {
     pub keeper_bytes: u64,
     /// How far back those go, from the latest segment's time.
     pub keeper_age: Duration,
+    /// The first so many shards have their home in region 0, and so on. A node keeps all the segments
+    /// of its region's shards that it has room for. With zero, no shard has a home.
+    pub shards_per_region: u16,
     /// The most bytes being fetched at once, however fast the links are.
     pub fetch_bytes: usize,
     /// How long a peer may be silent before it is probed. Well above the longest round trip.
@@ -51,6 +54,7 @@ impl Default for Config {
             blob_cache_bytes: 128 << 20,
             keeper_bytes: 1 << 40,
             keeper_age: Duration::from_secs(16 * 3600),
+            shards_per_region: 0,
             fetch_bytes: 64 << 20,
             peer_timeout: Duration::from_millis(500),
             presume_lost_after: Duration::from_secs(60),

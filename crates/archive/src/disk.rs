@@ -26,6 +26,12 @@ pub trait Disk {
     /// content or all of the new.
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()>;
 
+    /// Writes a file as [`Durability::Scratch`], so that it holds up other files' syncs very little.
+    /// The error is `TimedOut` if the disk has no time for it.
+    fn write_gently(&self, path: &str, content: &[u8]) -> io::Result<()> {
+        self.write(path, content, Durability::Scratch)
+    }
+
     /// Makes a file that was written as [`Durability::Synced`] survive a power cut, although the
     /// process that wrote it may have been killed before that write returned. It needs no room.
     fn sync(&self, path: &str) -> io::Result<()>;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     coding::erasure,
-    disk::{Disk, Durability, space::DiskSpace},
+    disk::{Disk, Durability},
     model::fragment::{self, Flaw, Fragment},
     model::gather::Gathered,
     model::ids::{Extent, NodeId, ShardId},
@@ -36,6 +36,10 @@ pub(crate) enum Work {
     Write {
         fragment: Fragment,
         source: Source,
+    },
+    WriteHomeCopy {
+        copy: Fragment,
+        segment: Bytes,
     },
     Encode {
         template: Fragment,
@@ -134,6 +138,13 @@ impl Job {
             Work::Write { fragment, source } => {
                 Outcome::Written { fragment, result: write(disk, &fragment, source) }
             }
+            Work::WriteHomeCopy { copy, segment } => {
+                let result = match has_room(disk, &copy) {
+                    true => disk.write_gently(&copy.path(), &copy.frame(&segment)),
+                    false => Err(io::ErrorKind::StorageFull.into()),
+                };
+                Outcome::Written { fragment: copy, result }
+            }
             Work::Encode { template, rows, segment } => {
                 let fragments = erasure::encode(&segment, template.needed, 0..rows);
                 Outcome::Encoded { template, fragments }
@@ -180,17 +191,20 @@ impl Job {
     }
 }
 
-fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io::Result<()> {
-    // The last of the disk is the log's. Reports of space lag, so this is decided here.
-    let has_room = |space: DiskSpace| match fragment.is_kept() {
+/// The last of the disk is the log's. Reports of space lag, so this is decided here.
+fn has_room(disk: &(impl Disk + ?Sized), fragment: &Fragment) -> bool {
+    disk.space().is_none_or(|space| match fragment.is_kept() {
         true => space.room_bytes() > fragment.file_length() as u64,
         false => space.has_room_for_fragment(fragment.file_length()),
-    };
+    })
+}
+
+fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io::Result<()> {
     let Fragment { needed, position, .. } = *fragment;
     let row = match source {
         Source::Disk => return confirm(disk, fragment, io::ErrorKind::NotFound),
         // A leader asks again if the answer was lost, and a new leader asks again in any case.
-        _ if !disk.space().is_none_or(has_room) => {
+        _ if !has_room(disk, fragment) => {
             return confirm(disk, fragment, io::ErrorKind::StorageFull);
         }
         Source::Segment(bytes) => erasure::encode(&bytes, needed, position..position + 1).remove(0),

@@ -2,6 +2,7 @@
 
 pub(crate) mod ahead;
 pub(crate) mod fetch;
+mod home;
 pub(crate) mod keeper;
 pub(crate) mod plan;
 pub(crate) mod prepared;

@@ -14,6 +14,7 @@ use std::{
         Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
+    time::{Duration, Instant},
 };
 
 use hawser_disk::{Draft, PUBLIC, sync_folder};
@@ -22,6 +23,10 @@ use rustix::fs::{Access, access};
 use super::{Disk, Durability, space::DiskSpace};
 
 use crate::model::format::VERSION;
+
+/// A gentle write syncs after each so many bytes, or the kernel would gather many files into one burst
+/// ahead of the log's syncs. It is given up after so long.
+const GENTLE: (usize, Duration) = (1 << 20, Duration::from_secs(5));
 
 /// A [`Disk`] in a directory of its own.
 #[derive(Debug)]
@@ -92,6 +97,10 @@ impl FileDisk {
         })
     }
 
+    fn incoming(&self) -> PathBuf {
+        self.root.join(format!("incoming/{}", self.next_incoming.fetch_add(1, Ordering::Relaxed)))
+    }
+
     fn durable(&self) -> MutexGuard<'_, HashSet<PathBuf>> {
         self.durable.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -137,9 +146,21 @@ impl FileDisk {
 
 impl Disk for FileDisk {
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
-        let serial = self.next_incoming.fetch_add(1, Ordering::Relaxed);
-        let incoming = self.root.join(format!("incoming/{serial}"));
-        self.write_through(&incoming, path, content, durability)
+        self.write_through(&self.incoming(), path, content, durability)
+    }
+
+    fn write_gently(&self, path: &str, content: &[u8]) -> io::Result<()> {
+        let (began, mut draft) = (Instant::now(), Draft::at(&self.incoming(), PUBLIC)?);
+        for part in content.chunks(GENTLE.0) {
+            if began.elapsed() > GENTLE.1 {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            draft.write_all(part)?;
+            if part.len() == GENTLE.0 {
+                draft.sync_part()?;
+            }
+        }
+        draft.rename_unsynced(&self.root.join(path))
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {

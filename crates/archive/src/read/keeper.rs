@@ -4,12 +4,17 @@
 //! *keeper*. That node has the segment in memory when it is stored, and writes it out as one file,
 //! without a sync. Copies outlast a restart, and what is missing is [refilled](super::refill).
 //!
+//! The other nodes of the shard's own region keep [home copies](super::home) too, as room allows.
+//!
 //! This is a cache, and no part of any promise. A copy's name has its segment's checksum, which
 //! also seeds that of each block, so a stale or damaged copy reads as a missing one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
+    io::{
+        self,
+        ErrorKind::{StorageFull, TimedOut},
+    },
     time::Duration,
 };
 
@@ -21,6 +26,7 @@ use crate::{
     job::{Source, Work},
     model::fragment::{Content, Flaw, Fragment},
     model::ids::{NodeId, SegmentId, ShardId},
+    read::home::HomeCopies,
 };
 
 /// The disk is listed again this long after listing it or removing from it has failed.
@@ -36,9 +42,25 @@ fn keepers_near(node: NodeId, segment: SegmentId, context: &Context) -> Vec<Node
     ranked.filter(|node| node.live).map(|node| node.id).take(2).collect()
 }
 
-/// This region's keepers of a segment.
+/// The nodes of this region to ask for a segment: this one if it may have a home copy, and the keepers.
 pub(crate) fn near_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId> {
-    keepers_near(context.me, segment, context)
+    let mut keepers = keepers_near(context.me, segment, context);
+    if is_of_home(segment, context) && is_worth_keeping(segment, context) {
+        keepers.retain(|node| *node != context.me);
+        keepers.insert(0, context.me);
+    }
+    keepers
+}
+
+fn is_of_home(segment: SegmentId, context: &Context) -> bool {
+    let home = segment.shard.owner().0.checked_div(context.config.shards_per_region);
+    context.node_list.get(context.me).is_some_and(|me| Some(me.region) == home)
+}
+
+/// Whether this node is a segment's keeper, or stands in for one that is presumed lost.
+pub(super) fn is_keeper(segment: SegmentId, context: &Context) -> bool {
+    let mut ranked = context.node_list.keepers(context.me, segment).into_iter().map(|it| it.id);
+    ranked.find(|id| !context.is_presumed_lost(*id)) == Some(context.me)
 }
 
 /// The keeper of each other region, the nearest first. One that only stands in for a node that is
@@ -98,6 +120,8 @@ pub(crate) fn is_worth_keeping(segment: SegmentId, context: &Context) -> bool {
 pub(crate) struct RegionCache {
     copies: BTreeMap<SegmentId, Content>,
     writing: BTreeSet<SegmentId>,
+    /// Those of the copies that this node need not have.
+    home: HomeCopies,
     bytes: u64,
     /// Those of copies that are forgotten, and whose room is not free yet.
     removing_bytes: u64,
@@ -115,6 +139,7 @@ impl RegionCache {
         Self {
             copies: BTreeMap::new(),
             writing: BTreeSet::new(),
+            home: HomeCopies::default(),
             bytes: 0,
             removing_bytes: 0,
             room_bytes: u64::MAX,
@@ -138,7 +163,14 @@ impl RegionCache {
     }
 
     pub(crate) fn has(&self, segment: SegmentId) -> bool {
-        self.copies.contains_key(&segment) || self.writing.contains(&segment)
+        self.copies.contains_key(&segment)
+            || self.writing.contains(&segment)
+            || self.home.is_writing(segment)
+    }
+
+    /// Whether it has a copy that is not a home copy.
+    pub(crate) fn keeps(&self, segment: SegmentId) -> bool {
+        self.has(segment) && !self.home.written.contains(&segment)
     }
 
     pub(crate) fn set_disk_space(&mut self, space: &DiskSpace, context: &mut Context) {
@@ -148,8 +180,19 @@ impl RegionCache {
 
     /// Keeps a newly stored segment, if that falls to this node.
     pub(crate) fn offer(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
-        if near_keepers(segment, context).first() == Some(&context.me) {
+        if keepers_near(context.me, segment, context).first() == Some(&context.me) {
             self.write(segment, bytes, context);
+        } else if is_of_home(segment, context)
+            && is_worth_keeping(segment, context)
+            && let Some(content) = context.manifest(segment).map(|it| it.content)
+            && self.copies.get(&segment) != Some(&content)
+        {
+            // It may take the place of older home copies, and of nothing else.
+            let copy = Fragment::kept(segment, content);
+            let fits = self.bytes + copy.file_length() as u64 <= self.budget_bytes(context);
+            if fits || !self.home.written.is_empty() {
+                self.home.offer(copy, bytes, context);
+            }
         }
     }
 
@@ -171,13 +214,14 @@ impl RegionCache {
         context: &mut Context,
     ) {
         self.writing.remove(&copy.segment);
+        self.home.end_write(copy.segment, result.is_ok(), context);
         match result {
             Ok(()) => {
-                let useless = Vec::from_iter(self.insert(copy));
+                let useless = Vec::from_iter(self.insert(copy, context));
                 self.remove(useless, context);
                 self.evict(context);
             }
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+            Err(error) if matches!(error.kind(), StorageFull | TimedOut) => {}
             Err(error) => tracing::warn!(%error, "could not keep a segment for the region"),
         }
     }
@@ -187,7 +231,7 @@ impl RegionCache {
         let (mut useless, known_bytes) = (Vec::new(), self.bytes);
         for copy in found {
             let is_ours = copy.segment.shard.index() < context.shards.len();
-            useless.extend(if is_ours { self.insert(copy) } else { Some(copy) });
+            useless.extend(if is_ours { self.insert(copy, context) } else { Some(copy) });
         }
         // The last measurement took these for something else's.
         self.room_bytes = self.room_bytes.saturating_add(self.bytes.saturating_sub(known_bytes));
@@ -252,7 +296,8 @@ impl RegionCache {
         self.evict(context);
     }
 
-    /// Removes the copies that have expired or are too old, and then the oldest that are over the budget.
+    /// Removes the copies that have expired or are too old, and then the oldest that are over the budget,
+    /// beginning with the home copies.
     pub(crate) fn evict(&mut self, context: &mut Context) {
         // A segment that the catalogue has yet to reach counts as the newest.
         let time_ms =
@@ -266,6 +311,15 @@ impl RegionCache {
             }
         }
         while self.bytes > self.budget_bytes(context) {
+            let homes = context.shard_ids().filter_map(|shard| {
+                self.home.written.range(SegmentId { shard, number: 0 }..).next().copied()
+            });
+            if let Some(oldest) = homes.min_by_key(time_ms) {
+                self.home.written.remove(&oldest);
+                dropped
+                    .extend((!is_keeper(oldest, context)).then(|| self.forget(oldest)).flatten());
+                continue;
+            }
             let oldest = context.shard_ids().filter_map(|it| self.first_of(it)).min_by_key(time_ms);
             dropped.extend(self.forget(oldest.expect("the bytes are those of some copy")));
         }
@@ -278,8 +332,11 @@ impl RegionCache {
     }
 
     /// Returns any different copy of the same segment, which this one replaces.
-    fn insert(&mut self, copy: Fragment) -> Option<Fragment> {
+    fn insert(&mut self, copy: Fragment, context: &Context) -> Option<Fragment> {
         let replaced = self.forget(copy.segment).filter(|it| *it != copy);
+        if is_of_home(copy.segment, context) && !is_keeper(copy.segment, context) {
+            self.home.written.insert(copy.segment);
+        }
         self.bytes += copy.file_length() as u64;
         self.copies.insert(copy.segment, copy.content);
         replaced
@@ -288,6 +345,7 @@ impl RegionCache {
     fn forget(&mut self, segment: SegmentId) -> Option<Fragment> {
         let copy = Fragment::kept(segment, self.copies.remove(&segment)?);
         self.bytes -= copy.file_length() as u64;
+        self.home.written.remove(&segment);
         Some(copy)
     }
 

@@ -17,7 +17,7 @@ use crate::{
     model::ids::{Extent, NodeId, SegmentId},
     rate_limiter::RateLimiter,
     read::fetch::{Fetches, Operation},
-    read::keeper::{RegionCache, is_worth_keeping},
+    read::keeper::{RegionCache, is_keeper, is_worth_keeping},
 };
 
 const SEGMENTS_PER_TICK: usize = 256;
@@ -94,7 +94,7 @@ impl Refill {
                 && !segment.shard.is_annex()
                 && time_ms >= Some(context.kept_since_ms)
                 && !cache.has(segment)
-                && self.is_own(segment, context)
+                && is_own(segment, context)
         };
         if (was_wanted || is_missing())
             && let Some(bytes) = bytes
@@ -113,7 +113,7 @@ impl Refill {
             }
             let Some((_, segment)) = self.ahead.pop() else { return };
             self.queue_predecessor(segment, context);
-            let belongs_here = |_: &_| cache.has(segment) || self.is_own(segment, context);
+            let belongs_here = |_: &_| cache.keeps(segment) || is_own(segment, context);
             let Some(manifest) = context.manifest(segment).filter(belongs_here) else { continue };
             let extent = manifest.content.whole(segment);
             self.passed_bytes += u64::from(extent.length);
@@ -131,12 +131,6 @@ impl Refill {
         }
     }
 
-    fn is_own(&self, segment: SegmentId, context: &Context) -> bool {
-        let mut ranked = context.node_list.keepers(context.me, segment).into_iter().map(|it| it.id);
-        is_worth_keeping(segment, context)
-            && ranked.find(|id| self.candidates.contains(id)) == Some(context.me)
-    }
-
     fn is_orphan(&self, segment: SegmentId, context: &Context) -> bool {
         let first = |node| context.node_list.keepers(node, segment)[0].id;
         context.node_list.one_of_each_region().all(|node| !self.candidates.contains(&first(node)))
@@ -150,4 +144,8 @@ impl Refill {
             self.ahead.push((time_ms, SegmentId { shard, number }));
         }
     }
+}
+
+fn is_own(segment: SegmentId, context: &Context) -> bool {
+    is_worth_keeping(segment, context) && is_keeper(segment, context)
 }

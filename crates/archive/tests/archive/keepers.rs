@@ -1,5 +1,7 @@
 //! The whole copies of recent segments that each region keeps.
 
+use std::collections::BTreeSet;
+
 use hawser_archive::{Config, Disk, DiskSpace, Durability, NodeId, SimDisk, SpaceLevel};
 
 use crate::world::{Ask, DAY_MS, HOUR_MS, Question, World, seconds, uncached};
@@ -27,6 +29,71 @@ fn misses(world: &mut World) -> u64 {
 
 fn kept(world: &World, node: NodeId) -> Vec<(String, u64)> {
     world.cluster.disks[&node].list("kept").unwrap()
+}
+
+/// The same with a shard at home in each region.
+fn keeping_at_home(seed: u64, keeper_bytes: u64) -> World {
+    let mut world =
+        World::new(9, 3, Config { keeper_bytes, shards_per_region: 1, ..uncached() }, seed);
+    world.fill(30);
+    world.cluster.run_for(seconds(5));
+    world
+}
+
+/// Has [`NODE`] read and check a shard, and returns the bytes that nodes sent each other for that.
+fn bytes_to_read(world: &mut World, shard: u16) -> u64 {
+    let before = world.total(|it| it.reader_sent_bytes);
+    let streams = world.history.streams.keys().copied().filter(|(it, _)| it.0 == shard);
+    for (shard, stream) in Vec::from_iter(streams) {
+        let mut next = Some(0);
+        while let Some(number) = next {
+            let ask = Ask::From { number, max_bytes: 256 << 10 };
+            let page = world.answer(&Question { node: NODE, shard, stream, ask }).unwrap();
+            next = page.records.last().filter(|_| page.more).map(|last| last.number + 1);
+        }
+    }
+    world.total(|it| it.reader_sent_bytes) - before
+}
+
+/// The numbers of the segments of a shard that [`NODE`] has copies of.
+fn kept_of(world: &World, shard: u16) -> BTreeSet<u64> {
+    let number =
+        |name: &str| name.strip_prefix(&format!("{shard}-"))?.split('-').next()?.parse().ok();
+    kept(world, NODE).iter().filter_map(|(name, _)| number(name)).collect()
+}
+
+#[test]
+fn a_node_reads_its_own_regions_shards_from_its_own_disk_even_after_a_restart() {
+    let mut world = keeping_at_home(1, u64::MAX);
+    assert_eq!(bytes_to_read(&mut world, 0), 0);
+    assert!(bytes_to_read(&mut world, 1) > 1_000_000 && kept_of(&world, 1).len() < 20);
+    world.swap_disk(NODE, world.cluster.disks[&NODE].clone());
+    world.cluster.run_for(seconds(70));
+    assert_eq!(bytes_to_read(&mut world, 0), 0);
+    assert_eq!(world.total(|it| it.keeper_bytes), world.disk_bytes(Durability::Scratch));
+}
+
+#[test]
+fn the_oldest_home_copies_give_way_before_any_that_the_region_relies_on() {
+    let mut world = keeping_at_home(2, 3_500_000);
+    let at_home = kept_of(&world, 0);
+    assert!(at_home.len() < 30 && (26..30).all(|it| at_home.contains(&it)), "{at_home:?}");
+    assert_eq!((misses(&mut world), world.total(|it| it.refilled_bytes)), (0, 0));
+}
+
+#[test]
+fn home_copies_that_are_lost_or_damaged_are_read_from_keepers_and_not_refilled() {
+    let mut world = keeping_at_home(3, u64::MAX);
+    let disk = world.cluster.disks[&NODE].clone();
+    for (name, length) in kept(&world, NODE) {
+        disk.write(&format!("kept/{name}"), &vec![0; length as usize], Durability::Scratch)
+            .unwrap();
+    }
+    assert!(bytes_to_read(&mut world, 0) > 1_000_000);
+    world.swap_disk(NODE, SimDisk::default());
+    world.cluster.run_for(seconds(70));
+    assert!(kept_of(&world, 0).len() < 20);
+    assert_eq!(misses(&mut world), 0);
 }
 
 #[test]

@@ -158,7 +158,8 @@ pub struct Node {
 
 impl Node {
     /// A node around a cluster whose events have not been polled.
-    pub fn new(now: Now, settings: Settings, cluster: Handle, seed: u64) -> Self {
+    pub fn new(now: Now, mut settings: Settings, cluster: Handle, seed: u64) -> Self {
+        settings.archive.shards_per_region = settings.layout.shards_per_region;
         let (me, shards) = (archive_id(cluster.id()), settings.layout.shards());
         let mut node = Self {
             sequencer: Sequencer::new(
