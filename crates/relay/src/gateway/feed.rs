@@ -290,7 +290,10 @@ impl Feed {
             session.behind.remove(turn.expect("all that are behind are listed"));
             let subscription = session.subscription(group).expect("only what is followed lags");
             let place = (group, subscription.next);
-            if self.pages.get(place).is_empty() {
+            if let Some(records) = self.pages.get(place) {
+                let fits = queue(session, place, &records, self.channels[&group].head, stats);
+                self.settle(session, group, fits);
+            } else {
                 subscription.progress = Progress::Reading;
                 let has_lost_page = std::mem::take(&mut subscription.is_mid_page);
                 let records = self.lacks(subscription);
@@ -306,10 +309,6 @@ impl Feed {
                     _ => Demand { is_open, ..Demand::LEAST },
                 };
                 self.reads.want(place, session.id, demand);
-            } else {
-                let head = self.channels[&group].head;
-                let fits = queue(session, place, self.pages.get(place), head, stats);
-                self.settle(session, group, fits);
             }
         }
     }

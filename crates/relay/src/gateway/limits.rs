@@ -34,7 +34,7 @@ pub struct Limits {
     pub handshake_s: u32,
     /// Seconds for which a connection may neither say nor take anything.
     pub idle_s: u32,
-    /// Mebibytes of history that each gateway keeps for returning devices to share.
+    /// Mebibytes of history kept for returning devices to share, for each gateway. They pool it.
     pub page_cache_mib: usize,
 }
 

@@ -193,6 +193,13 @@ impl Gateway {
         }
     }
 
+    /// Has all the new gateways of one node or edge share one cache of history.
+    pub fn share_pages<'a>(all: impl IntoIterator<Item = &'a mut Self>) {
+        let mut all = all.into_iter();
+        let Some(first) = all.next() else { return };
+        all.for_each(|other| other.feed.pages.join(&first.feed.pages));
+    }
+
     /// Has it stand for another release than this program's, in a simulator.
     pub fn set_versions(&mut self, versions: Versions) {
         self.versions = versions;

@@ -9,7 +9,6 @@ use hawser_protocol::wire::Reason;
 use hawser_sequencer::Now;
 
 use super::Gateway;
-use super::feed::Feed;
 use super::requests::challenge;
 use super::service::Service;
 use super::session::Session;
@@ -40,8 +39,8 @@ impl Gateway {
             self.greet(id);
         }
         // The reads under way will not be answered, and the new relay's log may not be the last one's.
-        let Feed { pages, reads, .. } = Feed::new(self.settings.limits.page_cache_mib << 20);
-        (self.feed.pages, self.feed.reads) = (pages, reads);
+        self.feed.reads = <_>::default();
+        self.feed.pages.clear();
     }
 
     /// Ends a session that the edge's relay has given up.

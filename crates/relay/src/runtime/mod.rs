@@ -140,12 +140,12 @@ impl Relay {
         let disk = Arc::new(disk);
         check::note_ports(&config);
 
-        let posts = (0..config.gateways()).map(|index| {
+        let gateways = (0..config.gateways()).map(|index| {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
             gateway.set_push(push_key.clone(), config.push_policy().hosts);
-            front.add(gateway)
+            gateway
         });
-        let posts = posts.collect::<Result<_, _>>()?;
+        let posts = front.add_all(gateways.collect())?;
         let (waker, restart_marker) = (driver.waker(), driver.restart_marker().map(PathBuf::from));
         let (sleeper, node_mailbox) = Sleeper::new()?;
         let consensus_mailbox = Mailbox::new(move || waker.wake());

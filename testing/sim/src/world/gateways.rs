@@ -10,7 +10,13 @@ use super::servers::{Porter, Socket};
 use super::{ServerStep, World};
 
 impl World {
-    pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
+    pub(super) fn porters(&mut self, server: usize, count: usize) -> Vec<Porter> {
+        let mut porters = Vec::from_iter((0..count).map(|index| self.porter(server, index)));
+        Gateway::share_pages(porters.iter_mut().map(|it| &mut it.gateway));
+        porters
+    }
+
+    fn porter(&mut self, server: usize, index: usize) -> Porter {
         let mut limits = Limits { page_cache_mib: self.shape.page_cache_mib, ..Limits::default() };
         if let Some(subscriptions) = self.shape.subscriptions {
             limits = Limits { subscriptions, ..Limits::default() };

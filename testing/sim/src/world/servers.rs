@@ -260,7 +260,7 @@ impl World {
         node.follow_clock_leaps();
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
-        let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
+        let porters = self.porters(server, self.shape.gateways);
         let process = (server, self.servers[server].run);
         let feeder = (self.shape.edges > 0).then(|| FeederThread::new(self.clock(server), process));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());

@@ -47,8 +47,17 @@ impl Front {
         Ok(Self { places, address, listener, idle, site, certificate, servers: Vec::new() })
     }
 
-    /// Gives the next gateway its share of the UDP port. Returns how other threads reach it.
-    pub(in crate::runtime) fn add(
+    /// Takes all the gateways. Returns how other threads reach each.
+    pub(in crate::runtime) fn add_all(
+        &mut self,
+        mut gateways: Vec<Gateway>,
+    ) -> Result<Vec<(Mailbox<GatewayMail>, FollowedGroups)>, RelayError> {
+        Gateway::share_pages(&mut gateways);
+        gateways.into_iter().map(|gateway| self.add(gateway)).collect()
+    }
+
+    /// Gives the next gateway its share of the UDP port.
+    fn add(
         &mut self,
         gateway: Gateway,
     ) -> Result<(Mailbox<GatewayMail>, FollowedGroups), RelayError> {

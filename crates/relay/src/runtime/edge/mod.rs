@@ -50,8 +50,7 @@ impl Edge {
             Front::open(file.listen.devices, &file.limits, &file.web, certificate.clone())?;
         let listener = Listener::bind("admin", file.listen.admin)?;
         let gateway = |index| Gateway::new(now(), config.gateway(index), rand::random());
-        let posts = (0..config.gateways()).map(|index| front.add(gateway(index)));
-        let posts = posts.collect::<Result<_, _>>()?;
+        let posts = front.add_all((0..config.gateways()).map(gateway).collect())?;
         let (poll, mailbox) = mailbox::with_poll()?;
         let mut threads = Threads::new(Shared::new(mailbox, Mailbox::new(|| {}), posts));
 
