@@ -141,6 +141,11 @@ impl GroupId {
         self.to_bytes()[1..8] == *OWN_CHANNEL
     }
 
+    /// The number by which its members are brought to one edge.
+    pub fn affinity(self) -> u32 {
+        u128::from_le_bytes(self.to_bytes()) as u32
+    }
+
     /// The region that orders the group when all is well.
     pub const fn home(self) -> u8 {
         self.to_bytes()[0]

@@ -57,6 +57,8 @@ pub(super) const FRESH: [Duration; 2] = [Duration::from_millis(1250), Duration::
 const EDGES_ALLOWANCE_MS: u32 = 250;
 /// An edge is crowded with this many times the mean of the edges' devices, and a few besides.
 const CROWDED: f64 = 1.1;
+/// The same for those with a long backlog. A larger figure shares more pages, and makes hotter edges.
+const MANY_READERS: f64 = 1.25;
 /// A usual delay above this means that links are full.
 const FULL_LINKS_MS: u32 = 100;
 /// Moving a device takes about as many packets as this many writes to it.
@@ -75,6 +77,10 @@ pub(crate) struct Report {
     /// How many may be referred to it each minute.
     pub(super) intake: u32,
     pub(super) is_edge: bool,
+    /// How many of an edge's devices have a long backlog. Only relays are told. It goes at the end of
+    /// whatever carries the report, where version 6 neither puts nor looks for anything.
+    #[serde(skip)]
+    pub(super) readers: u32,
 }
 
 /// The delays that a third of the relays achieve, and a third of the region's edges.
@@ -306,13 +312,18 @@ impl Balance {
             taken / room.max(1.0)
         });
         let edges = relays.iter().filter(|(_, it)| it.is_edge && it.intake > 0);
-        let devices: f64 = edges.clone().map(|(_, it)| f64::from(it.devices)).sum();
-        let crowd = CROWDED * devices / edges.count().max(1) as f64 + f64::from(FEW);
+        let bound = |factor: f64, figure: fn(Report) -> u32| {
+            let total: f64 = edges.clone().map(|(_, it)| f64::from(figure(*it))).sum();
+            factor * total / edges.clone().count().max(1) as f64 + f64::from(FEW)
+        };
+        let crowd = bound(CROWDED, |it| it.devices);
+        let many_readers = bound(MANY_READERS, |it| it.readers.min(it.devices));
         let destination = |&(site, report): &(&Site, Report)| Destination {
             relay: site.name.clone(),
             region: site.region,
             edge: site.address.clone(),
             is_crowded: f64::from(report.devices) > crowd,
+            has_many_readers: f64::from(report.readers) > many_readers,
             gain_ms: self
                 .own
                 .delay()

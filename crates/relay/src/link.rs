@@ -129,6 +129,13 @@ pub enum Command {
     },
     /// Backlogs wait this many milliseconds for each turn. A relay's gateway repeats it while they do.
     Crowded(u32),
+    /// How many sessions have a long backlog. An edge's gateway repeats it until that is none.
+    Readers {
+        /// The gateway that has them.
+        gateway: u8,
+        /// How many.
+        count: u32,
+    },
     /// What an edge says of itself. Its relay fills in its name, from its certificate.
     EdgeReport(String, Box<EdgeReport>),
     /// A session that had sent a Hello has ended. Only an [edge](crate::edge)'s gateway says so.

@@ -72,7 +72,7 @@ impl Device {
         let seats = |it: &Follow| self.group(it.group).map_or(0, |group| group.member_count());
         let small = cursors.iter().filter(|it| (2..=SHARING_SEATS).contains(&seats(it)));
         let busiest = small.max_by_key(|it| it.next);
-        busiest.map_or(0, |it| u128::from_le_bytes(it.group.to_bytes()) as u32)
+        busiest.map_or(0, |it| it.group.affinity())
     }
 
     /// Asks for the seats that the device has not entered. Unless `id` is 0, an Offered ends them.

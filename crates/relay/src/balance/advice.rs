@@ -30,6 +30,8 @@ pub struct Destination {
     pub edge: Option<String>,
     /// Whether it has so many more devices than other edges that no group should gather there.
     pub is_crowded: bool,
+    /// Whether it has so many more long backlogs than other edges that it should be given no more.
+    pub has_many_readers: bool,
     /// How much sooner it would deliver a record.
     pub gain_ms: u32,
     /// Its share of the devices that cannot be served here, in proportion to the others'.

@@ -73,7 +73,8 @@ impl Gauge {
         let mut delays = Vec::from(self.delays.clone());
         let delay_ms = delays.select_nth_unstable(REVIEWS / 2).1.as_millis() as u32;
         let room = u32::try_from(limit.saturating_sub(devices)).unwrap_or(u32::MAX);
-        let report = Report { devices: devices as u32, delay_ms, room, intake: 0, is_edge };
+        let report =
+            Report { devices: devices as u32, delay_ms, room, is_edge, ..Report::default() };
 
         self.reported_ms.rotate_right(1);
         self.reported_ms[0] = delay_ms;

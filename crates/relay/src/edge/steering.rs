@@ -60,6 +60,8 @@ pub(super) struct Steering {
     settled_reviews: u32,
     moves: u32,
     devices: usize,
+    /// Each gateway's sessions that have a long backlog.
+    readers: BTreeMap<u8, u32>,
     drain: Option<Drain>,
     next_review: Instant,
 }
@@ -74,6 +76,7 @@ impl Steering {
             settled_reviews: 0,
             moves: 0,
             devices: 0,
+            readers: BTreeMap::new(),
             drain: None,
             next_review: now + REVIEW,
         }
@@ -82,6 +85,10 @@ impl Steering {
     pub(super) fn observe(&mut self, load: Load) {
         self.devices = load.devices;
         self.balance.observe(load);
+    }
+
+    pub(super) fn count_readers(&mut self, gateway: u8, count: u32) {
+        self.readers.insert(gateway, count);
     }
 
     pub(super) fn hear(&mut self, now: Instant, own: &Identity, roster: Arc<Roster>) {
@@ -127,6 +134,7 @@ impl Steering {
         self.next_review = now + REVIEW;
         let is_draining = self.is_draining();
         let load = self.balance.review(now, relay.is_some() && !is_draining);
+        let load = load.map(|load| Report { readers: self.readers.values().sum(), ..load });
         let (region, address) = (own.region, own.address.clone());
         let report = load.map(|load| EdgeReport { region, address, load, is_draining });
         let advice = match relay {

@@ -165,7 +165,9 @@ impl Uplink {
 
     /// Takes a gateway's next command. With no relay it is dropped: devices repeat all for the next.
     pub fn handle_command(&mut self, command: Command, charge: Option<Charge>) {
-        if let Phase::Linked(link) = &mut self.phase {
+        if let Command::Readers { gateway, count } = command {
+            self.steering.count_readers(gateway, count);
+        } else if let Phase::Linked(link) = &mut self.phase {
             link.outbound.push(charge, |out| put_command(command, out));
         }
     }

@@ -133,9 +133,9 @@ pub(super) fn put_command(command: Command, out: &mut Vec<u8>) {
         }
         Command::EdgeReport(_, report) => {
             out.put_u8(kind::REPORT);
-            postcard::to_io(&report, out).expect("it is plain data");
+            postcard::to_io(&(&report, report.load.readers), out).expect("it is plain data");
         }
-        Command::Crowded(_) => unreachable!("an edge's gateways share out no backlogs"),
+        Command::Crowded(_) | Command::Readers { .. } => unreachable!("it is not for the relay"),
         Command::Closed(session) => {
             out.put_u8(kind::CLOSED);
             out.put_u64(session.0);
@@ -173,7 +173,7 @@ impl Up {
                 Self::Command(Command::Present { asker, group, callers: it.all(Reader::caller)? })
             }
             kind::CLOSED => Self::Command(Command::Closed(SessionId(it.u64()?))),
-            kind::REPORT if it.0.len() <= REPORT_BYTES => Self::Report(it.plain()?),
+            kind::REPORT if it.0.len() <= REPORT_BYTES => Self::Report(it.report()?),
             kind::PING => Self::Ping(it.u64()?),
             _ => return Err(Fault::Unreadable),
         })
@@ -464,6 +464,14 @@ impl Reader {
     /// Copies, so that no small field holds on to what else came with it.
     fn last<M: Message + Default>(&mut self) -> Result<M, Fault> {
         M::decode(&self.rest()[..]).map_err(|_| Fault::Unreadable)
+    }
+
+    fn report(&mut self) -> Result<EdgeReport, Fault> {
+        let bytes = self.rest();
+        let (mut report, rest) =
+            postcard::take_from_bytes::<EdgeReport>(&bytes).map_err(|_| Fault::Unreadable)?;
+        report.load.readers = postcard::from_bytes(rest).unwrap_or(0);
+        Ok(report)
     }
 
     fn plain<T: serde::de::DeserializeOwned>(&mut self) -> Result<T, Fault> {

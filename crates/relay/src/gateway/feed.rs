@@ -239,6 +239,7 @@ impl Feed {
         let hint = session.find(group).expect("it has just been located") as u32;
         channel.followers.push(Follower { slot: session.id.slot() as u32, hint });
         session.opened.note(group, missed);
+        session.candidate.note_backlog(group, missed);
         self.measure_backlog(session);
     }
 

@@ -13,6 +13,7 @@ mod opened;
 mod outbox;
 mod pages;
 mod pins;
+mod readers;
 mod reads;
 mod referrer;
 mod requests;
@@ -350,8 +351,8 @@ impl Gateway {
                 && !self.service.is_stalled()
                 && !session.device.is_some_and(|device| self.stale.holds(device))
                 && !session.candidate.is_paused()
+                && self.referrer.note_turn(session.id, &session.candidate, session.is_awaited())
             {
-                self.referrer.note_reader(session.id, &session.candidate);
                 self.feed.refill(session, &mut self.stats);
             }
             if !(is_own_lane || session.has_history()) {
@@ -403,7 +404,7 @@ impl Gateway {
         self.feed.handle_timeout(now.instant);
         self.refer_stranded(now);
         self.review_backlogs(now);
-        self.referrer.take_readers().into_iter().for_each(|id| self.consider_referring(now, id));
+        self.review_readers(now);
         self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.queue_quota.forget_idle();

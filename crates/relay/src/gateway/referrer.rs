@@ -1,15 +1,16 @@
 //! Choosing the devices that follow the node's [`Advice`], and a relay or an edge for each.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Referral, Relay};
 use rand::rngs::ChaCha12Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use super::readers::{LongBacklog, OpenEdges};
 use crate::link::{Advice, Destination, SessionId};
 
 /// A device that has stayed is asked again after this long, doubled each time up to so many times.
@@ -39,6 +40,10 @@ pub(super) struct Candidate {
     pub(super) home: Option<u32>,
     /// What it has in common with others of its group, or zero.
     pub(super) affinity: u32,
+    /// Set until it has caught up.
+    backlog: Option<LongBacklog>,
+    /// Whether its backlog has waited for an edge in vain.
+    is_passed_over: bool,
     askable_at: Instant,
     times_asked: u8,
     paused_sweeps: u8,
@@ -46,7 +51,24 @@ pub(super) struct Candidate {
 
 impl Candidate {
     pub(super) fn new(now: Instant) -> Self {
-        Self { home: None, affinity: 0, askable_at: now, times_asked: 0, paused_sweeps: 0 }
+        Self {
+            home: None,
+            affinity: 0,
+            backlog: None,
+            is_passed_over: false,
+            askable_at: now,
+            times_asked: 0,
+            paused_sweeps: 0,
+        }
+    }
+
+    /// It lacks so many of a group's records.
+    pub(super) fn note_backlog(&mut self, group: GroupId, records: u64) {
+        self.backlog = self.backlog.max(LongBacklog::new(group, records));
+    }
+
+    pub(super) fn note_caught_up(&mut self) {
+        self.backlog = None;
     }
 
     /// Whether its history is left to the edge that it has been referred to.
@@ -83,10 +105,11 @@ pub(super) struct Referrer {
     advice: Arc<Advice>,
     referrals: Vec<usize>,
     returns: Vec<Returns>,
-    /// The edges at which groups may gather, each with a hash of its name.
-    open_edges: Vec<(usize, u64)>,
+    open_edges: OpenEdges,
     /// Newcomers that have been sent history since the last tick, and should not wait for a sweep.
-    readers: BTreeSet<SessionId>,
+    newcomers: BTreeSet<SessionId>,
+    /// The sessions with a [long backlog](super::readers), and some that have since caught up or gone.
+    pub(super) readers: BTreeSet<SessionId>,
     /// Whether that advice's shares of the backlogs have yet to be drawn.
     has_backlog_shares: bool,
     /// For newcomers, which cost least to move.
@@ -115,7 +138,8 @@ impl Referrer {
             referrals,
             returns,
             redirects,
-            open_edges: Vec::new(),
+            open_edges: OpenEdges::default(),
+            newcomers: BTreeSet::new(),
             readers: BTreeSet::new(),
             has_backlog_shares: false,
             has_admitted: false,
@@ -134,9 +158,7 @@ impl Referrer {
             if is_awaited && to.returns > 0.0 { to.referrals } else { 0.0 }
         };
         self.referrals = self.draw(|to| to.referrals - reserved(to));
-        let is_open = |to: &Destination| to.edge.is_some() && to.referrals > 0.0 && !to.is_crowded;
-        let open = self.advice.destinations.iter().enumerate().filter(|(_, to)| is_open(to));
-        self.open_edges = open.map(|(index, to)| (index, hash(0, &to.relay))).collect();
+        self.open_edges = OpenEdges::among(&self.advice.destinations);
         self.redirects = if self.advice.is_slow { self.referrals.clone() } else { Vec::new() };
         for region in BTreeSet::from_iter(self.advice.destinations.iter().map(|to| to.region)) {
             let each = |to: &Destination| {
@@ -173,7 +195,9 @@ impl Referrer {
             return None;
         }
         if !(is_settled || self.advice.is_slow) {
-            let index = self.advice.unloads.then(|| self.take_quota(device))??;
+            let index = self.advice.unloads.then(|| self.take_quota(device)).flatten();
+            device.is_passed_over |= index.is_none();
+            let index = index?;
             if device.times_asked == 0 {
                 device.paused_sweeps = PAUSE_SWEEPS;
             }
@@ -199,25 +223,39 @@ impl Referrer {
         quota.map(|index| Referral { gain_ms: BACKLOG_GAIN_MS, ..to(index) }).collect()
     }
 
-    /// A session is being sent history.
-    pub(super) fn note_reader(&mut self, id: SessionId, device: &Candidate) {
-        if self.advice.unloads && device.times_asked == 0 {
+    /// A session has a turn at history. Returns whether to send it any. A long backlog that is about to
+    /// be referred is sent none, as that would only hold up the Referral, and then be sent again.
+    pub(super) fn note_turn(
+        &mut self,
+        id: SessionId,
+        device: &Candidate,
+        is_awaited: bool,
+    ) -> bool {
+        if device.backlog.is_some() {
             self.readers.insert(id);
         }
+        let is_new = self.advice.unloads && device.times_asked == 0;
+        if is_new {
+            self.newcomers.insert(id);
+        }
+        !is_new || is_awaited || device.backlog.is_none() || device.is_passed_over
     }
 
-    pub(super) fn take_readers(&mut self) -> BTreeSet<SessionId> {
-        std::mem::take(&mut self.readers)
+    pub(super) fn take_newcomers(&mut self) -> BTreeSet<SessionId> {
+        std::mem::take(&mut self.newcomers)
     }
 
-    /// Rendezvous hashing (Thaler and Ravishankar) gives a group the same edge at every gateway. Its
-    /// devices wait for that edge's quota, which others use meanwhile.
+    /// A device that is up to date waits for the quota of its group's edge, which others use meanwhile.
     fn take_quota(&mut self, device: &Candidate) -> Option<usize> {
-        let is_sharing = device.affinity != 0 && device.times_asked < SHARING_ASKS;
-        let edges = self.open_edges.iter().filter(|_| is_sharing && !self.referrals.is_empty());
-        let Some(&(best, _)) = edges.max_by_key(|(_, name)| hash(*name, device.affinity)) else {
+        if self.referrals.is_empty() || device.times_asked >= SHARING_ASKS {
             return self.referrals.pop();
-        };
+        }
+        if let Some(backlog) = device.backlog {
+            let any = self.referrals.pop();
+            return self.open_edges.take_reader(backlog).or(any);
+        }
+        let best = (device.affinity != 0).then(|| self.open_edges.of_group(device.affinity));
+        let Some(best) = best.flatten() else { return self.referrals.pop() };
         let is_relay = |index: usize| self.advice.destinations[index].edge.is_none();
         let place = self.referrals.iter().rposition(|it| *it == best || is_relay(*it))?;
         Some(self.referrals.swap_remove(place))
@@ -283,11 +321,6 @@ fn referral(to: &Destination) -> Referral {
             Referral { relay: String::new(), gain_ms, edge: Some(edge) }
         }
     }
-}
-
-/// The same on every machine of one release.
-fn hash(seed: u64, value: impl Hash) -> u64 {
-    foldhash::quality::FixedState::with_seed(seed).hash_one(value)
 }
 
 #[cfg(test)]

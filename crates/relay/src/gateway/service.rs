@@ -139,6 +139,27 @@ impl Gateway {
         }
     }
 
+    /// Refers the newcomers that want history. On an edge, tells the uplink how many [readers](super::readers) are left.
+    pub(super) fn review_readers(&mut self, now: Now) {
+        for id in self.referrer.take_newcomers() {
+            self.consider_referring(now, id);
+            self.sessions.get(id).into_iter().for_each(|it| it.schedule(&mut self.lanes));
+        }
+        let had_any = !self.referrer.readers.is_empty();
+        self.referrer.readers.retain(|id| {
+            let Some(session) = self.sessions.get(*id) else { return false };
+            let has_caught_up = session.is_settled();
+            if has_caught_up {
+                session.candidate.note_caught_up();
+            }
+            !has_caught_up
+        });
+        if had_any && self.is_on_edge {
+            let (gateway, count) = (self.settings.index, self.referrer.readers.len() as u32);
+            self.commands.push_back((Command::Readers { gateway, count }, None));
+        }
+    }
+
     /// Refers some of the sessions whose history this node cannot read. It answers their pings, so
     /// their devices would wait for as long as they stayed connected.
     pub(super) fn refer_stranded(&mut self, now: Now) {

@@ -470,10 +470,14 @@ impl Session {
         self.wants_history() || self.outbox.chunker.has_chunk()
     }
 
+    /// Whether its user waits for an [open group](super::opened).
+    pub(super) fn is_awaited(&self) -> bool {
+        self.opened.is_awaited() || self.next_open().is_some()
+    }
+
     /// Must follow whatever could change [`Session::lane`].
     pub(super) fn schedule(&self, lanes: &mut Lanes) {
-        let is_awaited = self.opened.is_awaited() || self.next_open().is_some();
-        let backlog = match (self.lacks_little, is_awaited) {
+        let backlog = match (self.lacks_little, self.is_awaited()) {
             (true, _) => Backlog::Short,
             (_, true) => Backlog::Awaited,
             _ => Backlog::Long,

@@ -88,7 +88,8 @@ impl Datagram {
             }
             Self::Edges(reports) => {
                 out.put_u8(71);
-                postcard::to_io(reports, &mut out).expect("it is plain data");
+                let readers = Vec::from_iter(reports.iter().map(|(_, it)| it.load.readers));
+                postcard::to_io(&(reports, readers), &mut out).expect("it is plain data");
             }
             Self::Space(space, condition) => {
                 out.put_u8(8);
@@ -153,10 +154,10 @@ impl Datagram {
                 delay_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 room: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 intake: bytes.try_get_u32().map_err(|_| Unreadable)?,
-                is_edge: false,
+                ..Report::default()
             }),
             69 => Self::Crowded(bytes.try_get_u32().map_err(|_| Unreadable)?),
-            71 => Self::Edges(postcard::from_bytes(&bytes).map_err(|_| Unreadable)?),
+            71 => Self::Edges(get_edges(&bytes)?),
             8 => Self::Space(
                 DiskSpace {
                     capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
@@ -194,6 +195,14 @@ fn get_caller(bytes: &mut Bytes) -> Result<Caller, Unreadable> {
     Ok(Caller { session, device: DeviceId::from_bytes(get_id(bytes)?) })
 }
 
+fn get_edges(bytes: &[u8]) -> Result<Vec<(String, EdgeReport)>, Unreadable> {
+    let (mut reports, rest): (Vec<(String, EdgeReport)>, _) =
+        postcard::take_from_bytes(bytes).map_err(|_| Unreadable)?;
+    let readers: Vec<u32> = postcard::from_bytes(rest).unwrap_or_default();
+    reports.iter_mut().zip(readers).for_each(|((_, it), readers)| it.load.readers = readers);
+    Ok(reports)
+}
+
 fn get_condition(bytes: &mut Bytes) -> Result<Condition, Unreadable> {
     let certificate_expired = bytes.try_get_u8().map_err(|_| Unreadable)? != 0;
     let history_stuck = bytes.try_get_u8().map_err(|_| Unreadable)? != 0;
@@ -221,7 +230,7 @@ mod tests {
     fn every_kind_survives_the_trip_and_no_part_of_one_panics() {
         let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
         let caller = Caller { session: SessionId(7 << 56 | 5), device };
-        let load = Report { devices: 9, delay_ms: 4, room: 7, intake: 2, is_edge: false };
+        let load = Report { devices: 9, delay_ms: 4, room: 7, intake: 2, ..Report::default() };
         let edge = EdgeReport { region: 1, address: "pier:7".into(), load, is_draining: true };
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device, ..<_>::default() }.into()),

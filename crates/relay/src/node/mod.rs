@@ -296,7 +296,7 @@ impl Node {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
             Command::Crowded(wait_ms) => self.backlogs.observe(wait_ms),
-            Command::Closed(_) | Command::Tagged(..) => {}
+            Command::Closed(_) | Command::Tagged(..) | Command::Readers { .. } => {}
         }
     }
 
