@@ -57,8 +57,8 @@ pub(super) const FRESH: [Duration; 2] = [Duration::from_millis(1250), Duration::
 const EDGES_ALLOWANCE_MS: u32 = 250;
 /// An edge is crowded with this many times the mean of the edges' devices, and a few besides.
 const CROWDED: f64 = 1.1;
-/// The same for those with a long backlog. A larger figure shares more pages, and makes hotter edges.
-const MANY_READERS: f64 = 1.25;
+/// The same for those with a long backlog, and so many besides. Each costs as much as hundreds of others.
+const FEW_READERS: u32 = 4;
 /// A usual delay above this means that links are full.
 const FULL_LINKS_MS: u32 = 100;
 /// Moving a device takes about as many packets as this many writes to it.
@@ -312,12 +312,12 @@ impl Balance {
             taken / room.max(1.0)
         });
         let edges = relays.iter().filter(|(_, it)| it.is_edge && it.intake > 0);
-        let bound = |factor: f64, figure: fn(Report) -> u32| {
+        let bound = |few: u32, figure: fn(Report) -> u32| {
             let total: f64 = edges.clone().map(|(_, it)| f64::from(figure(*it))).sum();
-            factor * total / edges.clone().count().max(1) as f64 + f64::from(FEW)
+            CROWDED * total / edges.clone().count().max(1) as f64 + f64::from(few)
         };
-        let crowd = bound(CROWDED, |it| it.devices);
-        let many_readers = bound(MANY_READERS, |it| it.readers.min(it.devices));
+        let crowd = bound(FEW, |it| it.devices);
+        let many_readers = bound(FEW_READERS, |it| it.readers.min(it.devices));
         let destination = |&(site, report): &(&Site, Report)| Destination {
             relay: site.name.clone(),
             region: site.region,
