@@ -35,6 +35,8 @@ fn kept(world: &World, node: NodeId) -> Vec<(String, u64)> {
 fn keeping_at_home(seed: u64, keeper_bytes: u64) -> World {
     let mut world =
         World::new(9, 3, Config { keeper_bytes, shards_per_region: 1, ..uncached() }, seed);
+    // A node that is restored from a snapshot has not built the segments before it.
+    world.cluster.trims = false;
     world.fill(30);
     world.cluster.run_for(seconds(5));
     world
@@ -75,7 +77,7 @@ fn a_node_reads_its_own_regions_shards_from_its_own_disk_even_after_a_restart() 
 
 #[test]
 fn the_oldest_home_copies_give_way_before_any_that_the_region_relies_on() {
-    let mut world = keeping_at_home(2, 3_500_000);
+    let mut world = keeping_at_home(2, 3_200_000);
     let at_home = kept_of(&world, 0);
     assert!(at_home.len() < 30 && (26..30).all(|it| at_home.contains(&it)), "{at_home:?}");
     assert_eq!((misses(&mut world), world.total(|it| it.refilled_bytes)), (0, 0));
@@ -84,12 +86,14 @@ fn the_oldest_home_copies_give_way_before_any_that_the_region_relies_on() {
 #[test]
 fn home_copies_that_are_lost_or_damaged_are_read_from_keepers_and_not_refilled() {
     let mut world = keeping_at_home(3, u64::MAX);
-    let disk = world.cluster.disks[&NODE].clone();
+    let disk = &world.cluster.disks[&NODE];
     for (name, length) in kept(&world, NODE) {
         disk.write(&format!("kept/{name}"), &vec![0; length as usize], Durability::Scratch)
             .unwrap();
     }
     assert!(bytes_to_read(&mut world, 0) > 1_000_000);
+    world.cluster.trims = true;
+    world.fill(1);
     world.swap_disk(NODE, SimDisk::default());
     world.cluster.run_for(seconds(70));
     assert!(kept_of(&world, 0).len() < 20);
