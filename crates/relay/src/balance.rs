@@ -16,7 +16,8 @@
 //!
 //! Edges take part likewise, through their relays, but only within a region. A relay refers all its
 //! devices to edges that are not slow. Edges have a usual delay of their own, and give devices to
-//! relays only if they are slow, full or draining, and other edges cannot take them.
+//! relays only if other edges cannot take them, and they are full, draining or *very* slow. The
+//! slower a relay is itself, the slower an edge must be to give it any.
 
 mod advice;
 mod gauge;
@@ -114,6 +115,16 @@ impl Report {
         self.delay_ms.clamp(NEGLIGIBLE_MS, 1 << 20)
     }
 
+    /// A relay's delay as an edge weighs it. A relay that holds writes has a full link, where more
+    /// devices would delay the log, and so every device of every edge.
+    fn delay_for_edges(self) -> u32 {
+        self.delay() * (NEGLIGIBLE_MS + EDGES_ALLOWANCE_MS) / NEGLIGIBLE_MS
+    }
+
+    fn is_very_slow(self) -> bool {
+        self.delay() > WORSE * Self::default().delay_for_edges()
+    }
+
     fn is_slow(self, usual: Usual) -> bool {
         self.delay() > WORSE * usual.ms(self)
     }
@@ -141,8 +152,12 @@ impl Report {
             return if self.devices == 0 || taker.is_slow(usual) { 0.0 } else { f64::INFINITY };
         }
         if self.is_slow(usual) {
-            let is_better = WORSE * taker.delay() + distance_ms.unwrap_or(0) < self.delay();
-            let share = GAIN * (f64::from(self.delay()) / f64::from(usual.ms(self)) - 1.0);
+            let (taker_ms, usual_ms) = match self.is_edge && !taker.is_edge {
+                true => (taker.delay_for_edges(), taker.delay_for_edges()),
+                false => (taker.delay(), usual.ms(self)),
+            };
+            let is_better = WORSE * taker_ms + distance_ms.unwrap_or(0) < self.delay();
+            let share = GAIN * (f64::from(self.delay()) / f64::from(usual_ms) - 1.0);
             return if is_better { share.min(1.0) * f64::from(self.devices) } else { 0.0 };
         }
         let gap = self.devices.saturating_sub(taker.devices);

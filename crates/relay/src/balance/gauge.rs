@@ -26,6 +26,9 @@ const MOST_EDGE_INTAKE: f64 = 400.0;
 /// How long a relay that has been slow takes no devices. Only taking some shows whether it has
 /// recovered, so each relapse doubles this and halves the pace at which it then begins.
 const BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(32);
+/// An edge keeps this share of its pace meanwhile, unless it was very slow. Busy edges are slow by turns,
+/// so all would be waiting, and every newcomer would stay on its relay.
+const LEAST_EDGE_CONFIDENCE: f64 = 0.1;
 /// Relapses are forgotten after this long without one.
 const FORGIVEN: Duration = Duration::from_secs(90);
 
@@ -48,6 +51,8 @@ pub(super) struct Gauge {
     reported_ms: [u32; NEWS_REVIEWS],
     /// When it was last slow, and for how long after that it takes no devices.
     backoff: Option<(Instant, Duration)>,
+    /// Whether it has been very slow since that wait began.
+    was_very_slow: bool,
 }
 
 impl Gauge {
@@ -78,8 +83,12 @@ impl Gauge {
 
         self.reported_ms.rotate_right(1);
         self.reported_ms[0] = delay_ms;
-        let is_slow = devices > 0 && self.as_judged(report).is_slow(usual);
+        let judged = self.as_judged(report);
+        let is_slow = devices > 0 && judged.is_slow(usual);
         let confidence = self.confidence(now, is_slow);
+        self.was_very_slow = confidence == 0.0 && (self.was_very_slow || judged.is_very_slow());
+        let least = if is_edge && !self.was_very_slow { LEAST_EDGE_CONFIDENCE } else { 0.0 };
+        let confidence = confidence.max(least);
         let mean = mean.max(if is_edge { LEAST_EDGE_MEAN } else { FEW.into() });
         let per_s = confidence * INTAKE * mean * 1000.0 / f64::from(report.delay());
         Some(Report { intake: (60.0 * per_s.min(most_per_s(report))) as u32, ..report })

@@ -85,3 +85,36 @@ fn a_draining_edge_uses_the_relays_only_if_it_is_the_last() {
         assert_eq!((model.devices[3], model.on_relays()), (0, on_relays));
     }
 }
+
+/// As on two cores in a morning: edges are nearly full, some are weaker than others, and bursts of
+/// history multiply their delays. Devices come and go, and each begins at a relay.
+#[test]
+fn busy_edges_pass_devices_among_themselves_and_go_on_taking_the_relays() {
+    let mut model = Model { noise: 2.0, ..Model::new(&[&[21_000; 3]], 30_000) };
+    model.add_edges(0, 9);
+    model.play(40, |_, _| 5.0);
+    let delay_ms = |at: usize, devices: f64| match at {
+        ..3 => 5.0 + (devices / 1000.0).powi(2),
+        _ => 5.0 + 60.0 * (devices / [5000.0, 7000.0, 8000.0][at % 3]).powi(3),
+    };
+    let (mut most_on_relays, mut moved) = (0, 0);
+    for _ in 0..180 {
+        (3..12).for_each(|at| model.devices[at] = model.devices[at].saturating_sub(10));
+        (0..3).for_each(|at| model.devices[at] += 30);
+        moved += model.play(1, delay_ms);
+        most_on_relays = most_on_relays.max(model.on_relays());
+    }
+    println!("{most_on_relays} {moved} {} {:?}", model.p99_ms(), model.devices);
+    assert!(most_on_relays < 600, "{most_on_relays} were on the relays");
+}
+
+#[test]
+fn a_very_slow_edge_gives_devices_only_to_relays_that_have_time_for_them() {
+    for (relay_ms, edge_ms, gives) in
+        [(5.0, 1500.0, true), (150.0, 1500.0, false), (150.0, 5000.0, true)]
+    {
+        let mut model = unloaded(3, 20_000);
+        model.play(10, |at, _| if at < 3 { relay_ms } else { edge_ms });
+        assert_eq!(model.on_relays() > 0, gives, "{relay_ms} ms against {edge_ms}");
+    }
+}
