@@ -145,7 +145,9 @@ impl Uplink {
 
     /// Gives the gateways' load. An edge that is never told of it is sent no devices.
     pub fn handle_load(&mut self, load: Load) {
-        self.steering.observe(load);
+        let behind =
+            if let Phase::Linked(link) = &self.phase { link.lag() } else { Duration::ZERO };
+        self.steering.observe(Load { delay: load.delay.max(behind), ..load });
     }
 
     /// Begins to send every device elsewhere. An operator can also ask for that, through the relay.
@@ -348,6 +350,11 @@ impl Uplink {
 }
 
 impl Link {
+    /// How long the oldest unanswered ping has waited at least. Pongs queue with the live records.
+    fn lag(&self) -> Duration {
+        PING * self.pings.saturating_sub(self.answered.saturating_add(1)) as u32
+    }
+
     fn ping(&mut self, now: Instant) -> Result<(), Fault> {
         (self.next_ping, self.pings) = (now + PING, self.pings + 1);
         self.silent_pings += 1;
