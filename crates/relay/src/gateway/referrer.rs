@@ -30,7 +30,10 @@ const SHARING_ASKS: u8 = 2;
 /// A device that is catching up is told that an edge gains this much, so that it goes although its user
 /// is waiting. Its backlog would otherwise be the relay's to send.
 const BACKLOG_GAIN_MS: u32 = 1000;
-/// It is then sent no more history for so many sweeps, in which it should have moved. That happens once.
+/// A relay with edges serves a user who is waiting for so long, as a move would delay the reply. Any
+/// longer wait means a slow relay or a slow phone, and then a move loses little.
+const AWAITED: Duration = Duration::from_secs(3);
+/// Once referred, it is sent no more history for so many sweeps, in which it should have moved. That happens once.
 const PAUSE_SWEEPS: u8 = 2;
 
 /// What is known of a session's device, for referring it.
@@ -213,6 +216,11 @@ impl Referrer {
         let index = homeward.or_else(|| self.take_quota(device))?;
         device.note_asked(now);
         Some(referral(&self.advice.destinations[index]))
+    }
+
+    /// Whether a session may be referred although its user is waiting for a backlog.
+    pub(super) fn is_overdue(&self, now: Instant, device: &Candidate) -> bool {
+        self.advice.unloads && device.askable_at + AWAITED <= now
     }
 
     /// Where some of so many backlogs that wait for a turn should go. Each advice gives these once.

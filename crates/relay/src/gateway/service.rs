@@ -128,11 +128,13 @@ impl Gateway {
     }
 
     /// Advises an open session to move, if the node wants one like it to. One whose user is waiting
-    /// for a backlog has precedence here, and would only lose time by a handshake.
+    /// for a backlog has precedence here, and would at first only lose time by a handshake.
     pub(super) fn consider_referring(&mut self, now: Now, id: SessionId) {
-        let Some(session) = self.sessions.get(id).filter(|it| !it.opened.is_awaited()) else {
+        let Some(session) = self.sessions.get(id) else { return };
+        if session.opened.is_awaited() && !self.referrer.is_overdue(now.instant, &session.candidate)
+        {
             return;
-        };
+        }
         let (is_settled, device) = (session.is_settled(), &mut session.candidate);
         if let Some(referral) = self.referrer.refer(now.instant, device, is_settled) {
             self.refer(now, id, referral);

@@ -231,7 +231,12 @@ mod tests {
         let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
         let caller = Caller { session: SessionId(7 << 56 | 5), device };
         let load = Report { devices: 9, delay_ms: 4, room: 7, intake: 2, ..Report::default() };
-        let edge = EdgeReport { region: 1, address: "pier:7".into(), load, is_draining: true };
+        let edge = EdgeReport {
+            region: 1,
+            address: "pier:7".into(),
+            load: Report { readers: 3, ..load },
+            is_draining: true,
+        };
         for datagram in [
             Datagram::Request(caller, 7, Claim { id: 4, device, ..<_>::default() }.into()),
             Datagram::Notice(caller, Retry {}.into()),

@@ -1,10 +1,13 @@
 //! What a late gateway does with its devices and with newcomers.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Credit, notice::Kind};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Credit, Follow, notice::Kind};
 use hawser_relay::gateway::{Lane, Limits};
-use hawser_relay::link::{Advice, Content, Destination, Page, SessionId, Update};
+use hawser_relay::link::{Advice, Command, Content, Destination, Page, SessionId, Update};
 
 use crate::rig::{GROUP, PLENTY, Rig};
 
@@ -94,4 +97,117 @@ fn a_relay_with_edges_refers_a_backlog_at_once_and_sends_the_rest_only_if_the_de
     rig.wait(Duration::from_secs(2));
     rig.settle();
     assert_eq!(rig.numbers(id).last(), Some(&100));
+}
+
+/// Eight edges, of which those `with_many_readers` have more than their share.
+fn advise_edges(rig: &mut Rig, referrals: f64, with_many_readers: &[String]) {
+    let edge = |number| Destination {
+        relay: format!("e{number}"),
+        edge: Some("quay:7400".into()),
+        has_many_readers: with_many_readers.contains(&format!("e{number}")),
+        referrals,
+        ..Destination::default()
+    };
+    let advice =
+        Advice { unloads: true, destinations: (0..8).map(edge).collect(), ..Advice::default() };
+    rig.gateway.handle_update(rig.now, Update::Advice(advice.into()));
+}
+
+/// A device that lacks about 2,000 records of each of three groups, and a few of its own.
+fn sleeper(rig: &mut Rig, number: u8) -> SessionId {
+    let who = rig.device_of(&format!("sleeper{number}"));
+    let groups = [1, 2, 3, 100 + number].map(|it| GroupId::from_bytes([it; 16]));
+    let cursor = |(place, group): (usize, GroupId)| {
+        let log = rig.logs.entry(group).or_default();
+        log.seats.insert(who.device(), (0, None));
+        (log.records.len()..[2000, 2000, 2000, 300][place])
+            .for_each(|_| rig.publish(group, 10, &[], &[]));
+        Follow {
+            group,
+            next: if place == usize::from(number % 3) { 0 } else { 5 },
+            ..Follow::default()
+        }
+    };
+    let cursors = groups.into_iter().enumerate().map(cursor).collect();
+    rig.settle();
+    let id = rig.dial(&who, cursors, PLENTY);
+    rig.settle();
+    id
+}
+
+/// The edge that a session is sent to at the next tick, and how many records it has had.
+fn next_edge(rig: &mut Rig, id: SessionId) -> (Option<String>, usize) {
+    rig.wait(Duration::from_millis(125));
+    rig.settle();
+    let notices = rig.take(id);
+    let edge = notices.iter().find_map(|it| match &it.kind {
+        Some(Kind::Referral(referral)) => Some(referral.edge.clone()?.name),
+        _ => None,
+    });
+    (edge, notices.iter().filter(|it| matches!(it.kind, Some(Kind::Record(_)))).count())
+}
+
+#[test]
+fn those_who_lack_most_of_the_same_groups_go_to_one_edge_with_no_history_ahead_of_the_referral() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let mut edges_of = |numbers: Range<u8>, with_many_readers: &[String]| {
+        let edges = numbers.map(|number| {
+            advise_edges(&mut rig, 0.9, with_many_readers);
+            let id = sleeper(&mut rig, number);
+            let (edge, records) = next_edge(&mut rig, id);
+            assert_eq!(records, 0);
+            edge.unwrap()
+        });
+        Vec::from_iter(BTreeSet::from_iter(edges))
+    };
+    let first = edges_of(0..12, &[]);
+    let second = edges_of(12..24, &first);
+    assert!(first.len() == 1 && second.len() == 1 && first != second, "{first:?} {second:?}");
+}
+
+#[test]
+fn a_long_backlog_that_no_edge_will_take_is_served_after_one_tick() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    advise_edges(&mut rig, 0.0, &[]);
+    let id = sleeper(&mut rig, 0);
+    assert_eq!(next_edge(&mut rig, id), (None, 2000 + 2 * 1995 + 295));
+}
+
+#[test]
+fn a_user_who_waits_is_served_at_once_and_sent_to_an_edge_only_if_that_takes_seconds() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    rig.publish(GROUP, 10, &[ana.device()], &[]);
+    rig.chatter(5000, 100);
+    advise_edges(&mut rig, 1.0, &[]);
+    let id = rig.follow(&ana, 0, 0);
+    let referred_ms = (125..5000).step_by(125).find(|_| {
+        rig.send(id, Credit { bytes: 2000, open: vec![GROUP], ..Credit::default() });
+        rig.settle();
+        let (edge, records) = next_edge(&mut rig, id);
+        assert!(records > 0);
+        edge.is_some()
+    });
+    assert_eq!(referred_ms, Some(3000));
+}
+
+#[test]
+fn an_edges_gateway_counts_its_long_backlogs_until_they_are_read() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    rig.gateway.handle_update(rig.now, Update::NewRelay);
+    let ana = rig.identity();
+    rig.publish(GROUP, 10, &[ana.device()], &[]);
+    rig.chatter(5000, 100);
+    let [long, _short] = [0, 4900].map(|next| rig.follow(&ana, next, 2000));
+    let counts = [0, PLENTY, 0].map(|bytes| {
+        rig.send(long, Credit { bytes, ..Credit::default() });
+        rig.settle();
+        rig.wait(Duration::from_millis(125));
+        rig.settle();
+        rig.passed_on.drain(..).find_map(|it| match it {
+            Command::Readers { count, .. } => Some(count),
+            _ => None,
+        })
+    });
+    assert_eq!(counts, [Some(1), Some(0), None]);
 }
