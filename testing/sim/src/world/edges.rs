@@ -107,7 +107,7 @@ impl World {
         let identity =
             Identity { address: format!("{name}:443"), name, region: region as u32, gateways };
         let uplink = Uplink::new(self.now(), identity, relays);
-        let porters = self.porters(host, gateways);
+        let porters = self.new_porters(host, gateways);
         let machine = &mut self.edges[edge];
         machine.process =
             Some(EdgeProcess { uplink, porters, wire: None, alarm: Alarm::default() });

@@ -10,7 +10,7 @@ use super::servers::{Porter, Socket};
 use super::{ServerStep, World};
 
 impl World {
-    pub(super) fn porters(&mut self, server: usize, count: usize) -> Vec<Porter> {
+    pub(super) fn new_porters(&mut self, server: usize, count: usize) -> Vec<Porter> {
         let mut porters = Vec::from_iter((0..count).map(|index| self.porter(server, index)));
         Gateway::share_pages(porters.iter_mut().map(|it| &mut it.gateway));
         porters

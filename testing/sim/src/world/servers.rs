@@ -260,7 +260,7 @@ impl World {
         node.follow_clock_leaps();
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
-        let porters = self.porters(server, self.shape.gateways);
+        let porters = self.new_porters(server, self.shape.gateways);
         let process = (server, self.servers[server].run);
         let feeder = (self.shape.edges > 0).then(|| FeederThread::new(self.clock(server), process));
         let (busy_until, (backpressure, mail, alarm)) = (self.now(), Default::default());
