@@ -155,3 +155,44 @@ fn a_passing_delay_holds_up_no_later_entry() {
     world.run(ms(300));
     assert_one_round_trip(&mut world);
 }
+
+/// For a moment, what the leader sends is 30 ms late. Returns the median excess of the
+/// large entries that follow.
+fn excess_after_a_stall(is_throttled: bool) -> Duration {
+    let mut world = WideArea::serving(1, NINE, 1);
+    let leader = world.leader();
+    world.entry_bytes = 20_000;
+    world.clusters.get_mut(&leader).unwrap().set_throttled(is_throttled);
+    world
+        .hardware
+        .set_delay(move |from, to| NINE.delay(from, to) + ms(30) * (from == leader).into());
+    world.run(ms(300));
+    world.hardware.set_delay(|from, to| NINE.delay(from, to));
+    world.run(ms(800));
+    world.measure(secs(1)).excess[0]
+}
+
+#[test]
+fn a_link_that_seems_full_costs_a_second_round_trip_only_while_proposals_are_held_back() {
+    assert!(excess_after_a_stall(false) < ms(10));
+    assert!(excess_after_a_stall(true) > ms(60));
+}
+
+/// A quorum needs two of the leader's three neighbours, and any forwarder among them stops just before
+/// the leader logs.
+#[test]
+fn a_large_entry_is_with_the_leaders_neighbours_before_it_is_logged() {
+    let mut world = WideArea::serving(1, Layout { regions: &[4, 3, 3], ..NINE }, 1);
+    for stopped in ids(1..4).repeat(3) {
+        world.entry_bytes = 0;
+        world.run(ms(400));
+        let commits = world.commits();
+        world.entry_bytes = 20_000;
+        world.propose(world.leader());
+        world.entry_bytes = 0;
+        world.run(ms(60));
+        world.hardware.freeze(stopped, ms(50));
+        world.run(ms(18));
+        assert_eq!(world.commits(), commits + 1, "node {stopped} held it up");
+    }
+}
