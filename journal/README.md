@@ -116,6 +116,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
 - [The group that the user has opened is served first](decisions/an-open-group-goes-first.md)
 - [A region's relays share out backlogs, and a crowd reads one page at a time](decisions/backlogs-are-shared-out.md)
+- [History crosses once: each relay keeps its region's shards, and a group's readers share an edge](decisions/history-crosses-once.md)
 - [The worst morning is played by crews, who share a night](decisions/the-worst-morning-is-played-by-crews.md)
 - [A file's parts overlap, and QUIC ignores a radio's losses](decisions/files-fill-the-link.md)
 - [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
@@ -1370,6 +1371,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO9: Groups never froze if the restored cluster's clock was behind](bugs/xo9-groups-never-froze-under-a-slow-clock.md)
 - [XP4: One missed message waits behind every backlog](bugs/xp4-one-missed-message-waits-behind-every-backlog.md)
 - [XP5: The merge said that balanced books did not balance, and could hide a loss](bugs/xp5-the-merge-blamed-balanced-books.md)
+- [XP20: Busy edges gave their devices to the relays, and took none back](bugs/xp20-busy-edges-gave-their-devices-to-the-relays.md)
 - [XP6: Parts counted a reader's absence as a wait](bugs/xp6-parts-counted-a-readers-absence-as-a-wait.md)
 - [XS9: An invitation was still held just after the operator had ended the hold](bugs/xs9-a-hold-outlasted-the-operators-word.md)
 - [XT3: Words that failed in an ended conversation could only be discarded](bugs/xt3-failed-words-could-only-be-discarded.md)
