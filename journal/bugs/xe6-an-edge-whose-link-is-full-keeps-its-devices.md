@@ -32,7 +32,7 @@ With the command line and a link of 500 kbit/s, one reader got nothing for 35 s,
 
 **Rule:** an edge's delay is that of its slowest queue, measured through that queue: by its own Pings, and by the age of its oldest read.
 
-**Fix, in part.** The edge's delay now includes the wait of its Pings. In one run at 6 Mbit/s, on a busy machine, 500 of the 600 left within 10 s, and the edge dropped its relay once. But about 30 stayed, with the link still full and a delay of 400 ms, which is too little to count as slow. The p99 was 37 s, and the longest wait 58 s.
+**Fix, in part.** The edge's delay now includes the wait of its Pings, unless the link is silent. In one run, which still counted silence, at 6 Mbit/s, on a busy machine, 500 of the 600 left within 10 s, and the edge dropped its relay once. But about 30 stayed, with the link still full and a delay of 400 ms, which is too little to count as slow. The p99 was 37 s, and the longest wait 58 s.
 
 The age of its oldest read was left out. An edge cannot tell its own full link from its relay's, and in a crowd it would give devices to the relay that has least room for them ([XP20](xp20-busy-edges-gave-their-devices-to-the-relays.md)).
 

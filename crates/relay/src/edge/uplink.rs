@@ -350,9 +350,11 @@ impl Uplink {
 }
 
 impl Link {
-    /// How long the oldest unanswered ping has waited at least. Pongs queue with the live records.
+    /// How long the oldest unanswered ping had waited when a frame last came, as Pongs queue with the
+    /// live records. Silence is left out: it is cured by another relay, and the devices should stay.
     fn lag(&self) -> Duration {
-        PING * self.pings.saturating_sub(self.answered.saturating_add(1)) as u32
+        let unanswered = self.pings.saturating_sub(self.answered) as u32;
+        PING * unanswered.saturating_sub(self.silent_pings + 1)
     }
 
     fn ping(&mut self, now: Instant) -> Result<(), Fault> {
