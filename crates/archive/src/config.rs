@@ -22,8 +22,9 @@ pub struct Config {
     pub keeper_bytes: u64,
     /// How far back those go, from the latest segment's time.
     pub keeper_age: Duration,
-    /// The first so many shards have their home in region 0, and so on. A node keeps all the segments
-    /// of its region's shards that it has room for. With zero, no shard has a home.
+    /// Whether it also keeps all the segments of its region's own shards that it has room for.
+    pub keeps_home_copies: bool,
+    /// The first so many shards have their home in region 0, and so on. With zero, none has a home.
     pub shards_per_region: u16,
     /// The most bytes being fetched at once, however fast the links are.
     pub fetch_bytes: usize,
@@ -54,6 +55,7 @@ impl Default for Config {
             blob_cache_bytes: 128 << 20,
             keeper_bytes: 1 << 40,
             keeper_age: Duration::from_secs(16 * 3600),
+            keeps_home_copies: true,
             shards_per_region: 0,
             fetch_bytes: 64 << 20,
             peer_timeout: Duration::from_millis(500),

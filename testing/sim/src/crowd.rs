@@ -76,9 +76,14 @@ impl fmt::Display for CrowdReport {
 }
 
 impl Crowd {
-    /// Runs it.
+    /// Runs it with no home copies, so that history crosses the thin links, as another region's does.
     pub fn run(self) -> CrowdReport {
-        let (mut world, groups) = self.prepare();
+        self.run_with(false)
+    }
+
+    /// Runs it on relays that may keep their region's shards.
+    pub fn run_with(self, keeps_home_copies: bool) -> CrowdReport {
+        let (mut world, groups) = self.prepare(keeps_home_copies);
         let readers = WRITERS..WRITERS + self.readers;
         readers.clone().for_each(|phone| world.set_online(phone, true));
         let (total, sent_before) = (self.readers * BACKLOG.0, world.hardware.sent().1);
@@ -119,10 +124,14 @@ impl Crowd {
     }
 
     /// A world whose crowd is offline and has its backlogs, and each phone's group.
-    fn prepare(self) -> (World, Vec<GroupId>) {
+    fn prepare(self, keeps_home_copies: bool) -> (World, Vec<GroupId>) {
         let phones = WRITERS + self.readers;
-        let archive =
-            hawser_archive::Config { seal_age: ms(1000), recent_bytes: 0, ..Default::default() };
+        let archive = hawser_archive::Config {
+            seal_age: ms(1000),
+            recent_bytes: 0,
+            keeps_home_copies,
+            ..Default::default()
+        };
         let shape = Shape { archive, ..Shape::production(NODES, phones) };
         let mut world = World::new(shape, Dice::new(self.seed));
         pass(&mut world, 10_000);

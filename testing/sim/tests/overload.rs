@@ -108,6 +108,13 @@ fn a_larger_crowd_of_readers_is_served_as_fast() {
     }
 }
 
+#[test]
+fn a_crowd_that_reads_its_own_regions_groups_costs_the_relays_links_nothing() {
+    let crowd = Crowd { readers: 60, minority_lost: false, thin_node: false, seed: 1 };
+    let report = crowd.run_with(true);
+    assert!(report.unread == 0 && report.cost < 0.1, "{report}");
+}
+
 /// Bug XP2.
 #[test]
 fn a_lost_minority_makes_a_crowds_reads_little_dearer() {

@@ -54,7 +54,8 @@ pub(crate) fn near_keepers(segment: SegmentId, context: &Context) -> Vec<NodeId>
 
 fn is_of_home(segment: SegmentId, context: &Context) -> bool {
     let home = segment.shard.owner().0.checked_div(context.config.shards_per_region);
-    context.node_list.get(context.me).is_some_and(|me| Some(me.region) == home)
+    context.config.keeps_home_copies
+        && context.node_list.get(context.me).is_some_and(|me| Some(me.region) == home)
 }
 
 /// Whether this node is a segment's keeper, or stands in for one that is presumed lost.
