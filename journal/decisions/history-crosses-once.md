@@ -42,6 +42,11 @@ The host withheld 200 CPU-seconds in the second run before and the first after.
 **Cost,** by arithmetic. Each of Harborline's disks holds about 0.5 TB more, and writes up to 19 MB/s more at the peak. Left to the kernel, those writes would go in bursts ahead of the log's syncs.
 So they are made one at a time, with a sync for each mebibyte, and given up on a disk that takes 5 s over one. They are evicted first, and never refilled.
 
+A script that synced a log of 47 MB/s every 20 ms found that cheap on a fast disk. Its p99 was 1.9, 1.8 and 2.2 ms beside a keeper's copies alone, and 2.2, 2.0 and 3.7 ms beside fourteen times as many, written so.
+With one sync for each file it was 3.4 and 4.3 ms. A slow disk was not tried.
+
+The simulator's crowd on thin links (XP1 to XP3) now crossed no link, and so tested nothing. It runs without home copies, as before, and once with them.
+
 | Not built | Why |
 |---|---|
 | Copies of every region's shards | Two and a half times the writes for the last tenth. It would help only while a region is down |
@@ -66,6 +71,26 @@ The bound comes from a model of one region: 60 crews on 40 edges, two returns a 
 | 1.25 times the mean, and 16 | 0.04 to 0.05 | 1.83 to 1.85 |
 | **1.1 times, and 4** | 0.07 | 1.39 to 1.42 |
 | The mean, and 2 | 0.10 to 0.11 | 1.29 to 1.31 |
+
+## Each by itself
+
+This is `shift-change.toml` cut to 18 crews of 16, who return in 12 s with 4,000 messages each, under `scripts/thin-links 26mbit` with packets of 16,000 bytes. A phone's own link needs about 5 s.
+All rows are one build with the patch's switches, and have [XP20](../bugs/xp20-busy-edges-gave-their-devices-to-the-relays.md)'s fix. Four ran at once on a quiet machine, alternating with the other four, three times. Phones were 1 to 4 ms late at p99, but up to 336 ms in the first run of the rows marked †.
+
+| | Between relays | Relays to devices | To edges | Reply, p99, s | Backlog, p99, s | Others' excess, p99, s |
+|---|---|---|---|---|---|---|
+| No edges † | 0.63 to 0.68 | 1 | | 3.4, 3.2, 3.7 | 19.4, 19.7, 17.9 | 0.87, 0.64, 0.60 |
+| The rival | 0.27 to 0.30 | 1 | | 4.4, 4.6, 6.4 | 16.3, 15.9, 18.3 | 0.53, 0.66, 0.62 |
+| **Home copies** | 0.00 | 1 | | 2.4, 2.1, 2.4 | 7.4, 6.8, 7.1 | 0.57, 0.59, 0.60 |
+| 18 edges † | 0.59 to 0.69 | 0.45 to 0.49 | 0.52 to 0.59 | 5.3, 4.6, 4.4 | 14.9, 14.8, 14.6 | 1.01, 1.11, 1.14 |
+| Home copies † | 0.00 | 0.52 to 0.56 | 0.49 to 0.53 | 3.4, 2.9, 2.9 | 9.7, 8.9, 7.7 | 1.09, 0.86, 0.56 |
+| And pooled caches † | 0.00 | 0.44 to 0.53 | 0.27 to 0.28 | 3.0, 2.5, 2.5 | 8.2, 7.3, 7.1 | 0.60, 0.56, 0.41 |
+| And gathering | 0.00 | 0.35 to 0.36 | 0.20 to 0.23 | 2.5, 2.3, 1.9 | 6.9, 6.9, 6.7 | 0.31, 0.31, 0.31 |
+| **And the bound, with nothing ahead of the Referral** | 0.00 | 0.12 to 0.13 | 0.18 to 0.19 | 1.9, 1.8, 2.1 | 7.0, 6.8, 7.1 | 0.28, 0.25, 0.31 |
+
+Bytes to edges include live records. So relays sent 1.7 bytes for each byte of history, and now 0.3. The bound showed no gain of its own here: with six edges a region, the busiest sent about twice the mean of all regions either way.
+
+On nine relays and 27 edges of four cores, with other changes too, a relay sent its peers 0.2 MB/s of history on the worst morning, and 10 to 18 with a region down. An edge sent 27 MB/s of it, while what it received rose by 6.
 
 ## What is left
 
