@@ -16,7 +16,8 @@
 //!
 //! Edges take part likewise, through their relays, but only within a region. A relay refers all its
 //! devices to edges that are not slow. Edges have a usual delay of their own, and give devices to
-//! relays only if they are slow, full or draining, and other edges cannot take them.
+//! relays only if other edges cannot take them, and they are full, draining or *very* slow. The
+//! slower a relay is itself, the slower an edge must be to give it any.
 
 mod advice;
 mod gauge;
@@ -57,6 +58,8 @@ pub(super) const FRESH: [Duration; 2] = [Duration::from_millis(1250), Duration::
 const EDGES_ALLOWANCE_MS: u32 = 250;
 /// An edge is crowded with this many times the mean of the edges' devices, and a few besides.
 const CROWDED: f64 = 1.1;
+/// The same for those with a long backlog, and so many besides. Each costs as much as hundreds of others.
+const FEW_READERS: u32 = 4;
 /// A usual delay above this means that links are full.
 const FULL_LINKS_MS: u32 = 100;
 /// Moving a device takes about as many packets as this many writes to it.
@@ -75,6 +78,10 @@ pub(crate) struct Report {
     /// How many may be referred to it each minute.
     pub(super) intake: u32,
     pub(super) is_edge: bool,
+    /// How many of an edge's devices have a long backlog. Only relays are told. It goes at the end of
+    /// whatever carries the report, where version 6 neither puts nor looks for anything.
+    #[serde(skip)]
+    pub(super) readers: u32,
 }
 
 /// The delays that a third of the relays achieve, and a third of the region's edges.
@@ -108,6 +115,16 @@ impl Report {
         self.delay_ms.clamp(NEGLIGIBLE_MS, 1 << 20)
     }
 
+    /// A relay's delay as an edge weighs it. A relay that holds writes has a full link, where more
+    /// devices would delay the log, and so every device of every edge.
+    fn delay_for_edges(self) -> u32 {
+        self.delay() * (NEGLIGIBLE_MS + EDGES_ALLOWANCE_MS) / NEGLIGIBLE_MS
+    }
+
+    fn is_very_slow(self) -> bool {
+        self.delay() > WORSE * Self::default().delay_for_edges()
+    }
+
     fn is_slow(self, usual: Usual) -> bool {
         self.delay() > WORSE * usual.ms(self)
     }
@@ -135,8 +152,12 @@ impl Report {
             return if self.devices == 0 || taker.is_slow(usual) { 0.0 } else { f64::INFINITY };
         }
         if self.is_slow(usual) {
-            let is_better = WORSE * taker.delay() + distance_ms.unwrap_or(0) < self.delay();
-            let share = GAIN * (f64::from(self.delay()) / f64::from(usual.ms(self)) - 1.0);
+            let (taker_ms, usual_ms) = match self.is_edge && !taker.is_edge {
+                true => (taker.delay_for_edges(), taker.delay_for_edges()),
+                false => (taker.delay(), usual.ms(self)),
+            };
+            let is_better = WORSE * taker_ms + distance_ms.unwrap_or(0) < self.delay();
+            let share = GAIN * (f64::from(self.delay()) / f64::from(usual_ms) - 1.0);
             return if is_better { share.min(1.0) * f64::from(self.devices) } else { 0.0 };
         }
         let gap = self.devices.saturating_sub(taker.devices);
@@ -306,13 +327,18 @@ impl Balance {
             taken / room.max(1.0)
         });
         let edges = relays.iter().filter(|(_, it)| it.is_edge && it.intake > 0);
-        let devices: f64 = edges.clone().map(|(_, it)| f64::from(it.devices)).sum();
-        let crowd = CROWDED * devices / edges.count().max(1) as f64 + f64::from(FEW);
+        let bound = |few: u32, figure: fn(Report) -> u32| {
+            let total: f64 = edges.clone().map(|(_, it)| f64::from(figure(*it))).sum();
+            CROWDED * total / edges.clone().count().max(1) as f64 + f64::from(few)
+        };
+        let crowd = bound(FEW, |it| it.devices);
+        let many_readers = bound(FEW_READERS, |it| it.readers.min(it.devices));
         let destination = |&(site, report): &(&Site, Report)| Destination {
             relay: site.name.clone(),
             region: site.region,
             edge: site.address.clone(),
             is_crowded: f64::from(report.devices) > crowd,
+            has_many_readers: f64::from(report.readers) > many_readers,
             gain_ms: self
                 .own
                 .delay()

@@ -239,6 +239,7 @@ impl Feed {
         let hint = session.find(group).expect("it has just been located") as u32;
         channel.followers.push(Follower { slot: session.id.slot() as u32, hint });
         session.opened.note(group, missed);
+        session.candidate.note_backlog(group, missed);
         self.measure_backlog(session);
     }
 
@@ -290,7 +291,10 @@ impl Feed {
             session.behind.remove(turn.expect("all that are behind are listed"));
             let subscription = session.subscription(group).expect("only what is followed lags");
             let place = (group, subscription.next);
-            if self.pages.get(place).is_empty() {
+            if let Some(records) = self.pages.get(place) {
+                let fits = queue(session, place, &records, self.channels[&group].head, stats);
+                self.settle(session, group, fits);
+            } else {
                 subscription.progress = Progress::Reading;
                 let has_lost_page = std::mem::take(&mut subscription.is_mid_page);
                 let records = self.lacks(subscription);
@@ -306,10 +310,6 @@ impl Feed {
                     _ => Demand { is_open, ..Demand::LEAST },
                 };
                 self.reads.want(place, session.id, demand);
-            } else {
-                let head = self.channels[&group].head;
-                let fits = queue(session, place, self.pages.get(place), head, stats);
-                self.settle(session, group, fits);
             }
         }
     }
