@@ -7,6 +7,7 @@
 mod ciphertext;
 mod connection;
 mod record;
+mod series;
 #[cfg(test)]
 mod tests;
 
@@ -16,10 +17,24 @@ pub use ciphertext::{Ciphertext, Summary};
 pub use connection::{Aliases, Delivery, Recipient, alias_of};
 pub use prost::encoding::encode_varint as put_number;
 pub use record::MessageRecord;
+pub use series::{Series, Unpacked};
 
 /// Takes so many bytes.
 pub fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()
+}
+
+/// One time less another, in protobuf's zigzag form.
+#[inline]
+fn offset_from(base_ms: u64, time_ms: u64) -> u64 {
+    let later_ms = time_ms.wrapping_sub(base_ms).cast_signed();
+    (later_ms << 1 ^ later_ms >> 63).cast_unsigned()
+}
+
+/// Undoes [`offset_from`].
+#[inline]
+fn time_at(base_ms: u64, offset: u64) -> u64 {
+    base_ms.wrapping_add(offset >> 1 ^ (offset & 1).wrapping_neg())
 }
 
 /// The size of a field of so many bytes, with its key and its length.

@@ -5,7 +5,9 @@
 use bytes::Bytes;
 use prost::encoding::encoded_len_varint;
 
-use super::{MessageRecord, Summary, field_len, put_field, put_number, take_array};
+use super::{
+    MessageRecord, Summary, field_len, offset_from, put_field, put_number, take_array, time_at,
+};
 use crate::fields::take_number;
 use crate::wire::{MessageBody, Record, Request, Stamp, notice, record::Body, request};
 use crate::{DeviceId, GroupId, MessageView};
@@ -40,8 +42,7 @@ impl<'a> Delivery<'a> {
     pub fn new(record: &'a [u8], alias: u16, to: Recipient) -> Option<Self> {
         let view = (alias != 0).then(|| MessageView::parse(record))??;
         let record = MessageRecord::of(&view)?;
-        let later_ms = record.stamp.time_ms.wrapping_sub(to.ready_ms).cast_signed();
-        let offset = (later_ms << 1 ^ later_ms >> 63).cast_unsigned();
+        let offset = offset_from(to.ready_ms, record.stamp.time_ms);
         let own = (record.sender == to.device).then_some(view.ciphertext);
         Some(Self { alias, offset, record, own })
     }
@@ -126,8 +127,7 @@ impl Aliases {
         };
         let rest = &mut &packed[..];
         let group = *self.0.get(usize::try_from(take_number(rest)?).ok()?.checked_sub(1)?)?;
-        let offset = take_number(rest)?;
-        let time_ms = to.ready_ms.wrapping_add(offset >> 1 ^ (offset & 1).wrapping_neg());
+        let time_ms = time_at(to.ready_ms, take_number(rest)?);
         let time_tag = u64::from_be_bytes(take_array(rest)?);
         let (number, body) = if matches!(notice, notice::Kind::Echo(_)) {
             let (number, epoch, sequence) =

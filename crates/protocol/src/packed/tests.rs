@@ -107,3 +107,54 @@ fn a_notice_that_is_cut_short_or_has_no_known_alias_is_refused() {
         assert_eq!(aliases().unpack(Kind::PackedMessage(bytes.slice(..len)), READER), None);
     }
 }
+
+#[test]
+fn a_series_gives_back_its_records_and_leaves_alone_those_that_it_cannot_pack() {
+    let other = Record { body: Some(Body::Departure(<_>::default())), ..record(3, 70, 0) };
+    let again = Record { number: 2, ..record(1, 70, 96) };
+    let records = [record(0, 0, 17), record(1, 70, 96), again, other, record(4, 5, 70_000)];
+    let mut records = Vec::from_iter(records.iter().map(Message::encode_to_vec));
+    // One that is not of its place, and one of which only the number is told.
+    records.extend([record(9, 5, 96).encode_to_vec(), Vec::new()]);
+    let (mut writer, mut reader) = (Series::near(70), Series::near(70));
+    let saved = (0..).zip(&records).map(|(number, record)| {
+        let mut item = Vec::new();
+        writer.pack((GROUP, number), record, &mut item);
+        assert_eq!(reader.unpack((GROUP, number), &item).unwrap().to_bytes(), record);
+        item.len() < record.len()
+    });
+    assert_eq!(Vec::from_iter(saved), [true, true, true, false, true, false, false]);
+}
+
+#[test]
+fn a_series_keeps_any_changed_bit_and_refuses_an_item_that_is_cut_short() {
+    let through = |record: &[u8]| {
+        let mut item = Vec::new();
+        Series::default().pack((GROUP, 5), record, &mut item);
+        item
+    };
+    let encoded = record(5, 1 << 40, 96).encode_to_vec();
+    // The first byte is a Record's key.
+    for bit in 8..8 * encoded.len() {
+        let mut changed = encoded.clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        let item = through(&changed);
+        assert_eq!(Series::default().unpack((GROUP, 5), &item).unwrap().to_bytes(), changed);
+    }
+    let item = through(&encoded);
+    for len in 1..item.len() - 96 {
+        assert_eq!(Series::default().unpack((GROUP, 5), &item[..len]), None);
+    }
+}
+
+/// History holds these bytes, so they must mean the same in every release.
+#[test]
+fn a_series_has_this_form() {
+    let (mut series, mut items) = (Series::near(1 << 40), Vec::new());
+    let first = record(6, (1 << 40) - 2, 224);
+    series.pack((GROUP, 6), &first.encode_to_vec(), &mut items);
+    series.pack((GROUP, 7), &Record { number: 7, ..first }.encode_to_vec(), &mut items);
+    let core = [&[3, 6][..], &77_u64.to_be_bytes(), &[5; 28], &[6; 224]].concat();
+    let expected = [&[3, 3][..], &6_u64.to_be_bytes(), &SENDER.to_bytes(), &core, &[0], &core];
+    assert_eq!(items, expected.concat());
+}
