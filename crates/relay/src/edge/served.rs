@@ -23,7 +23,7 @@ use super::grants::{Grant, Grants, Serial};
 use super::proofs::Proofs;
 use super::reads::Reads;
 use super::stream::{FRAME_BYTES, Fault, Inbound, Lane, Outbound};
-use super::wire::{Down, Standing, Up, put_messages};
+use super::wire::{Down, Form, Standing, Up, put_messages};
 use crate::gateway::next_request;
 use crate::link::{Caller, Command, Position, Publication, Seating, SessionId, Update};
 use crate::overload::{Overload, Refusals, is_removal};
@@ -475,6 +475,7 @@ impl Served {
     }
 
     fn publish_messages(&mut self, runs: &[MessageRun]) {
+        let form = self.form();
         let (live, mut owed, mut bytes) = (&mut self.outbound[Lane::Live as usize], Vec::new(), 0);
         for (run, message) in
             runs.iter().flat_map(|run| run.messages.iter().map(move |it| (run, it)))
@@ -487,13 +488,13 @@ impl Served {
             owed.push((message.group, message.number, record));
             bytes += size_of::<(GroupId, u64)>() + record.len();
             if bytes >= RUN_BYTES {
-                live.push((), |out| put_messages(&owed, out));
+                live.push((), |out| put_messages(&owed, form, out));
                 owed.clear();
                 bytes = 0;
             }
         }
         if !owed.is_empty() {
-            live.push((), |out| put_messages(&owed, out));
+            live.push((), |out| put_messages(&owed, form, out));
         }
     }
 
@@ -550,9 +551,14 @@ impl Served {
     }
 
     fn send_in(&mut self, lane: Lane, item: &Down) {
+        let form = self.form();
         let outbound = &mut self.outbound[lane as usize];
         if !self.is_over && (lane == Lane::Live || outbound.weight() < BULK_BYTES) {
-            outbound.push((), |out| item.encode(out));
+            outbound.push((), |out| item.encode(form, out));
         }
+    }
+
+    fn form(&self) -> Form {
+        if self.has_proofs() { Form::Packed } else { Form::Whole }
     }
 }

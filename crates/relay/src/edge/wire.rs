@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
+use hawser_protocol::fields::take_number;
+use hawser_protocol::packed::{Series, Unpacked, put_number};
 use hawser_protocol::wire::{Message, Offers, Relays, Request, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
@@ -13,13 +15,15 @@ use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 use super::stream::Fault;
 use crate::balance::EdgeReport;
 use crate::link::{
-    Access, Caller, Command, Content, Page, Position, Publication, Seating, SessionId, Update,
+    Access, Caller, Command, Content, Page, Place, Position, Publication, Seating, SessionId, Update,
 };
 
 /// The most members that one answer to a presence query may name.
 const PRESENT: usize = 256;
 /// An edge's report holds little but its address.
 const REPORT_BYTES: usize = 400;
+/// In place of a length that may not fit in two bytes.
+const LONG: u16 = u16::MAX;
 
 /// From an edge.
 #[derive(Debug, Clone, PartialEq)]
@@ -81,7 +85,17 @@ mod kind {
     pub(super) const DISMISS: u8 = 46;
     pub(super) const VERSION: u8 = 47;
     pub(super) const LINK_KEY: u8 = 48;
+    pub(super) const PACKED_MESSAGES: u8 = 49;
     pub(super) const ROSTER: u8 = 64;
+}
+
+/// How messages' records are written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Form {
+    /// As they are, which is all that an edge of version 6 reads.
+    Whole,
+    /// Those of one item as a [`Series`].
+    Packed,
 }
 
 pub(super) fn put_ping(number: u64, out: &mut Vec<u8>) {
@@ -181,12 +195,19 @@ impl Up {
 }
 
 /// Writes the messages of many groups as one item, which decodes as one [`MessageRun`].
-pub(super) fn put_messages(messages: &[(GroupId, u64, &[u8])], out: &mut Vec<u8>) {
+pub(super) fn put_messages(messages: &[(GroupId, u64, &[u8])], form: Form, out: &mut Vec<u8>) {
     out.reserve(messages.iter().map(|(.., record)| 32 + record.len()).sum());
-    out.put_u8(kind::MESSAGES);
-    for (group, number, record) in messages {
-        put_place(*group, *number, out);
-        put_bytes(record, out);
+    out.put_u8(if form == Form::Packed { kind::PACKED_MESSAGES } else { kind::MESSAGES });
+    let mut series = Series::default();
+    for &(group, number, record) in messages {
+        if form == Form::Packed {
+            out.put_slice(&group.to_bytes());
+            put_number(number, out);
+            put_packed(&mut series, (group, number), record, out);
+        } else {
+            put_place(group, number, out);
+            put_bytes(record, out);
+        }
     }
 }
 
@@ -194,7 +215,7 @@ impl Down {
     /// # Panics
     ///
     /// On an update that is not sent as it is: messages, advice, and the node's standing.
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    pub(super) fn encode(&self, form: Form, out: &mut Vec<u8>) {
         match self {
             Self::Standing(standing) => {
                 out.put_u8(kind::STANDING);
@@ -212,7 +233,7 @@ impl Down {
                 out.put_u8(kind::PONG);
                 out.put_u64(*number);
             }
-            Self::Update(update) => put_update(update, out),
+            Self::Update(update) => put_update(update, form, out),
         }
     }
 
@@ -229,6 +250,7 @@ impl Down {
             }
             kind::PONG => return Ok(Self::Pong(it.u64()?)),
             kind::MESSAGES => Update::Messages(Arc::new(vec![it.run()?])),
+            kind::PACKED_MESSAGES => Update::Messages(Arc::new(vec![it.packed_run()?])),
             kind::PUBLISH => Update::Publish(Publication {
                 group: it.group()?,
                 number: it.u64()?,
@@ -262,7 +284,7 @@ impl Down {
     }
 }
 
-fn put_update(update: &Update, out: &mut Vec<u8>) {
+fn put_update(update: &Update, form: Form, out: &mut Vec<u8>) {
     match update {
         Update::Publish(Publication { group, number, record, seating }) => {
             out.put_u8(kind::PUBLISH);
@@ -296,8 +318,14 @@ fn put_update(update: &Update, out: &mut Vec<u8>) {
             match content {
                 Content::Records(records) => {
                     out.reserve(1 + records.iter().map(|it| 4 + it.len()).sum::<usize>());
-                    out.put_u8(0);
-                    records.iter().for_each(|record| put_bytes(record, out));
+                    out.put_u8(if form == Form::Packed { 4 } else { 0 });
+                    let mut series = Series::default();
+                    for (number, record) in (*from..=u64::MAX).zip(records) {
+                        match form {
+                            Form::Whole => put_bytes(record, out),
+                            Form::Packed => put_packed(&mut series, (*group, number), record, out),
+                        }
+                    }
                 }
                 Content::Expired(first_kept) => {
                     out.put_u8(1);
@@ -397,6 +425,18 @@ fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
     out.put_slice(bytes);
 }
 
+/// The length of the packed record goes first, in two bytes or, after [`LONG`], in four more.
+fn put_packed(series: &mut Series, place: Place, record: &[u8], out: &mut Vec<u8>) {
+    let is_long = record.len() >= usize::from(LONG);
+    out.put_u16(LONG);
+    out.put_bytes(0, if is_long { 4 } else { 0 });
+    let start = out.len();
+    series.pack(place, record, out);
+    let length = ((out.len() - start) as u32).to_be_bytes();
+    let length = if is_long { &length[..] } else { &length[2..] };
+    out[start - length.len()..start].copy_from_slice(length);
+}
+
 fn put_option(number: Option<u64>, out: &mut Vec<u8>) {
     out.put_u8(number.is_some().into());
     number.into_iter().for_each(|number| out.put_u64(number));
@@ -457,7 +497,7 @@ impl Reader {
         std::mem::take(&mut self.0)
     }
 
-    fn all<T>(&mut self, one: impl Fn(&mut Self) -> Result<T, Fault>) -> Result<Vec<T>, Fault> {
+    fn all<T>(&mut self, mut one: impl FnMut(&mut Self) -> Result<T, Fault>) -> Result<Vec<T>, Fault> {
         std::iter::from_fn(|| self.0.has_remaining().then(|| one(self))).collect()
     }
 
@@ -491,6 +531,48 @@ impl Reader {
         Ok(MessageRun { records, messages })
     }
 
+    fn number(&mut self) -> Result<u64, Fault> {
+        let mut rest = &self.0[..];
+        let number = take_number(&mut rest).ok_or(Fault::Unreadable)?;
+        self.0.advance(self.0.len() - rest.len());
+        Ok(number)
+    }
+
+    /// Undoes [`put_packed`].
+    fn unpack<T>(
+        &mut self,
+        series: &mut Series,
+        place: Place,
+        take: impl FnOnce(Unpacked<'_>) -> T,
+    ) -> Result<T, Fault> {
+        let length = match self.u16()? {
+            LONG => self.length()?,
+            length => length.into(),
+        };
+        let record = self.0.get(..length).and_then(|item| series.unpack(place, item));
+        let taken = record.map(take).ok_or(Fault::Unreadable)?;
+        self.0.advance(length);
+        Ok(taken)
+    }
+
+    fn packed_run(&mut self) -> Result<MessageRun, Fault> {
+        let (mut series, mut records) = (Series::default(), Vec::with_capacity(self.0.len() * 3 / 2));
+        let messages = self.all(|it| {
+            let (group, number, start) = (it.group()?, it.number()?, records.len() as u32);
+            it.unpack(&mut series, (group, number), |record| record.encode(&mut records))?;
+            Ok(LoggedMessage::undated(group, number, start..records.len() as u32))
+        })?;
+        Ok(MessageRun { records: records.into(), messages })
+    }
+
+    fn packed_records(&mut self, (group, from): Place) -> Result<Vec<Bytes>, Fault> {
+        let (mut series, mut numbers) = (Series::default(), from..=u64::MAX);
+        self.all(|it| {
+            let place = (group, numbers.next().ok_or(Fault::Unreadable)?);
+            it.unpack(&mut series, place, |record| record.to_bytes())
+        })
+    }
+
     fn seating(&mut self) -> Result<Seating, Fault> {
         let (offer, mut added) = (self.message()?, Vec::new());
         let (mut returning, mut placed) = (BTreeMap::new(), BTreeMap::new());
@@ -522,6 +604,7 @@ impl Reader {
             0 => Content::Records(self.all(Self::bytes)?),
             1 => Content::Expired(self.u64()?),
             3 => Content::NotInMemory,
+            4 => Content::Records(self.packed_records((group, from))?),
             _ => Content::Unavailable,
         };
         Ok(Page { group, from, content })
