@@ -17,6 +17,7 @@ use crate::link::{Caller, SessionId};
 pub(crate) enum Datagram {
     /// To a shard's leader, from a device on the sending node.
     /// It has the low bits of the time at which it was sent, in milliseconds.
+    /// From version 7 on, a Post may be sent [packed](Request::packed). It is decoded as a Post.
     Request(Caller, u16, Request),
     /// For a device on the receiving node.
     Notice(Caller, Notice),
@@ -130,7 +131,7 @@ impl Datagram {
             1 => Self::Request(
                 get_caller(&mut bytes)?,
                 bytes.try_get_u16().map_err(|_| Unreadable)?,
-                get_message(&bytes)?,
+                get_message::<Request>(&bytes)?.unpacked().ok_or(Unreadable)?,
             ),
             2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),
             3 => Self::PresenceQuery {

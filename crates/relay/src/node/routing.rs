@@ -8,8 +8,8 @@ mod in_transit;
 use std::time::{Duration, Instant};
 
 use hawser_cluster::{NodeId, SendError, ShardId};
-use hawser_protocol::About;
 use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, notice, request::Kind};
+use hawser_protocol::{About, V7};
 use hawser_sequencer::{Origin, Route};
 
 use self::in_transit::InTransit;
@@ -108,6 +108,7 @@ impl Node {
         request: Request,
     ) -> Result<(), SendError> {
         let payer = self.payer(origin.device, &request);
+        let request = if self.cluster.versions().in_force >= V7 { request.packed() } else { request };
         let datagram = Datagram::Request(caller(origin), self.clock.latency_stamp(), request);
         let outcome = self.links.forward(&mut self.cluster, to, datagram.encode(), payer);
         outcome.inspect_err(|_| self.stats.unsent_datagrams += 1)
