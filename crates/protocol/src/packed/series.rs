@@ -19,6 +19,8 @@ use crate::{DeviceId, GroupId};
 const STAMPED: u8 = 1;
 /// Without this, so is its sender.
 const NAMED: u8 = 2;
+/// Goes before bytes that are no Record, if they would otherwise be taken for a packed one.
+const ESCAPE: u8 = 4;
 
 /// What a writer or a reader remembers of the last message. Both must begin alike.
 #[derive(Debug, Clone, Copy, Default)]
@@ -38,6 +40,7 @@ impl Series {
     pub fn pack(&mut self, place: (GroupId, u64), record: &[u8], out: &mut Vec<u8>) {
         let message = MessageRecord::parse(record).filter(|it| (it.group(), it.number) == place);
         let Some(MessageRecord { stamp, sender, ciphertext, .. }) = message else {
+            out.extend(record.first().is_some_and(|it| *it <= ESCAPE).then_some(ESCAPE));
             return out.extend_from_slice(record);
         };
         let flags = out.len();
@@ -58,9 +61,9 @@ impl Series {
     /// Undoes [`Self::pack`]. `None` if the message is cut short.
     #[inline]
     pub fn unpack<'a>(&mut self, place: (GroupId, u64), item: &'a [u8]) -> Option<Unpacked<'a>> {
-        let Some((flags, mut rest)) = item.split_first().filter(|it| *it.0 <= STAMPED | NAMED)
-        else {
-            return Some(Unpacked::Whole(item));
+        let (flags, mut rest) = match item {
+            [flags @ ..ESCAPE, rest @ ..] => (flags, rest),
+            [ESCAPE, whole @ ..] | whole => return Some(Unpacked::Whole(whole)),
         };
         if flags & STAMPED != 0 {
             let time_ms = time_at(self.stamp.time_ms, take_number(&mut rest)?);

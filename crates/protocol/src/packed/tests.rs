@@ -134,8 +134,7 @@ fn a_series_keeps_any_changed_bit_and_refuses_an_item_that_is_cut_short() {
         item
     };
     let encoded = record(5, 1 << 40, 96).encode_to_vec();
-    // The first byte is a Record's key.
-    for bit in 8..8 * encoded.len() {
+    for bit in 0..8 * encoded.len() {
         let mut changed = encoded.clone();
         changed[bit / 8] ^= 1 << (bit % 8);
         let item = through(&changed);
