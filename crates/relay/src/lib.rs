@@ -47,6 +47,7 @@ mod queue_quota;
 pub mod round;
 mod runtime;
 pub mod sizing;
+mod stored_messages;
 mod trusted_time;
 
 pub use hawser_net::quic::send_resets;

@@ -15,7 +15,8 @@ use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 use super::stream::Fault;
 use crate::balance::EdgeReport;
 use crate::link::{
-    Access, Caller, Command, Content, Page, Place, Position, Publication, Seating, SessionId, Update,
+    Access, Caller, Command, Content, Page, Place, Position, Publication, Seating, SessionId,
+    Update,
 };
 
 /// The most members that one answer to a presence query may name.
@@ -497,7 +498,10 @@ impl Reader {
         std::mem::take(&mut self.0)
     }
 
-    fn all<T>(&mut self, mut one: impl FnMut(&mut Self) -> Result<T, Fault>) -> Result<Vec<T>, Fault> {
+    fn all<T>(
+        &mut self,
+        mut one: impl FnMut(&mut Self) -> Result<T, Fault>,
+    ) -> Result<Vec<T>, Fault> {
         std::iter::from_fn(|| self.0.has_remaining().then(|| one(self))).collect()
     }
 
@@ -556,7 +560,8 @@ impl Reader {
     }
 
     fn packed_run(&mut self) -> Result<MessageRun, Fault> {
-        let (mut series, mut records) = (Series::default(), Vec::with_capacity(self.0.len() * 3 / 2));
+        let (mut series, mut records) =
+            (Series::default(), Vec::with_capacity(self.0.len() * 3 / 2));
         let messages = self.all(|it| {
             let (group, number, start) = (it.group()?, it.number()?, records.len() as u32);
             it.unpack(&mut series, (group, number), |record| record.encode(&mut records))?;

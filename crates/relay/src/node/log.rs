@@ -11,8 +11,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use hawser_archive::{Archive, Fault, NewRecord};
 use hawser_cluster::{NodeId, ShardId};
-use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
+use hawser_protocol::{DeviceId, V7};
 use hawser_sequencer::{ApplyError, Fence, MessageRun, Output, Published, Stream};
 
 use super::batch_timer::Batch;
@@ -25,13 +25,17 @@ use super::{Node, NodeError};
 use crate::latency::Stage;
 use crate::link::{Publication, Seating, Update};
 use crate::overload::Overload;
+use crate::stored_messages;
 
 /// Only release 0.1.0 wrote these.
 const UNPACKED_SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
 /// Only earlier releases wrote these, and they change nothing.
 const MARK: u8 = 3;
-const SEQUENCER: u8 = 4;
+/// The messages of such a batch are stored as Records. It is written until version 7 is in force.
+const SEQUENCER_V6: u8 = 4;
+/// Those of this one are [stored packed](stored_messages).
+const SEQUENCER: u8 = 5;
 /// A batch is appended early, rather than grow beyond this. One node forwards it to a whole region.
 const BATCH_BYTES: usize = 64 << 10;
 
@@ -46,16 +50,16 @@ impl Node {
         self.stats.log_bytes += entry.len() as u64;
         self.shards[usize::from(shard)].traffic.window.note_applied(entry.len());
         match entry.first() {
-            Some(&SEQUENCER) => {
+            Some(&kind @ (SEQUENCER | SEQUENCER_V6)) => {
                 // A batch has left the cache by the time that it is committed. Reading it in order is
                 // quicker than missing the cache at each length, which only the one before leads to.
                 std::hint::black_box(entry.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
                 let mut buffer = std::mem::take(&mut self.unpacked);
-                self.apply_batch(shard, index, buffer.unpack(&entry[1..]))?;
+                self.apply_batch(shard, index, kind, buffer.unpack(&entry[1..]))?;
                 self.unpacked = buffer;
             }
             Some(&UNPACKED_SEQUENCER) => {
-                self.apply_batch(shard, index, Batch::split(&entry[1..]))?
+                self.apply_batch(shard, index, UNPACKED_SEQUENCER, Batch::split(&entry[1..]))?
             }
             Some(&ARCHIVE) => {
                 self.stats.entries += 1;
@@ -75,6 +79,7 @@ impl Node {
         &mut self,
         shard: u16,
         index: u64,
+        kind: u8,
         entries: Option<Vec<&[u8]>>,
     ) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
@@ -88,7 +93,7 @@ impl Node {
         loop {
             let run = self.sequencer.apply_messages(self.now, shard, rest);
             rest = &rest[run.messages.len()..];
-            self.keep_and_publish(shard, run);
+            self.keep_and_publish(shard, kind, run);
             self.drain_sequencer();
 
             let Some(entry) = rest.split_off_first() else { return Ok(()) };
@@ -106,19 +111,23 @@ impl Node {
         }
     }
 
-    /// Gives messages to the archive and the gateways, which all share the run's buffer.
-    fn keep_and_publish(&mut self, shard: u16, run: MessageRun) {
+    /// Gives messages to the archive and the gateways. The kind of their batch says how they are stored.
+    fn keep_and_publish(&mut self, shard: u16, kind: u8, run: MessageRun) {
         if run.messages.is_empty() {
             return;
         }
         self.stats.records += run.messages.len() as u64;
-        let records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
+        let mut records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
             stream: archived(Stream::Records(message.group)),
             number: message.number,
             time_ms: message.time_ms,
             range: message.range(),
         }));
-        self.archive.append_all(hawser_archive::ShardId(shard), &run.records, &records);
+        let data = match kind {
+            SEQUENCER => stored_messages::pack(&run, &mut records),
+            _ => run.records.clone(),
+        };
+        self.archive.append_all(hawser_archive::ShardId(shard), &data, &records);
         if self.service == Service::Closed {
             if let Some(unpublished) = &mut self.unpublished {
                 unpublished.extend(run.messages.iter().map(|it| Publication::of_message(&run, it)));
@@ -229,7 +238,8 @@ impl Node {
         if self.shards[usize::from(shard)].role.batched_bytes() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
-        self.shards[usize::from(shard)].role.push(SEQUENCER, entry, fence, self.now.instant);
+        let kind = if self.cluster.versions().in_force >= V7 { SEQUENCER } else { SEQUENCER_V6 };
+        self.shards[usize::from(shard)].role.push(kind, entry, fence, self.now.instant);
     }
 
     /// When the entries that are being kept should be appended, if there are any.

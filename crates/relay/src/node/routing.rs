@@ -108,7 +108,8 @@ impl Node {
         request: Request,
     ) -> Result<(), SendError> {
         let payer = self.payer(origin.device, &request);
-        let request = if self.cluster.versions().in_force >= V7 { request.packed() } else { request };
+        let request =
+            if self.cluster.versions().in_force >= V7 { request.packed() } else { request };
         let datagram = Datagram::Request(caller(origin), self.clock.latency_stamp(), request);
         let outcome = self.links.forward(&mut self.cluster, to, datagram.encode(), payer);
         outcome.inspect_err(|_| self.stats.unsent_datagrams += 1)
