@@ -16,8 +16,8 @@ use crate::consensus::LIGHT_DEVICES;
 use crate::gateway::Limits;
 use crate::node::FileLimits;
 
-/// What MLS, padding and the record's envelope add to a message in history. Packing takes a third of
-/// that off the wire, so the figures for traffic are upper bounds.
+/// What MLS, padding and the record's envelope add to a message. Packing takes a third of that off the
+/// wire, and from version 7 on off the disk, so the figures for both are upper bounds.
 const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 /// A connection's memory in the process. The kernel's buffers come on top.
 const CONNECTION_BYTES: f64 = 12e3;

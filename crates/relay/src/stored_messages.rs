@@ -44,3 +44,38 @@ pub(crate) fn unpack(group: GroupId, mut page: Page) -> Page {
     ranges.into_iter().for_each(|(at, range)| page.records[at].data = encoded.slice(range));
     page
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_archive::{Record, Stream};
+    use hawser_protocol::packed::MessageRecord;
+    use hawser_protocol::wire::Stamp;
+    use hawser_sequencer::LoggedMessage;
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId::from_bytes([3; 16]);
+    const NOW_MS: u64 = 1 << 40;
+
+    /// Segments hold these bytes, so they must mean the same in every release.
+    #[test]
+    fn a_message_is_stored_in_this_form_and_is_read_among_whole_records() {
+        let (sender, core) = ([8; 16], [&[4, 9][..], &[7; 8], &[5; 28], &[6; 224]].concat());
+        let (stamp, mut whole) = (Stamp { time_ms: NOW_MS, tag: 11 }, Vec::new());
+        let logged = [&[2][..], &sender, &core].concat();
+        MessageRecord::unpack(GROUP, stamp, &logged).unwrap().encode(&mut whole);
+        let messages = vec![LoggedMessage::undated(GROUP, 2, 0..whole.len() as u32)];
+        let run = MessageRun { records: whole.into(), messages };
+        let stream = Stream { kind: 0, id: GROUP.to_bytes() };
+        let mut records = [NewRecord { stream, number: 2, time_ms: NOW_MS + 1, range: 0..0 }];
+        let stored = pack(&run, &mut records).slice(records[0].range.clone());
+        assert_eq!(stored, [&[3, 1][..], &11_u64.to_be_bytes(), &sender, &core].concat());
+
+        let item =
+            |number, data: &Bytes| Record { number, time_ms: NOW_MS + 1, data: data.clone() };
+        let page = |records, more| Page { expired_through: None, records, more };
+        let items = vec![item(1, &run.records), item(2, &stored), item(3, &stored.slice(..30))];
+        let read = vec![item(1, &run.records), item(2, &run.records)];
+        assert_eq!(unpack(GROUP, page(items, false)), page(read, true));
+    }
+}

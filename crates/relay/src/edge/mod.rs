@@ -12,6 +12,7 @@
 
 mod feeder;
 mod grants;
+mod packed;
 mod proofs;
 mod reads;
 mod served;

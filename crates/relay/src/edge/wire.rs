@@ -6,25 +6,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use hawser_protocol::fields::take_number;
-use hawser_protocol::packed::{Series, Unpacked, put_number};
 use hawser_protocol::wire::{Message, Offers, Relays, Request, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
+use super::packed;
 use super::stream::Fault;
 use crate::balance::EdgeReport;
 use crate::link::{
-    Access, Caller, Command, Content, Page, Place, Position, Publication, Seating, SessionId,
-    Update,
+    Access, Caller, Command, Content, Page, Position, Publication, Seating, SessionId, Update,
 };
 
 /// The most members that one answer to a presence query may name.
 const PRESENT: usize = 256;
 /// An edge's report holds little but its address.
 const REPORT_BYTES: usize = 400;
-/// In place of a length that may not fit in two bytes.
-const LONG: u16 = u16::MAX;
 
 /// From an edge.
 #[derive(Debug, Clone, PartialEq)]
@@ -95,7 +91,6 @@ mod kind {
 pub(super) enum Form {
     /// As they are, which is all that an edge of version 6 reads.
     Whole,
-    /// Those of one item as a [`Series`].
     Packed,
 }
 
@@ -198,17 +193,14 @@ impl Up {
 /// Writes the messages of many groups as one item, which decodes as one [`MessageRun`].
 pub(super) fn put_messages(messages: &[(GroupId, u64, &[u8])], form: Form, out: &mut Vec<u8>) {
     out.reserve(messages.iter().map(|(.., record)| 32 + record.len()).sum());
-    out.put_u8(if form == Form::Packed { kind::PACKED_MESSAGES } else { kind::MESSAGES });
-    let mut series = Series::default();
-    for &(group, number, record) in messages {
-        if form == Form::Packed {
-            out.put_slice(&group.to_bytes());
-            put_number(number, out);
-            put_packed(&mut series, (group, number), record, out);
-        } else {
-            put_place(group, number, out);
-            put_bytes(record, out);
-        }
+    if form == Form::Packed {
+        out.put_u8(kind::PACKED_MESSAGES);
+        return packed::put_run(messages, out);
+    }
+    out.put_u8(kind::MESSAGES);
+    for (group, number, record) in messages {
+        put_place(*group, *number, out);
+        put_bytes(record, out);
     }
 }
 
@@ -251,7 +243,9 @@ impl Down {
             }
             kind::PONG => return Ok(Self::Pong(it.u64()?)),
             kind::MESSAGES => Update::Messages(Arc::new(vec![it.run()?])),
-            kind::PACKED_MESSAGES => Update::Messages(Arc::new(vec![it.packed_run()?])),
+            kind::PACKED_MESSAGES => {
+                Update::Messages(Arc::new(vec![packed::read_run(&it.0).ok_or(Fault::Unreadable)?]))
+            }
             kind::PUBLISH => Update::Publish(Publication {
                 group: it.group()?,
                 number: it.u64()?,
@@ -320,12 +314,9 @@ fn put_update(update: &Update, form: Form, out: &mut Vec<u8>) {
                 Content::Records(records) => {
                     out.reserve(1 + records.iter().map(|it| 4 + it.len()).sum::<usize>());
                     out.put_u8(if form == Form::Packed { 4 } else { 0 });
-                    let mut series = Series::default();
-                    for (number, record) in (*from..=u64::MAX).zip(records) {
-                        match form {
-                            Form::Whole => put_bytes(record, out),
-                            Form::Packed => put_packed(&mut series, (*group, number), record, out),
-                        }
+                    match form {
+                        Form::Whole => records.iter().for_each(|record| put_bytes(record, out)),
+                        Form::Packed => packed::put_page((*group, *from), records, out),
                     }
                 }
                 Content::Expired(first_kept) => {
@@ -426,18 +417,6 @@ fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
     out.put_slice(bytes);
 }
 
-/// The length of the packed record goes first, in two bytes or, after [`LONG`], in four more.
-fn put_packed(series: &mut Series, place: Place, record: &[u8], out: &mut Vec<u8>) {
-    let is_long = record.len() >= usize::from(LONG);
-    out.put_u16(LONG);
-    out.put_bytes(0, if is_long { 4 } else { 0 });
-    let start = out.len();
-    series.pack(place, record, out);
-    let length = ((out.len() - start) as u32).to_be_bytes();
-    let length = if is_long { &length[..] } else { &length[2..] };
-    out[start - length.len()..start].copy_from_slice(length);
-}
-
 fn put_option(number: Option<u64>, out: &mut Vec<u8>) {
     out.put_u8(number.is_some().into());
     number.into_iter().for_each(|number| out.put_u64(number));
@@ -498,10 +477,7 @@ impl Reader {
         std::mem::take(&mut self.0)
     }
 
-    fn all<T>(
-        &mut self,
-        mut one: impl FnMut(&mut Self) -> Result<T, Fault>,
-    ) -> Result<Vec<T>, Fault> {
+    fn all<T>(&mut self, one: impl Fn(&mut Self) -> Result<T, Fault>) -> Result<Vec<T>, Fault> {
         std::iter::from_fn(|| self.0.has_remaining().then(|| one(self))).collect()
     }
 
@@ -535,49 +511,6 @@ impl Reader {
         Ok(MessageRun { records, messages })
     }
 
-    fn number(&mut self) -> Result<u64, Fault> {
-        let mut rest = &self.0[..];
-        let number = take_number(&mut rest).ok_or(Fault::Unreadable)?;
-        self.0.advance(self.0.len() - rest.len());
-        Ok(number)
-    }
-
-    /// Undoes [`put_packed`].
-    fn unpack<T>(
-        &mut self,
-        series: &mut Series,
-        place: Place,
-        take: impl FnOnce(Unpacked<'_>) -> T,
-    ) -> Result<T, Fault> {
-        let length = match self.u16()? {
-            LONG => self.length()?,
-            length => length.into(),
-        };
-        let record = self.0.get(..length).and_then(|item| series.unpack(place, item));
-        let taken = record.map(take).ok_or(Fault::Unreadable)?;
-        self.0.advance(length);
-        Ok(taken)
-    }
-
-    fn packed_run(&mut self) -> Result<MessageRun, Fault> {
-        let (mut series, mut records) =
-            (Series::default(), Vec::with_capacity(self.0.len() * 3 / 2));
-        let messages = self.all(|it| {
-            let (group, number, start) = (it.group()?, it.number()?, records.len() as u32);
-            it.unpack(&mut series, (group, number), |record| record.encode(&mut records))?;
-            Ok(LoggedMessage::undated(group, number, start..records.len() as u32))
-        })?;
-        Ok(MessageRun { records: records.into(), messages })
-    }
-
-    fn packed_records(&mut self, (group, from): Place) -> Result<Vec<Bytes>, Fault> {
-        let (mut series, mut numbers) = (Series::default(), from..=u64::MAX);
-        self.all(|it| {
-            let place = (group, numbers.next().ok_or(Fault::Unreadable)?);
-            it.unpack(&mut series, place, |record| record.to_bytes())
-        })
-    }
-
     fn seating(&mut self) -> Result<Seating, Fault> {
         let (offer, mut added) = (self.message()?, Vec::new());
         let (mut returning, mut placed) = (BTreeMap::new(), BTreeMap::new());
@@ -609,7 +542,9 @@ impl Reader {
             0 => Content::Records(self.all(Self::bytes)?),
             1 => Content::Expired(self.u64()?),
             3 => Content::NotInMemory,
-            4 => Content::Records(self.packed_records((group, from))?),
+            4 => Content::Records(
+                packed::read_page((group, from), &self.0).ok_or(Fault::Unreadable)?,
+            ),
             _ => Content::Unavailable,
         };
         Ok(Page { group, from, content })

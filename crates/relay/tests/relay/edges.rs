@@ -5,16 +5,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_mls::{ContentType, Epoch, PrivateMessage};
 use hawser_protocol::wire::{
-    Challenge, Follow, Hello, Post, Ready, Reason, Request, Seat, Sleep, Stalled, notice::Kind,
+    Challenge, Follow, Hello, Message, MessageBody, Post, Ready, Reason, Record, Request, Seat,
+    Sleep, Stalled, notice::Kind, record::Body,
 };
-use hawser_protocol::{DeviceId, Ending, GroupId, VERSION};
+use hawser_protocol::{DeviceId, Ending, GroupId, VERSION, tagged_data};
 use hawser_relay::Charge;
 use hawser_relay::edge::{Action, EdgeId, Fault, Feeder, GATEWAY, Identity, Uplink};
 use hawser_relay::gateway::Limits;
 use hawser_relay::link::{
     Access, Caller, Command, Content, Page, Position, Publication, Seating, SessionId, Update,
 };
+use hawser_sequencer::{LoggedMessage, MessageRun};
 
 use crate::rig::{GROUP, Rig};
 
@@ -198,6 +201,61 @@ fn an_edge_is_sent_a_group_only_while_a_session_that_was_granted_it_is_open() {
     assert_eq!(pair.update(record("secret")), [record("")]);
     pair.command(Command::Closed(ana.near.session));
     assert_eq!(pair.update(record("secret")), []);
+}
+
+/// A message as a device writes it, whose text is of the mean length.
+fn usual_message(number: u64) -> Bytes {
+    let sender = DeviceId { high: 1 + number / 2, low: 9 };
+    let message = PrivateMessage {
+        group_id: &GROUP.to_bytes(),
+        epoch: Epoch(2),
+        content_type: ContentType::Application,
+        authenticated_data: &tagged_data(number, 77, sender),
+        encrypted_sender_data: &[5; 28],
+        ciphertext: &[6; 224],
+    };
+    let ciphertext = message.to_bytes().into();
+    let body = Some(Body::Message(MessageBody { sender, sequence: number, epoch: 2, ciphertext }));
+    let time_ms = (1 << 40) + number;
+    Record { group: GROUP, number, time_ms, time_tag: !time_ms, body }.encode_to_vec().into()
+}
+
+#[test]
+fn messages_and_pages_reach_an_edge_exactly_and_are_packed_only_for_one_that_can_read_that() {
+    let records = Vec::from_iter((1..100).map(usual_message).chain(["no message".into()]));
+    let mut run = MessageRun { records: records.concat().into(), messages: Vec::new() };
+    (1..).zip(&records).fold(0, |start, (number, record)| {
+        let end = start + record.len() as u32;
+        run.messages.push(LoggedMessage::undated(GROUP, number, start..end));
+        end
+    });
+    let sent = |version| {
+        let mut pair = Pair::with(version, [0; 32]);
+        let session = pair.greet("ada", 1);
+        pair.locate(session, 1, Access::Open);
+        pair.command(read(0));
+        let live = Update::Messages(Arc::new(vec![run.clone()]));
+        let whole = || Content::Records(records.clone());
+        [(live.clone(), live), (page(GATEWAY, whole()), page(0, whole()))].map(|(given, taken)| {
+            pair.feeder.handle_update(pair.now, &given);
+            let frame = pair.feeder.poll_frame(pair.edge).unwrap();
+            pair.uplink.handle_frame(pair.now, &frame);
+            let [update] = &pair.exchange()[..] else { panic!("there is one update") };
+            match (update, &taken) {
+                // The buffer of a run that came whole also has what was between its records.
+                (Update::Messages(runs), _) => {
+                    let all =
+                        runs[0].messages.iter().map(|it| Publication::of_message(&runs[0], it));
+                    assert!(
+                        all.eq(run.messages.iter().map(|it| Publication::of_message(&run, it)))
+                    );
+                }
+                _ => assert_eq!(*update, taken),
+            }
+            frame.len() / records.len()
+        })
+    };
+    assert_eq!([sent(6), sent(VERSION)], [[398, 374], [296, 279]]);
 }
 
 #[test]
