@@ -104,3 +104,21 @@ The load generator's devices have no store, so they do not fetch commits ahead, 
 
 **A message takes 74 ms longer at the median, and the goal of 100 ms at p99 is now missed,** by up to 59 ms in groups of over 1,000. That is about [one round trip to the nearest region](../decisions/a-majority-confirms-each-batch.md), though we did not measure that fix alone.
 By the medians, the relays take 13% more CPU and the clients 14%. The largest relay's memory rose from 996 to 1,163 MB, the log from 71 to 101 MB, and the disks' contents from 2.4 to 4.2 GB. No range overlaps.
+
+## The fixes after 598afa08
+
+`harbor-day` over WebSocket, cut to 30 s with its two events at 10 and 20 s, alternately and with no warm-up run, on an otherwise idle 32-core AMD EPYC. Each commit was built with `--profile bench`, and ran its own load generator. Every promise held in all six runs.
+
+| Run | Commit | Waited | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Clients' CPU |
+|---|---|---|---|---|---|---|---|
+| 1 | `598afa08` | 117 | 12.8 ms | 48.4 ms | 215.1 s | 17,947 | 369 s |
+| 2 | `ed4e775d` | 118 | 12.8 ms | 74.3 ms | 214.5 s | 17,996 | 367 s |
+| 3 | `598afa08` | 49 | 11.1 ms | 54.7 ms | 210.2 s | 18,360 | 362 s |
+| 4 | `ed4e775d` | 44 | 11.6 ms | 54.5 ms | 213.3 s | 18,101 | 366 s |
+| 5 | `598afa08` | 8 | 9.7 ms | 39.7 ms | 187.8 s | 20,559 | 322 s |
+| 6 | `ed4e775d` | 1 | 9.9 ms | 24.4 ms | 196.8 s | 19,613 | 339 s |
+
+In all six, the log had 316 bytes a record, and devices were sent 396 to 398 for each that was delivered.
+
+These runs show no cost. The relays' median CPU is 1.5% higher, which is within the earlier commit's range, though it is 4.8% higher in the quietest pair. The p99 follows the host more than the commit.
+Neither commit reached the guide's 21 to 23 ms or 23,000 deliveries a CPU-second, which are of runs of the whole minute on a quiet host. So only the two commits can be compared here.

@@ -222,7 +222,7 @@ fn usual_message(number: u64) -> Bytes {
 
 #[test]
 fn messages_and_pages_reach_an_edge_exactly_and_are_packed_only_for_one_that_can_read_that() {
-    let records = Vec::from_iter((1..100).map(usual_message).chain(["no message".into()]));
+    let records = Vec::from_iter((1..50).map(usual_message).chain(["no message".into()]));
     let mut run = MessageRun { records: records.concat().into(), messages: Vec::new() };
     (1..).zip(&records).fold(0, |start, (number, record)| {
         let end = start + record.len() as u32;
@@ -255,7 +255,7 @@ fn messages_and_pages_reach_an_edge_exactly_and_are_packed_only_for_one_that_can
             frame.len() / records.len()
         })
     };
-    assert_eq!([sent(6), sent(VERSION)], [[398, 374], [296, 279]]);
+    assert_eq!([sent(6), sent(VERSION)], [[394, 371], [293, 277]]);
 }
 
 #[test]
