@@ -3,6 +3,10 @@
 //! It offers each entry that waits, whatever its size, to one node of each distant
 //! [region](super::quorum_regions) that it counts on. That node is asked to confirm the entry too, so
 //! its silence shows that it has stalled. The region's standby is then sent the entry, once that is logged.
+//!
+//! A leader whose link is full makes no offers while its application holds proposals back. Quicker
+//! commits would let more in, and outrun the forwarders of the regions that it does not wait for. At any
+//! other time offers add no load, and a link may seem full only because the machine has stalled.
 
 use std::time::{Duration, Instant};
 
@@ -21,10 +25,6 @@ use crate::wire::{Item, ShardItem};
 
 /// A collector has stalled if it answers this much later than is [allowed](patience), and than a quorum.
 const STALL_MARGIN: Duration = Duration::from_millis(3);
-
-/// A leader whose link is full, with this much uncommitted, makes no offers. Its commits would outrun
-/// the forwarders of the regions that it does not wait for. The size tells that from a passing stall.
-const BACKLOG_BYTES: usize = 32 << 10;
 
 /// An offer of one entry to one region.
 pub(super) struct Offered {
@@ -49,11 +49,13 @@ impl Replica {
         follower.is_some_and(|it| it.confirmations.index >= index)
     }
 
-    /// Tells an entry's collectors that it has been logged, ahead of any append that refers to it.
+    /// Tells an entry's collectors, and the nodes that it went `ahead` to, that it has been logged. That
+    /// comes before any append that refers to it.
     pub(super) fn clear_offers(
         &mut self,
         (prefix, payload): (Prefix, &Payload),
         offers: &[Offered],
+        ahead: Option<&Path>,
         context: &mut Context,
     ) {
         let item = Item::Replica(
@@ -61,10 +63,13 @@ impl Replica {
             ShardItem::Cleared(OfferId { leader: payload.id.leader, prefix }),
         );
         let by = context.now + context.config.timing.heartbeat;
-        for offer @ Offered { path, answer_due } in offers {
-            if let Some(outbox) = context.outbox(offer.collector(), Lane::Log) {
+        let holders = ahead.into_iter().flat_map(|it| &it.recipients).copied();
+        for node in offers.iter().map(Offered::collector).chain(holders) {
+            if let Some(outbox) = context.outbox(node, Lane::Log) {
                 outbox.push_by(&item, by);
             }
+        }
+        for offer @ Offered { path, answer_due } in offers {
             // A second copy would only add to this node's own queue.
             if !self.has_confirmed(offer.collector(), prefix.index)
                 && !context.egress.is_paced(context.now)
@@ -86,7 +91,7 @@ impl Replica {
         context: &mut Context,
     ) -> Vec<Offered> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
-        if context.egress.is_full(context.now) && self.uncommitted_bytes() >= BACKLOG_BYTES {
+        if context.is_throttled && context.egress.is_full(context.now) {
             return Vec::new();
         }
         let leader = Leader { id: self.id(), term: leadership.term() };
@@ -103,7 +108,7 @@ impl Replica {
                 false => Region::choose_steadily(&recipients, leader.id.node())?,
             };
             let path = Path::new(sources, &recipients);
-            let offer = Offer { payload: path.address(&payload), checksum, voters };
+            let offer = Offer::to_collect(path.address(&payload), checksum, voters);
             context.send(sources.forwarder, self.shard, ShardItem::Offer(Box::new(offer)));
             Some(Offered { path, answer_due: now + patience(sources.forwarder, context) })
         };

@@ -497,11 +497,7 @@ impl Node {
     fn receive(&mut self, from: NodeId, bytes: Bytes) {
         match Datagram::decode(bytes) {
             Ok(Datagram::Request(caller, sent_ms, request)) => {
-                let took_ms = self.clock.latency_stamp().wrapping_sub(sent_ms).cast_signed().max(0);
-                self.record_latency(
-                    Stage::Forward,
-                    Duration::from_millis(took_ms.unsigned_abs().into()),
-                );
+                self.time_forwarding(sent_ms, &request);
                 let origin = self.origin(from, caller);
                 self.defer(Deferred { origin, request, stage: deferred::Stage::New });
             }
@@ -547,7 +543,7 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
-        self.batch_timer.adapt(self.cluster.commit_delay() + self.gateway_lag);
+        self.batch_timer.adapt(self.cluster.commit_delay(), self.gateway_lag);
         self.archive.set_log_delay(self.cluster.log_delay());
         for shard in 0..self.settings.layout.shards() {
             let state = &self.shards[usize::from(shard)];
