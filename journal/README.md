@@ -136,7 +136,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 ### Speed
 
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
-- [Every hop is packed, and the log has short names](decisions/every-hop-is-packed.md)
+- [Every hop is packed, and the log stays as it is](decisions/every-hop-is-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [Devices acknowledge less often, so that records wait less](decisions/fewer-acknowledgements-and-a-higher-floor.md)

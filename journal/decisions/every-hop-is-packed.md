@@ -1,4 +1,4 @@
-# Every hop is packed, and the log has short names
+# Every hop is packed, and the log stays as it is
 
 **Problem.** At the peak, relays wait for their links with half of their cores idle. The log had 312 bytes a record for a mean text of about 120, and every voter takes it all.
 [Packing](messages-are-packed.md) had reached the log and the devices, but not the leaders, the edges or history.
@@ -7,7 +7,7 @@
 
 This is a follower's log after 55 s of `peak.toml --scale 100` on three relays at `ed4e775d`, with 83,521 messages, [counted field by field](../tried/log-census.py). All is in bytes for each message.
 
-| | Before | With short names | Why it is there |
+| | Now | With [short names](#short-names-which-lost) | Why it is there |
 |---|---|---|---|
 | Ciphertext: text, signature, padding, AEAD tag | 223.3 | 223.3 | RFC 9420 §6.3.1, and lengths that are hidden to within 32 |
 | Encrypted sender data | 28.0 | 28.0 | §6.3.2 |
@@ -53,24 +53,44 @@ These are the relays' own counters, from one run of each build on a fixed plan.
 | So is a page to an edge | 50 records, in `messages_and_pages_reach_an_edge_exactly` | 371 | 277 | −25% |
 | [History is stored packed](../../crates/relay/src/stored_messages.rs) | The archive's bytes for 56,868 records, with the set-up's trees and key packages | 25.5 MB | 20.6 MB | −86 each |
 | | Twelve devices each read 20,000 messages through five relays with no recent segments in memory: all bytes between relays | 15.9 MB | 12.6 MB | −21% |
-| [Short names](../../crates/sequencer/src/short_name.rs) in the log | The run above: the log's bytes for each record | 314.3 | 290.1 | −7.7% |
+| Short names in the log, which were not kept | The run above: the log's bytes for each record | 314.3 | 290.1 | −7.7% |
 | A forwarded Post is packed | Arithmetic only | 363 | 312 | −14% |
+
+### What they cost
+
+These are three alternating runs on an otherwise idle 32-core AMD EPYC. The first two rows are `hawser-load follower` at 100,000 records a second. The rest are the two readings of `catch-up --groups 100 --segments 100`, whose messages were given tags and marks so that they could be packed.
+
+| | `eeeb3698` | Stored packed | And short names |
+|---|---|---|---|
+| A follower's µs a record | 6.06, 4.54, 4.65 | 4.55, 4.65, 4.85 | 4.96, 5.55, 5.74 |
+| Of that, the node's thread | 2.54, 1.59, 1.65 | 1.72, 1.74, 1.83 | 2.22, 2.48, 2.54 |
+| History stored, MB | 107.5 to 108.1 | 83.1 to 83.2 | |
+| Reading 280,054 records: the history thread, ms | 125 to 164 | 191 to 232 | |
+| Its disk and link threads, ms | 284 to 306 | 243 to 275 | |
+| The whole reading, ms | 330 to 357 | 327 to 375 | |
+
+The last four rows are of the build with short names, which reading does not use. The first run of all was slow in every thread, and we do not know why.
+So storing packed costs the node's thread about 0.15 µs a record, and the history thread 0.25 µs for each that it reads, of which half comes back elsewhere.
+The processor's cost of the feed and of the Post was not timed apart from noise.
 
 ## How they stay compatible
 
-- **The kind of a log entry says how its messages are stored.** A restart derives history again and compares it, so the version in force at that time cannot decide. Leaders write kind 5, use short names and take packed Posts only once version 7 is in force.
+- **The kind of a log entry says how its messages are stored.** A restart derives history again and compares it, so the version in force at that time cannot decide. Relays write kind 5, and forward packed Posts, only once version 7 is in force.
 - **A stored item says by its first byte whether it is packed,** so a stream mixes both forms and nothing is migrated. The archive is unchanged, and gateways are given Records as before.
 - **An edge is sent the packed feed if its release is version 7 or later.**
 - [`mixed_history.py`](../../audit/bugs/upgrade/mixed_history.py) takes a cluster of `598afa08` through the upgrade, a roll back, restarts and a lost disk, with devices of both releases.
 
-## Short names
+## Short names, which lost
 
 The first design was a number for each group and an index for each seat. It needs two new indexes and a migration. A dictionary that the leader fills through the log would be exact and would also cover the account, but two million pairs of group and sender would go into every snapshot.
 
-What was built needs no new state. Groups are already kept in order, so four bytes find one. Seats are now hashed by the sender's mark, so that finds a seat at the cost of any other lookup.
+[What was built](../tried/short-names-in-the-log.patch) needs no new state. Groups are already kept in order, so four bytes find one. Seats are now hashed by the sender's mark, so that finds a seat at the cost of any other lookup.
 
 The danger is a name that means one thing to the leader, and another by the time that its batch is applied. A member can choose a group's id, and grind a mark.
 So a name stands for the *first* id that has it, in the state before its batch, and the leader uses it only if that gives the right ids now, no group is being founded in the shard, and no commit of that group is on its way. Otherwise the message has both ids, as before. An attacker can cost a shard those 24 bytes, and nothing more.
+
+It worked, and every promise held. But it took the node's thread, which every record passes on every voter, from 1.8 µs a record to 2.2 to 2.5. We had guessed at 0.1 more. The likely cause is the search among a shard's ordered ids, which is not prefetched.
+At the peak that is a tenth of that thread for a thirteenth of the log, and a log that cannot be read without the state. Try it again if links are short of bytes and not of packets, with groups hashed by their first word as seats are by their marks.
 
 ## What is left
 

@@ -53,7 +53,7 @@ Our first version refused every large packed Post, as the gateway counted the pr
 
 ## What we left
 
-None of these was built then. Packed segments and short names in the log [came later](every-hop-is-packed.md).
+None of these was built then. Later, [history was packed, and short names in the log were tried](every-hop-is-packed.md).
 
 | Idea | Saves | Why not |
 |---|---|---|

@@ -31,8 +31,7 @@ pub fn decode(data: &[u8]) {
     }
     check_message_entry(data);
     let mut batch = UnpackedBatch::default();
-    let look_up = |names: &[crate::ShortName]| names.iter().map(|it| it.least()).collect();
-    batch.unpack(data, look_up).into_iter().flatten().for_each(check_message_entry);
+    batch.unpack(data).into_iter().flatten().for_each(check_message_entry);
 }
 
 /// Whatever is read in place must be just what the general decoders read.

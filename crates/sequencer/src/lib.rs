@@ -39,7 +39,6 @@ mod reseats;
 mod room;
 mod scheduler;
 mod sequencer;
-mod short_name;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod stamp_key;
@@ -72,7 +71,6 @@ pub use sequencer::{
     DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,
     NamedDevice, OfferScan, PRESENCE_QUERY_SAMPLE, Sequencer, TreeReport,
 };
-pub use short_name::ShortName;
 pub use stamp_key::StampKey;
 pub use state::{Snapshot, Span};
 pub use undone::Undone;

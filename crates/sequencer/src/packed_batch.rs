@@ -7,20 +7,18 @@
 //! - if it [`ALERTS`], the six bytes of its [`Alert::sender`] that its device's id does not end with;
 //! - its group's id, and then the [packed record](MessageRecord::pack).
 //!
-//! From version 7 on, a message may be [`SHORT`] instead. It has a [`ShortName`] in place of its group's
-//! id, and its record is [unnamed](MessageRecord::pack_unnamed). Unpacking gives back the entries byte for byte.
+//! Unpacking needs no state, and gives back the entries byte for byte.
 
 use std::ops::Range;
 
+use hawser_protocol::GroupId;
 use hawser_protocol::fields::take_number;
 use hawser_protocol::packed::{MessageRecord, put_number, take_array};
 use hawser_protocol::wire::Stamp;
-use hawser_protocol::{DeviceId, GroupId};
 
 use crate::entry::Alert;
 use crate::format;
 use crate::message_entry::{ALERTING_MESSAGE, MessageEntry, RECORD};
-use crate::short_name::ShortName;
 
 const MESSAGE: u64 = 1;
 /// Without this, its stamp is that of the message before it.
@@ -28,8 +26,6 @@ const STAMPED: u64 = 2;
 /// The entry's `delayed_ms` is its time. Without this it has none.
 const DELAYED: u64 = 4;
 const ALERTS: u64 = 8;
-/// This flag without [`MESSAGE`]. A busy shard's messages are all [`DELAYED`], so one that is short is too.
-const SHORT: u64 = DELAYED;
 const FLAG_BITS: u32 = 4;
 
 /// The entries that a leader has made for one shard since its last append.
@@ -50,10 +46,9 @@ impl PackedBatch {
         self.bytes.len()
     }
 
-    /// Adds an entry from [`Output::Propose`](crate::Output::Propose). If it is a message, this asks whether it
-    /// [`may_shorten`](crate::Sequencer::may_shorten) that.
-    pub fn push(&mut self, entry: &[u8], may_shorten: impl FnOnce(GroupId, DeviceId) -> bool) {
-        if self.push_message(entry, may_shorten).is_none() {
+    /// Adds an entry from [`Output::Propose`](crate::Output::Propose).
+    pub fn push(&mut self, entry: &[u8]) {
+        if self.push_message(entry).is_none() {
             put_number((entry.len() as u64) << FLAG_BITS, &mut self.bytes);
             self.bytes.extend_from_slice(entry);
         }
@@ -65,11 +60,7 @@ impl PackedBatch {
     }
 
     /// Changes nothing unless the entry is a message that can be packed.
-    fn push_message(
-        &mut self,
-        entry: &[u8],
-        may_shorten: impl FnOnce(GroupId, DeviceId) -> bool,
-    ) -> Option<()> {
+    fn push_message(&mut self, entry: &[u8]) -> Option<()> {
         let MessageEntry { time_ms, delayed_ms, record, alert, .. } = MessageEntry::parse(entry)?;
         let record = MessageRecord::parse(record)?;
         let is_usual =
@@ -93,15 +84,6 @@ impl PackedBatch {
             flags |= ALERTS;
             head.extend_from_slice(&alert.sender.to_be_bytes()[..6]);
         }
-        if delayed_ms.is_some() && may_shorten(record.group(), record.sender) {
-            let name = ShortName::of(record.group(), record.sender);
-            head.extend([name.group, name.sender].map(u32::to_be_bytes).as_flattened());
-            let len = head.len() + record.packed_len() - size_of::<DeviceId>();
-            put_number((len as u64) << FLAG_BITS | flags & !MESSAGE, &mut self.bytes);
-            self.bytes.extend_from_slice(&head);
-            record.pack_unnamed(&mut self.bytes);
-            return Some(());
-        }
         head.extend_from_slice(&record.group().to_bytes());
         let len = head.len() + record.packed_len();
         put_number((len as u64) << FLAG_BITS | flags, &mut self.bytes);
@@ -115,60 +97,48 @@ impl PackedBatch {
 #[derive(Debug, Default)]
 pub struct UnpackedBatch(Vec<u8>);
 
-/// An item, read as far as it can be without the state.
-struct Item<'a> {
-    flags: u64,
-    stamp: Stamp,
-    account: Option<[u8; 6]>,
-    rest: &'a [u8],
-    /// Where its entry is in the buffer, if it is a message.
-    entry: Option<Range<usize>>,
+enum Item<'a> {
+    Whole(&'a [u8]),
+    /// Where it is in the buffer.
+    Message(Range<usize>),
 }
 
 impl UnpackedBatch {
-    /// The entries of a [`PackedBatch`], if they are all whole. `look_up` must
-    /// [give the ids](crate::Sequencer::look_up_names) for its short names.
-    pub fn unpack<'a>(
-        &'a mut self,
-        mut batch: &'a [u8],
-        look_up: impl FnOnce(&[ShortName]) -> Vec<(GroupId, DeviceId)>,
-    ) -> Option<Vec<&'a [u8]>> {
+    /// The entries of a [`PackedBatch`], if they are all whole.
+    pub fn unpack<'a>(&'a mut self, mut batch: &'a [u8]) -> Option<Vec<&'a [u8]>> {
         self.0.clear();
-        let (mut items, mut names) = (Vec::with_capacity(128), Vec::with_capacity(128));
-        let mut stamp = Stamp::default();
+        let (mut items, mut stamp) = (Vec::with_capacity(128), Stamp::default());
         while !batch.is_empty() {
             let flags = take_number(&mut batch)?;
-            let rest = &mut batch.split_off(..usize::try_from(flags >> FLAG_BITS).ok()?)?;
-            if flags & STAMPED != 0 {
-                let time_ms = stamp.time_ms.wrapping_add(take_number(rest)?);
-                stamp = Stamp { time_ms, tag: u64::from_be_bytes(take_array(rest)?) };
-            }
-            let account = if flags & ALERTS != 0 { Some(take_array(rest)?) } else { None };
-            if flags & (MESSAGE | SHORT) == SHORT {
-                let [group, sender] =
-                    [take_array(rest)?, take_array(rest)?].map(u32::from_be_bytes);
-                names.push(ShortName { group, sender });
-            }
-            items.push(Item { flags, stamp, account, rest, entry: None });
+            let bytes = batch.split_off(..usize::try_from(flags >> FLAG_BITS).ok()?)?;
+            items.push(match flags & MESSAGE {
+                0 => Item::Whole(bytes),
+                _ => Item::Message(self.unpack_message(flags, bytes, &mut stamp)?),
+            });
         }
-        let mut ids = look_up(&names).into_iter();
-        for item in &mut items {
-            let record = if item.flags & MESSAGE != 0 {
-                let group = GroupId::from_bytes(take_array(&mut item.rest)?);
-                MessageRecord::unpack(group, item.stamp, item.rest)?
-            } else if item.flags & SHORT != 0 {
-                MessageRecord::unpack_unnamed(ids.next()?, item.stamp, item.rest)?
-            } else {
-                continue;
-            };
-            item.entry = Some(self.put_message(item, &record));
-        }
-        Some(items.into_iter().map(|it| it.entry.map_or(it.rest, |range| &self.0[range])).collect())
+        let entry = |item| match item {
+            Item::Whole(bytes) => bytes,
+            Item::Message(range) => &self.0[range],
+        };
+        Some(items.into_iter().map(entry).collect())
     }
 
     /// Writes a [`LogEntry`](crate::entry::LogEntry) as postcard would, with no value in between.
-    fn put_message(&mut self, item: &Item<'_>, record: &MessageRecord<'_>) -> Range<usize> {
-        let (&Item { flags, stamp, account, .. }, out) = (item, &mut self.0);
+    fn unpack_message(
+        &mut self,
+        flags: u64,
+        mut packed: &[u8],
+        stamp: &mut Stamp,
+    ) -> Option<Range<usize>> {
+        let (rest, out) = (&mut packed, &mut self.0);
+        if flags & STAMPED != 0 {
+            let time_ms = stamp.time_ms.wrapping_add(take_number(rest)?);
+            *stamp = Stamp { time_ms, tag: u64::from_be_bytes(take_array(rest)?) };
+        }
+        let account = if flags & ALERTS != 0 { Some(take_array::<6>(rest)?) } else { None };
+        let group = GroupId::from_bytes(take_array(rest)?);
+        let record = MessageRecord::unpack(group, *stamp, packed)?;
+
         let start = out.len();
         out.push(format::V15);
         put_number(stamp.time_ms, out);
@@ -186,7 +156,7 @@ impl UnpackedBatch {
         }
         // It has no mentions, or no transition.
         out.push(0);
-        start..out.len()
+        Some(start..out.len())
     }
 }
 
@@ -225,9 +195,9 @@ mod tests {
         format::encode(&LogEntry { time_ms, delayed_ms, action })
     }
 
-    fn pack(entries: &[Bytes], may_shorten: bool) -> Vec<u8> {
+    fn pack(entries: &[Bytes]) -> Vec<u8> {
         let mut batch = PackedBatch::default();
-        entries.iter().for_each(|entry| batch.push(entry, |_, _| may_shorten));
+        entries.iter().for_each(|entry| batch.push(entry));
         batch.into_bytes()
     }
 
@@ -244,13 +214,9 @@ mod tests {
                 }
             }
         }
-        let look_up =
-            |names: &[ShortName]| vec![(GroupId::from_bytes([3; 16]), SENDER); names.len()];
-        for may_shorten in [false, true] {
-            let (packed, mut buffer) = (pack(&entries, may_shorten), UnpackedBatch::default());
-            assert_eq!(buffer.unpack(&packed, look_up).unwrap(), entries);
-            assert_eq!(buffer.unpack(&packed[..packed.len() - 1], look_up), None);
-        }
+        let (packed, mut buffer) = (pack(&entries), UnpackedBatch::default());
+        assert_eq!(buffer.unpack(&packed).unwrap(), entries);
+        assert_eq!(buffer.unpack(&packed[..packed.len() - 1]), None);
     }
 
     /// Logs hold these bytes, so they must mean the same in every release.
@@ -272,11 +238,6 @@ mod tests {
             .concat(),
         );
         let expected = [&[0xcf, 0x27][..], &stamp, &rest, &[0xed, 0x25], &rest].concat();
-        assert_eq!(pack(&[entry.clone(), entry.clone()], false), expected);
-
-        let (account, core) = (&rest[..6], &rest[40..]);
-        let short = [account, &[3; 4], &[0x16, 0x30, 0xaf, 0xc1], &[0xac, 2], core].concat();
-        let expected = [&[0xce, 0x24][..], &stamp, &short, &[0xec, 0x22], &short].concat();
-        assert_eq!(pack(&[entry.clone(), entry], true), expected);
+        assert_eq!(pack(&[entry.clone(), entry]), expected);
     }
 }

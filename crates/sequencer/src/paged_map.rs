@@ -163,14 +163,6 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         self.iter_at(at, self.pages[at].place_of(key))
     }
 
-    /// The first key that is at least this one.
-    #[inline]
-    pub(crate) fn key_from(&self, key: &K) -> Option<&K> {
-        let at = self.page_of(key);
-        let page = &self.pages[at];
-        page.keys.get(page.place_of(key)).or_else(|| self.pages.get(at + 1)?.keys.first())
-    }
-
     /// The entries from the last whose key is at most this one, or else all of them.
     pub(crate) fn iter_from_floor<'a>(
         &'a self,

@@ -14,20 +14,20 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone)]
-pub(crate) struct Table<K, V, S = RandomState> {
+pub(crate) struct Table<K, V> {
     entries: HashTable<(K, V)>,
-    hasher: S,
+    hasher: RandomState,
 }
 
-impl<K, V, S: Default> Default for Table<K, V, S> {
+impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
         Self::with_capacity(0)
     }
 }
 
-impl<K, V, S: Default> Table<K, V, S> {
+impl<K, V> Table<K, V> {
     pub(crate) fn with_capacity(capacity: usize) -> Self {
-        Self { entries: HashTable::with_capacity(capacity), hasher: S::default() }
+        Self { entries: HashTable::with_capacity(capacity), hasher: RandomState::default() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -49,7 +49,7 @@ impl<K, V, S: Default> Table<K, V, S> {
     }
 }
 
-impl<K: Eq + Hash, V, S: BuildHasher + Default> Table<K, V, S> {
+impl<K: Eq + Hash, V> Table<K, V> {
     /// Brings what is probably this key's entry into the cache: the key, and what `read` takes of the value.
     #[inline]
     pub(crate) fn prefetch<T>(&self, key: &K, read: impl FnOnce(&V) -> T)
@@ -80,12 +80,6 @@ impl<K: Eq + Hash, V, S: BuildHasher + Default> Table<K, V, S> {
         found.map(|it| &mut it.1)
     }
 
-    /// Every key whose hash is this one's, and perhaps others, in no order.
-    #[inline]
-    pub(crate) fn keys_like(&self, key: &K) -> impl Iterator<Item = &K> + use<'_, K, V, S> {
-        self.entries.iter_hash(self.hasher.hash_one(key)).map(|(key, _)| key)
-    }
-
     /// Replaces any value that the key had.
     pub(crate) fn insert(&mut self, key: K, value: V) {
         let hash = |key: &K| self.hasher.hash_one(key);
@@ -106,7 +100,7 @@ impl<K: Eq + Hash, V, S: BuildHasher + Default> Table<K, V, S> {
     }
 }
 
-impl<K: Eq + Hash, V, S: BuildHasher + Default> Extend<(K, V)> for Table<K, V, S> {
+impl<K: Eq + Hash, V> Extend<(K, V)> for Table<K, V> {
     fn extend<I: IntoIterator<Item = (K, V)>>(&mut self, entries: I) {
         let entries = entries.into_iter();
         self.entries.reserve(entries.size_hint().0, |it| self.hasher.hash_one(&it.0));
@@ -114,7 +108,7 @@ impl<K: Eq + Hash, V, S: BuildHasher + Default> Extend<(K, V)> for Table<K, V, S
     }
 }
 
-impl<K: Eq + Hash, V, S: BuildHasher + Default> FromIterator<(K, V)> for Table<K, V, S> {
+impl<K: Eq + Hash, V> FromIterator<(K, V)> for Table<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
         let mut table = Self::default();
         table.extend(entries);
@@ -122,14 +116,14 @@ impl<K: Eq + Hash, V, S: BuildHasher + Default> FromIterator<(K, V)> for Table<K
     }
 }
 
-impl<K: fmt::Debug, V: fmt::Debug, S> fmt::Debug for Table<K, V, S> {
+impl<K: fmt::Debug, V: fmt::Debug> fmt::Debug for Table<K, V> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.entries.fmt(f)
     }
 }
 
 /// Entries are written in order of key, so that equal states have equal bytes on every node.
-impl<K: Ord + Serialize, V: Serialize, H> Serialize for Table<K, V, H> {
+impl<K: Ord + Serialize, V: Serialize> Serialize for Table<K, V> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut entries = Vec::from_iter(&self.entries);
         entries.sort_unstable_by_key(|(key, _)| key);
@@ -137,9 +131,7 @@ impl<K: Ord + Serialize, V: Serialize, H> Serialize for Table<K, V, H> {
     }
 }
 
-impl<'de, K: Deserialize<'de> + Eq + Hash, V: Deserialize<'de>, S: BuildHasher + Default>
-    Deserialize<'de> for Table<K, V, S>
-{
+impl<'de, K: Deserialize<'de> + Eq + Hash, V: Deserialize<'de>> Deserialize<'de> for Table<K, V> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Vec::<(K, V)>::deserialize(from).map(Self::from_iter)
     }

@@ -81,25 +81,6 @@ impl<'a> MessageRecord<'a> {
         self.ciphertext.pack(out);
     }
 
-    /// The same without the sender either.
-    #[inline]
-    pub fn pack_unnamed(&self, out: &mut Vec<u8>) {
-        put_number(self.number, out);
-        self.ciphertext.pack(out);
-    }
-
-    /// Undoes [`Self::pack_unnamed`].
-    #[inline]
-    pub fn unpack_unnamed(
-        (group, sender): (GroupId, DeviceId),
-        stamp: Stamp,
-        mut packed: &'a [u8],
-    ) -> Option<Self> {
-        let number = take_number(&mut packed)?;
-        let ciphertext = Ciphertext::unpack(group, mark(sender), packed)?;
-        Some(Self { number, stamp, sender, ciphertext })
-    }
-
     /// Undoes [`Self::pack`].
     #[inline]
     pub fn unpack(group: GroupId, stamp: Stamp, mut packed: &'a [u8]) -> Option<Self> {

@@ -17,7 +17,6 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use hawser_protocol::{DeviceId, GroupId};
 use hawser_sequencer::{Now, PackedBatch};
 
 /// Commits that are this late call for the shortest period, and so on in proportion.
@@ -91,13 +90,8 @@ impl Batch {
         self.0.is_none()
     }
 
-    pub(super) fn push(
-        &mut self,
-        tag: u8,
-        entry: &[u8],
-        may_shorten: impl FnOnce(GroupId, DeviceId) -> bool,
-    ) {
-        self.0.get_or_insert_with(|| PackedBatch::after(tag)).push(entry, may_shorten);
+    pub(super) fn push(&mut self, tag: u8, entry: &[u8]) {
+        self.0.get_or_insert_with(|| PackedBatch::after(tag)).push(entry);
     }
 
     pub(super) fn take(&mut self) -> Bytes {

@@ -55,9 +55,7 @@ impl Node {
                 // quicker than missing the cache at each length, which only the one before leads to.
                 std::hint::black_box(entry.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
                 let mut buffer = std::mem::take(&mut self.unpacked);
-                let look_up = |names: &[_]| self.sequencer.look_up_names(shard, names);
-                let entries = buffer.unpack(&entry[1..], look_up);
-                self.apply_batch(shard, index, kind, entries)?;
+                self.apply_batch(shard, index, kind, buffer.unpack(&entry[1..]))?;
                 self.unpacked = buffer;
             }
             Some(&UNPACKED_SEQUENCER) => {
@@ -241,11 +239,7 @@ impl Node {
             self.append(shard);
         }
         let kind = if self.cluster.versions().in_force >= V7 { SEQUENCER } else { SEQUENCER_V6 };
-        let may_shorten = |group, by| kind == SEQUENCER && self.sequencer.may_shorten(group, by);
-        if let Some(batch) = self.shards[usize::from(shard)].role.batch_for(fence, self.now.instant)
-        {
-            batch.push(kind, entry, may_shorten);
-        }
+        self.shards[usize::from(shard)].role.push(kind, entry, fence, self.now.instant);
     }
 
     /// When the entries that are being kept should be appended, if there are any.

@@ -44,12 +44,13 @@ impl Role {
         matches!(self, Self::Leading(batches) if !batches.open.is_empty())
     }
 
-    /// The open batch, for an entry that needs this fence, if this node leads.
-    pub(super) fn batch_for(&mut self, fence: Fence, now: Instant) -> Option<&mut Batch> {
-        let Self::Leading(batches) = self else { return None };
-        batches.opened_at.get_or_insert(now);
-        batches.fence = batches.fence.max(fence);
-        Some(&mut batches.open)
+    /// Adds an entry to the open batch, if this node leads.
+    pub(super) fn push(&mut self, tag: u8, entry: &[u8], fence: Fence, now: Instant) {
+        if let Self::Leading(batches) = self {
+            batches.opened_at.get_or_insert(now);
+            batches.open.push(tag, entry);
+            batches.fence = batches.fence.max(fence);
+        }
     }
 
     /// Closes the open batch, if there is one. Also returns when it was opened.

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use hawser_protocol::{DeviceId, GroupId};
-
 use super::{LeaderState, Sequencer};
 use crate::continuity::LONG_STEP_MS;
 use crate::entry::{Action, LogEntry};
@@ -11,7 +9,6 @@ use crate::format;
 use crate::layout::ShardId;
 use crate::origin::Now;
 use crate::output::{Fence, Output};
-use crate::short_name::ShortName;
 use crate::stamp_key::{BranchId, StampKey};
 
 /// How far ending batches may put a log's time ahead.
@@ -27,22 +24,6 @@ impl Sequencer {
             leadership.stepped_until = Some(until + Duration::from_millis(1));
             leadership.time_ms += 1;
         }
-    }
-
-    /// Whether a message that has just been proposed may go by its [`ShortName`]. Only a new group, or a
-    /// commit in this one, can give that name to others. If the group is disbanded, it takes no message anyway.
-    pub fn may_shorten(&self, group: GroupId, sender: DeviceId) -> bool {
-        let shard = self.state.layout.group_shard(group);
-        let Some(leadership) = &self.leaderships[usize::from(shard)] else { return false };
-        let epoch = leadership.schedulers.get(&group).map(|it| it.tip.epoch());
-        leadership.last_founding <= leadership.applied
-            && self.state.group(group).is_some_and(|it| Some(it.epoch()) == epoch)
-            && self.state.shard(shard).look_up(ShortName::of(group, sender)) == (group, sender)
-    }
-
-    /// The ids for the names in a shard's next batch, of which no entry may have been applied.
-    pub fn look_up_names(&self, shard: ShardId, names: &[ShortName]) -> Vec<(GroupId, DeviceId)> {
-        self.state.shard(shard).look_up_all(names)
     }
 
     /// The time that the shard's next entry will carry.

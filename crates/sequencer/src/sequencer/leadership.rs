@@ -52,8 +52,6 @@ pub(super) struct LeaderState {
     pub(super) applied: u64,
     /// How many had been proposed with the last order to begin or end a suspension.
     pub(super) last_suspension: u64,
-    /// And with the last group's first record.
-    pub(super) last_founding: u64,
     /// When, since the last proposal, an entry was found committed long after its time.
     pub(super) delayed_ms: Option<u64>,
     /// An entry was applied while the time was in doubt, which it still is.

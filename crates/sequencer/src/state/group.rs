@@ -17,7 +17,6 @@ use crate::history::EpochDigest;
 use crate::message_entry::MessageHeader;
 use crate::places::Places;
 use crate::reseats::Reseats;
-use crate::short_name::{ByMark, mark};
 use crate::table::Table;
 
 /// A device's membership of a group.
@@ -65,7 +64,7 @@ pub(crate) struct Departure {
 pub(crate) struct Group {
     pub(crate) creator: DeviceId,
     pub(crate) next_record: u64,
-    pub(super) seats: Table<DeviceId, Seat, ByMark>,
+    pub(super) seats: Table<DeviceId, Seat>,
     pub(super) window: Window,
     pub(crate) departure: Departure,
     pub(crate) policy: Policy,
@@ -298,12 +297,6 @@ impl Group {
     #[inline]
     pub(crate) fn find_seat(&self, device: DeviceId) -> Option<Seat> {
         self.seats.get(&device).copied()
-    }
-
-    /// The first member that has this device's mark.
-    #[inline]
-    pub(super) fn first_marked_like(&self, device: DeviceId) -> Option<DeviceId> {
-        self.seats.keys_like(&device).copied().filter(|it| mark(*it) == mark(device)).min()
     }
 
     #[inline]

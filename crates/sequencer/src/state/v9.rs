@@ -15,7 +15,6 @@ use crate::continuity::Continuity;
 use crate::history::EpochDigest;
 use crate::paged_map::PagedMap;
 use crate::reseats::Reseats;
-use crate::short_name::ByMark;
 use crate::table::Table;
 
 /// Postcard writes a struct as its fields, so the shard's are listed here directly.
@@ -38,7 +37,7 @@ pub(super) struct Snapshot {
 struct Group {
     creator: DeviceId,
     next_record: u64,
-    seats: Table<DeviceId, Seat, ByMark>,
+    seats: Table<DeviceId, Seat>,
     window: Window,
     departure: Departure,
     policy: Policy,
