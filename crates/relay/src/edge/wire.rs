@@ -10,6 +10,7 @@ use hawser_protocol::wire::{Message, Offers, Relays, Request, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
+use super::packed;
 use super::stream::Fault;
 use crate::balance::EdgeReport;
 use crate::link::{
@@ -81,7 +82,16 @@ mod kind {
     pub(super) const DISMISS: u8 = 46;
     pub(super) const VERSION: u8 = 47;
     pub(super) const LINK_KEY: u8 = 48;
+    pub(super) const PACKED_MESSAGES: u8 = 49;
     pub(super) const ROSTER: u8 = 64;
+}
+
+/// How messages' records are written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Form {
+    /// As they are, which is all that an edge of version 6 reads.
+    Whole,
+    Packed,
 }
 
 pub(super) fn put_ping(number: u64, out: &mut Vec<u8>) {
@@ -181,8 +191,12 @@ impl Up {
 }
 
 /// Writes the messages of many groups as one item, which decodes as one [`MessageRun`].
-pub(super) fn put_messages(messages: &[(GroupId, u64, &[u8])], out: &mut Vec<u8>) {
+pub(super) fn put_messages(messages: &[(GroupId, u64, &[u8])], form: Form, out: &mut Vec<u8>) {
     out.reserve(messages.iter().map(|(.., record)| 32 + record.len()).sum());
+    if form == Form::Packed {
+        out.put_u8(kind::PACKED_MESSAGES);
+        return packed::put_run(messages, out);
+    }
     out.put_u8(kind::MESSAGES);
     for (group, number, record) in messages {
         put_place(*group, *number, out);
@@ -194,7 +208,7 @@ impl Down {
     /// # Panics
     ///
     /// On an update that is not sent as it is: messages, advice, and the node's standing.
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    pub(super) fn encode(&self, form: Form, out: &mut Vec<u8>) {
         match self {
             Self::Standing(standing) => {
                 out.put_u8(kind::STANDING);
@@ -212,7 +226,7 @@ impl Down {
                 out.put_u8(kind::PONG);
                 out.put_u64(*number);
             }
-            Self::Update(update) => put_update(update, out),
+            Self::Update(update) => put_update(update, form, out),
         }
     }
 
@@ -229,6 +243,9 @@ impl Down {
             }
             kind::PONG => return Ok(Self::Pong(it.u64()?)),
             kind::MESSAGES => Update::Messages(Arc::new(vec![it.run()?])),
+            kind::PACKED_MESSAGES => {
+                Update::Messages(Arc::new(vec![packed::read_run(&it.0).ok_or(Fault::Unreadable)?]))
+            }
             kind::PUBLISH => Update::Publish(Publication {
                 group: it.group()?,
                 number: it.u64()?,
@@ -262,7 +279,7 @@ impl Down {
     }
 }
 
-fn put_update(update: &Update, out: &mut Vec<u8>) {
+fn put_update(update: &Update, form: Form, out: &mut Vec<u8>) {
     match update {
         Update::Publish(Publication { group, number, record, seating }) => {
             out.put_u8(kind::PUBLISH);
@@ -296,8 +313,11 @@ fn put_update(update: &Update, out: &mut Vec<u8>) {
             match content {
                 Content::Records(records) => {
                     out.reserve(1 + records.iter().map(|it| 4 + it.len()).sum::<usize>());
-                    out.put_u8(0);
-                    records.iter().for_each(|record| put_bytes(record, out));
+                    out.put_u8(if form == Form::Packed { 4 } else { 0 });
+                    match form {
+                        Form::Whole => records.iter().for_each(|record| put_bytes(record, out)),
+                        Form::Packed => packed::put_page((*group, *from), records, out),
+                    }
                 }
                 Content::Expired(first_kept) => {
                     out.put_u8(1);
@@ -530,6 +550,9 @@ impl Reader {
             0 => Content::Records(self.all(Self::bytes)?),
             1 => Content::Expired(self.u64()?),
             3 => Content::NotInMemory,
+            4 => Content::Records(
+                packed::read_page((group, from), &self.0).ok_or(Fault::Unreadable)?,
+            ),
             _ => Content::Unavailable,
         };
         Ok(Page { group, from, content })
