@@ -57,7 +57,7 @@ These are in [a patch](../tried/quorum-variants.patch) against `ed4e775d`. Most 
 ## Wrong guesses
 
 - **That TCP's window shrinks between a collector's turns.** Real CUBIC, over a tunnel with a round trip of 70 ms and packets of 1,500 bytes, carried 90 kB about every 350 ms beside a small frame every 20 ms.
-  A burst took 42 ms on average and 52 at most, and 41 and 49 with `tcp_slow_start_after_idle` off. With large packets and 1% of them lost, small frames took 126 ms at p99.
+  A burst took 42 ms on average and 52 at most, and 41 and 49 with `net.ipv4.tcp_slow_start_after_idle` off. With large packets and 1% of them lost, small frames took 126 ms at p99.
 - **That all leaders' bursts make their own queue.** Halving the pulse halves them, and took only 2 ms off the quorum.
 
 ## What stands in the way
