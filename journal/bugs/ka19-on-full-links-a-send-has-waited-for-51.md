@@ -1,16 +1,26 @@
-# On full links, a send has waited for 51 s. That run has not been repeated since reads were paced
+# On full links, a send has waited for 51 s
 
 Bug: KA19
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
-Open: On full links, a send has waited for 51 s. That run has not been repeated since reads were paced.
+Open: On full links, a send or a removal can wait for over 30 s behind its own device's backlogs.
 
 - **What.** Full links break P2 and P14 on the final code. With 420 devices returning, a send waited 51 s and a removal 41 s. With the peers' traffic exempt, a send still took 54 s. It needs no surge and no lost region, so it is not PD3. N436 has left the README
 - **Harm.** Broken promise, delay
 - **Recorded in.** `runs/checking-the-promises-on-the-final-code.md:50-51`, `bugs/n436-…:84`
 - **Evidence.** Measured at `26ec7055`. Inferred since
 
-**Fix.** None has been tried.
+**Played again,** once, since reads were paced. The first run's workload was not kept, so this one is made from its description. The backlogs took 49 s, on links that were about two thirds full.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+| Who waited | At most |
+|---|---|
+| Devices that were not behind | 2.2 s |
+| A returning device's reply | 35 s. The median was 9.6 s |
+| A removal | 25 s. The median was 0.7 s |
+
+P2 is still broken, and P14 held. No read was pending after 30 s, so the wait was for the link to the devices. Most returning devices wrote in several of their groups, and [each must be read first](n436-full-relays-shut-out-senders.md), so precedence gained them little.
+
+**Fix.** None has been tried for that.
+
+**Test.** `audit/bugs/peak/ka19_a_send_waits_on_full_links.py`, expected to fail.
