@@ -71,8 +71,30 @@ Each figure is one run, of a debug build on a shared machine with two to five ru
 | YA4's twelve downloads | At most five in 121 s, as reported | All in 26 s |
 | XP2's wide-area bytes for each of history | 2.2, as reported | 0.74 |
 
-In that run of XP2 every send was acknowledged, but the slowest took 43 s, where the script allows 20. That led to the correction for a busy processor, and the script has not been run since.
-Not measured: larger crowds on real relays, an uncontended backlog against `598afa08`, and a cluster of both releases under a crowd.
+### With the corrections for a busy processor
+
+Each figure is one run, before relays kept [home copies](history-crosses-once.md). In brackets is the load average, on 32 cores. `ed4e775d` was optimised, and the later builds were not.
+
+| | `ed4e775d` | Later |
+|---|---|---|
+| XP1's crowd | 58 s (140) | 50 s (170) |
+| XP2's slowest reply | 62 s (200), 50 s (80); refilled, 36 s (300) | 7.1 s (115), with the first two changes and XP9's |
+| XP3's wait for a quorum | 1.3 s (200); refilled, 34 s (300) | Before [XP10](../bugs/xp10-a-slow-leader-gave-up-each-hand-over.md)'s fix 1.3 and 26 s; refilled, 0.5 and 19 s. After it, 6.1 and 5.2 s (350) |
+
+In the last two runs every relay's consensus thread was 0.1 to 0.7 s late, and a quorum took 2 s before any read. In the one that was traced, the thin relay kept all 14 shards of its region, as [a starved relay does](../bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md).
+
+| Useful work, by [`larger_crowds.py`](../../audit/bugs/peak/larger_crowds.py) | XP1's crowd | Four times that |
+|---|---|---|
+| WebSocket | 6.66 MB/s | 6.59 MB/s. Its slowest reply took 50 s |
+| QUIC | 6.05 MB/s | Not run to its end |
+| Through edges | 17.6 MB/s | Not run to its end |
+
+The simulator's crowds of 120, 240, 400 and 800 got 2.78, 2.95, 3.09 and 3.13 MB/s at `ed4e775d`. So the 68% that a crowd of 400 once had did not repeat.
+
+**Packets.** A request and an answer's header are about 70 bytes together, beside a run of 3 to 10 kB, so there were few bytes to save. But a relay with twelve neighbours wrote to each up to 250 times a second. All its small writes together are now held to 500 a second, after a burst of 100.
+That adds up to 24 ms each way on such a relay. The saving is counted, and was not measured.
+
+Not measured: twice the crowd, an uncontended backlog or `hawser-load catch-up` against `598afa08`, and a cluster of both releases under a crowd.
 
 ## At the full peak
 
