@@ -10,4 +10,6 @@ Found by: the trace of `peak-loss.toml` on forty relays at `598afa08`.
 
 **Fix.** All of a reader's transfers share one delay-based window. A piece is asked for again only once its holder has answered a later request, and a read that nobody wants is withdrawn. See [the decision](../decisions/lateness-shrinks-a-readers-demand.md), and [the gateway's part](../decisions/a-gateway-peeks-and-never-asks-twice.md).
 
+**Measured.** With the scripts [on a machine of their own](../decisions/lateness-shrinks-a-readers-demand.md#on-a-machine-of-their-own), the crowd took 41 s and every send was acknowledged. But a quorum took 4.8 s in the worst ten seconds, which is a lead.
+
 **Tests.** `a_larger_crowd_of_readers_is_served_as_fast`, `reads_over_a_thin_link_wait_for_their_keepers_and_cross_it_once`, `the_window_fills_any_path_with_a_short_queue_and_nothing_is_asked_for_twice`, and [the script](../../audit/bugs/peak/xp1_a_crowd_of_readers_collapses_a_sound_cluster.py).

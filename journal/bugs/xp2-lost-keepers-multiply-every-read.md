@@ -10,6 +10,6 @@ Found by: the trace of `peak-loss.toml` on forty relays at `598afa08`.
 
 **Fix.** Every region's keeper is asked before any fragment. See [the decision](../decisions/lateness-shrinks-a-readers-demand.md).
 
-**What that left.** A reply still waited 43 to 62 s in the script, on a machine with three to seven runnable threads to a core. [Delays of the processor were taken for a full link](../decisions/lateness-shrinks-a-readers-demand.md#a-busy-processor-is-not-a-full-link), and [the reply's read had no precedence at its holder](xp9-a-sends-small-read-waited-behind-open-backlogs.md). Both are fixed.
+**What that left.** A reply still waited 43 to 62 s in the script, on a machine with three to seven runnable threads to a core. [Delays of the processor were taken for a full link](../decisions/lateness-shrinks-a-readers-demand.md#a-busy-processor-is-not-a-full-link), and [the reply's read had no precedence at its holder](xp9-a-sends-small-read-waited-behind-open-backlogs.md). Both are fixed. With the scripts [on a machine of their own](../decisions/lateness-shrinks-a-readers-demand.md#on-a-machine-of-their-own), the slowest reply took 2.8 s.
 
 **Tests.** `other_regions_keepers_are_asked_before_any_fragment`, `a_lost_minority_makes_a_crowds_reads_little_dearer`, and [the script](../../audit/bugs/peak/xp2_lost_keepers_multiply_every_read.py).

@@ -10,6 +10,6 @@ Found by: the trace of `peak-loss.toml` on forty relays at `598afa08`.
 
 **Fix.** While the log's packets queue on a node's link, the node serves and fetches less history. It refuses what would wait long, and readers go elsewhere. See [the decision](../decisions/lateness-shrinks-a-readers-demand.md).
 
-**Not shown.** In one run of the script, on debug programs and a loaded machine, the mean wait for a quorum was 0.6 s. With keepers refilled it was 1.3 s, where 1 s is allowed, and that run had waited 1.8 s before any read.
+**Measured.** With the scripts [on a machine of their own](../decisions/lateness-shrinks-a-readers-demand.md#on-a-machine-of-their-own), the mean wait for a quorum was 0.6 s, and 0.4 s with keepers refilled, where 1 s is allowed. With ten runnable threads to a core it was 6.1 and 5.2 s. See also [XP10](xp10-a-slow-leader-gave-up-each-hand-over.md).
 
 **Tests.** `a_crowd_does_not_starve_the_log_on_a_thin_link_that_every_quorum_needs`, `a_holder_whose_log_is_delayed_serves_little_and_readers_go_elsewhere`, `history_gets_what_the_log_leaves_of_any_link`, and [the script](../../audit/bugs/peak/xp3_reads_starve_the_log_on_the_slowest_voter.py).

@@ -96,6 +96,19 @@ That adds up to 24 ms each way on such a relay. The saving is counted, and was n
 
 Not measured: twice the crowd, an uncontended backlog or `hawser-load catch-up` against `598afa08`, and a cluster of both releases under a crowd.
 
+### On a machine of their own
+
+One run of each case on optimised programs, four cases at once on 32 cores. The later commit has home copies, which keep most of these reads off the links between relays. So it is an easier test of the pace.
+
+| | `ed4e775d` | `701dee73` |
+|---|---|---|
+| XP1's crowd | 60 s | 41 s |
+| Its mean wait for a quorum, in the worst ten seconds | 1.2 s | **4.8 s** |
+| XP2's slowest reply; its wide-area bytes for each of history | 4.4 s; 0.60 | 2.8 s; 0.08 |
+| XP3's wait for a quorum during the reads; with keepers refilled | 0.5 s; 0.4 s | 0.6 s; 0.4 s |
+
+The 4.8 s was not traced. History that a relay reads from its own disk passes no pace, so only the gateways' limit on writes keeps it from filling the link. Without home copies, four times the crowd had at most 1.1 s.
+
 ## At the full peak
 
 These are counted, and were not run on many machines.
