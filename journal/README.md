@@ -1371,6 +1371,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO9: Groups never froze if the restored cluster's clock was behind](bugs/xo9-groups-never-froze-under-a-slow-clock.md)
 - [XP4: One missed message waits behind every backlog](bugs/xp4-one-missed-message-waits-behind-every-backlog.md)
 - [XP5: The merge said that balanced books did not balance, and could hide a loss](bugs/xp5-the-merge-blamed-balanced-books.md)
+- [XP31: Late relays kept their devices beside idle edges](bugs/xp31-late-relays-kept-their-devices-beside-idle-edges.md)
 - [XP20: Busy edges gave their devices to the relays, and took none back](bugs/xp20-busy-edges-gave-their-devices-to-the-relays.md)
 - [XP6: Parts counted a reader's absence as a wait](bugs/xp6-parts-counted-a-readers-absence-as-a-wait.md)
 - [XS9: An invitation was still held just after the operator had ended the hold](bugs/xs9-a-hold-outlasted-the-operators-word.md)

@@ -97,4 +97,4 @@ On nine relays and 27 edges of four cores, with other changes too, a relay sent 
 - **Gathering helps only those who return within 20 s of each other.** A straggler's backlog still crosses from its relay to its edge once. Only a store on the edge would end that.
 - **While a region is down,** its devices read shards that the other regions keep once. Those bytes cross as before.
 - **A short backlog is still the relay's to send,** as it is over before its device could move. That was half of the history in `stragglers.toml`.
-- None of this has run on forty relays.
+- The one run on forty relays collapsed ([XP31](../bugs/xp31-late-relays-kept-their-devices-beside-idle-edges.md)), so the worst morning has no figure at full size.

@@ -16,8 +16,10 @@
 //!
 //! Edges take part likewise, through their relays, but only within a region. A relay refers all its
 //! devices to edges that are not slow. Edges have a usual delay of their own, and give devices to
-//! relays only if other edges cannot take them, and they are full, draining or *very* slow. The
-//! slower a relay is itself, the slower an edge must be to give it any.
+//! relays only if other edges cannot take them, and they are full, draining or *very* slow.
+//!
+//! A late relay makes its edges late, so an edge's delay must not count against it then. The later the
+//! region's relays are, the slower an edge must be to give them any, and the faster they give it theirs.
 
 mod advice;
 mod gauge;
@@ -121,6 +123,11 @@ impl Report {
         self.delay() * (NEGLIGIBLE_MS + EDGES_ALLOWANCE_MS) / NEGLIGIBLE_MS
     }
 
+    /// The same for only that part of its delay which is not negligible.
+    fn lateness_for_edges(self) -> u32 {
+        self.delay_for_edges() - Self::default().delay_for_edges()
+    }
+
     fn is_very_slow(self) -> bool {
         self.delay() > WORSE * Self::default().delay_for_edges()
     }
@@ -149,7 +156,9 @@ impl Report {
             return 0.0;
         }
         if taker.is_edge && !self.is_edge {
-            return if self.devices == 0 || taker.is_slow(usual) { 0.0 } else { f64::INFINITY };
+            let is_worse =
+                taker.is_slow(usual) && taker.delay() > WORSE * self.lateness_for_edges();
+            return if self.devices == 0 || is_worse { 0.0 } else { f64::INFINITY };
         }
         if self.is_slow(usual) {
             let (taker_ms, usual_ms) = match self.is_edge && !taker.is_edge {
@@ -261,8 +270,8 @@ impl Balance {
             let mut takers = Vec::new();
             for (&(site, taker), to) in relays.iter().zip(&mut destinations) {
                 let excess = own.excess_over(taker, site.distance_ms, usual) - given;
-                if Tier::of(site) == tier && excess > 0.0 && taker.intake > 0 {
-                    let pace = gauge::hurried(taker, to.gain_ms);
+                let pace = gauge::hurried(taker, to.gain_ms).max(gauge::relief(own, taker));
+                if Tier::of(site) == tier && excess > 0.0 && pace > 0.0 {
                     takers.push((to, excess, pace * share((site, taker), &relays, usual)));
                 }
             }
@@ -270,6 +279,9 @@ impl Balance {
             for (to, excess, share) in takers {
                 to.referrals = share * (excess / offered).min(1.0);
                 given += to.referrals;
+            }
+            if own.is_edge && own.is_slow(usual) && !may_burden_relays(own, &relays, usual) {
+                break;
             }
             // Whatever a relay has left is the edges' too.
             if tier == Tier::Edges && !own.is_edge && !own.is_slow(usual) && given > 0.0 {
@@ -326,7 +338,8 @@ impl Balance {
             left -= taken;
             taken / room.max(1.0)
         });
-        let edges = relays.iter().filter(|(_, it)| it.is_edge && it.intake > 0);
+        let takes = |it: Report| it.intake > 0 || gauge::relief(self.own, it) > 0.0;
+        let edges = relays.iter().filter(|(_, it)| it.is_edge && takes(*it));
         let bound = |few: u32, figure: fn(Report) -> u32| {
             let total: f64 = edges.clone().map(|(_, it)| f64::from(figure(*it))).sum();
             CROWDED * total / edges.clone().count().max(1) as f64 + f64::from(few)
@@ -373,6 +386,15 @@ impl Balance {
     pub(super) fn usual(&self, now: Instant) -> Usual {
         Usual::among(self.fresh(now).chain([self.own]))
     }
+}
+
+/// Whether a slow edge may give devices to relays. No other edge must be fit to take them, however
+/// slowly, and its delay must be beyond what the latest of its region's relays could have caused.
+fn may_burden_relays(own: Report, others: &[(&Site, Report)], usual: Usual) -> bool {
+    others.iter().filter(|(site, _)| site.distance_ms.is_none()).all(|(_, it)| match it.is_edge {
+        true => it.is_slow(usual) || it.room <= it.reserve(),
+        false => own.delay() > WORSE * it.delay_for_edges(),
+    })
 }
 
 /// This node's share of a taker's intake. The others that have a reason to

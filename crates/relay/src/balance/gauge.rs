@@ -133,6 +133,16 @@ pub(super) fn hurried(taker: Report, gain_ms: u32) -> f64 {
     (per_review(taker.intake) * urgency).min(most_per_s(taker) * 60.0 / REVIEWS_A_MINUTE)
 }
 
+/// How many devices an edge is given at one review, whatever its own intake, by relays with this one's
+/// delay. That is none while they are quick, and all that it can take once their lateness outweighs its own.
+pub(super) fn relief(giver: Report, taker: Report) -> f64 {
+    if giver.is_edge || !taker.is_edge {
+        return 0.0;
+    }
+    let urgency = f64::from(giver.lateness_for_edges()) / f64::from(taker.delay());
+    urgency.min(1.0) * most_per_s(taker) * 60.0 / REVIEWS_A_MINUTE
+}
+
 /// A relay stops well short of being nearly full, and devices take a while to show in its count.
 fn most_per_s(report: Report) -> f64 {
     let most = if report.is_edge { MOST_EDGE_INTAKE } else { MOST_INTAKE };

@@ -118,3 +118,27 @@ fn a_very_slow_edge_gives_devices_only_to_relays_that_have_time_for_them() {
         assert_eq!(model.on_relays() > 0, gives, "{relay_ms} ms against {edge_ms}");
     }
 }
+
+/// Bug XP31. Another region's devices arrive at once. They make the relays late, and every edge with them.
+#[test]
+fn late_relays_give_their_devices_to_the_edges_that_they_have_made_late() {
+    let mut model = Model { noise: 2.0, ..Model::new(&[&[18_000; 3]], 19_200) };
+    model.add_edges(0, 8);
+    model.play(40, |_, _| 5.0);
+    let mut course = Vec::new();
+    for second in 0..90 {
+        if second < 20 {
+            (0..3).for_each(|at| model.devices[at] = 18_000.min(model.devices[at] + 600));
+        }
+        let relays_ms = [0, 1, 2].map(|at| 60.0 + (model.devices[at] as f64 / 220.0).powi(2));
+        // History fills the links to edges, and the first relay's most.
+        let link_ms = |at: usize| [900.0, 400.0, 200.0][at % 3] + relays_ms[at % 3] / 10.0;
+        model.play(
+            1,
+            |at, devices| if at < 3 { relays_ms[at] } else { link_ms(at) + devices / 500.0 },
+        );
+        course.push(model.on_relays());
+    }
+    println!("{course:?}");
+    assert!(course[40..].iter().all(|it| *it < 1000), "{course:?}");
+}
