@@ -1441,6 +1441,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
 - [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
 - [XP10: A leader with a full link gave up each hand-over](bugs/xp10-a-slow-leader-gave-up-each-hand-over.md)
+- [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
 - [XS10: A stranger who had once waited kept the wider quota](bugs/xs10-a-stranger-who-had-once-waited-kept-the-wider-quota.md)
 - [YA3: A burst of files that filled a link was never stored](bugs/ya3-a-burst-of-files-was-never-stored.md)
 - [YA4: A dozen downloads filled a link with repeats](bugs/ya4-a-few-downloads-collapsed-a-link.md)

@@ -173,6 +173,18 @@ fn a_much_slower_leaders_shards_go_to_nodes_that_lead_none_and_return_later_each
     assert!(first < secs(10) && second > 3 * first, "{first:?}, {second:?}");
 }
 
+/// Bug XP30. A relay refuses what its thread has no time for, so its lag stays short. These are the lags of
+/// a leader that refused 15,000 posts a second, and of the other nodes.
+#[test]
+#[should_panic(expected = "it kept every shard")]
+fn a_leader_whose_thread_is_saturated_gives_up_a_shard() {
+    let mut world = few_leaders();
+    ids(1..18).into_iter().for_each(|id| world.cluster(id).set_application_lag(ms(70)));
+    world.cluster(NodeId(0)).set_application_lag(ms(150));
+    world.run(secs(10));
+    assert!(shards_led(&world)[0] < 3, "it kept every shard");
+}
+
 /// Bug SL4.
 #[test]
 fn a_late_node_keeps_its_shards_but_has_none_back_until_it_has_recovered() {
