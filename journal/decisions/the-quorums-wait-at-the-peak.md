@@ -15,7 +15,7 @@
 
 1. **A leader stops its offers only if messages have waited for its window in the last 5 s,** and its link is full. Otherwise quicker commits let nothing more in.
 2. **A large entry goes [ahead](../../crates/cluster/src/replica/ahead.rs) to the leader's own region,** and waits there in memory. That region's forwarder is then on no commit's path. It is an offer that names no voters, so 0.2.0's relays take it as they are.
-3. **Late commits double the pulse at 20, 40 and 80 ms,** where it was 7, 13 and 27. Among over twelve nodes it reaches 20 and 40 ms at those same delays. Late deliveries count as before.
+3. **Late commits double the pulse at 10, 20 and 40 ms,** where it was 7, 13 and 27. Late deliveries count as before.
 
 ## Measured in the simulator
 
@@ -38,6 +38,26 @@ Each figure is the mean of seeds 1 to 4, with the worst in brackets, and every d
 | | | 10 | 212 (226) | 183 (197) | 558 (775) | 12,800 |
 
 So a shorter pulse pays where commits are about 20 ms late, and harms where they are 60. The third rule's figures come from that. **None of this moves the p99 without edges,** which is single long stalls.
+
+## On real relays
+
+**No run on one machine has shown a gain.** `QUEUE_MS=100 scripts/peak-rig --slow --stalls 0.15` played 500 and then 1,400 sends a second, over WebSocket on 32 cores, three times each in turn. Its links have a tenth of a VM's packets, so a pulse is dear there.
+
+| At 500 a second | Quorum, ms | Wait p50, ms, with distance |
+|---|---|---|
+| Before | 116, 115, 114 | 168, 170, 166 |
+| With a pulse that doubles at 20, 40 and 80 ms | **128, 133, 132** | **191, 186, 197** |
+| *On a machine that ran two rigs and harbor-day at once* | | |
+| Before | 102, 111, 104 | 158, 160, 160 |
+| The second rule alone | 112, 123, 101 | 170, 181, 156 |
+| The first two | 106, 106, 104 | 162, 163, 160 |
+| All three, as kept | 108, 106, 110 | 161, 160, 172 |
+
+So the later doubling was dropped. At 1,400 a second the links were full, and the first pair's quorums were 239, 175 and 206 ms before, and 221, 224 and 263 after, with median waits of 0.44 to 0.54 s and 0.54 to 0.70.
+**That loss is not traced to one rule,** as the shared machine had no processor left in that step. Offers cost about 30% more frames, which may matter on such links.
+
+On forty VMs with edges, at the peak alone, leaders whose node threads were under 75% busy had quorums of 96 to 111 ms, and a pulse of 14 to 21. Those that were over 80% busy had 110 to 178, as the stage includes that thread's lag.
+Heartbeats waited about a millisecond at most, so there it is [the node's thread](../bugs/xp30-a-saturated-leader-keeps-its-shards.md) that binds, and not the link. That build had other changes too.
 
 ## Tried, and left out
 
@@ -66,4 +86,4 @@ These are in [a patch](../tried/quorum-variants.patch) against `ed4e775d`. Most 
 - **A leader on a starved machine.** With every leader on a sound one, one seed's p99 was 125 ms for 171 with edges, under other stalls. But machines changed places within a minute, a hand-over stalls its shard for about four round trips,
   and [moving leaders for less than plain slowness did harm](../runs/the-peak-after-the-redesigns.md#c-and-d-two-cures-that-did-harm). It was not built.
 - **Frames.** At a pulse of 40 ms a node receives about 3,400 a second. Commit notices, payloads and acknowledgements are about 550 each, witnesses, appends and lone heartbeats about 350, and questions and forwarded messages 250. No kind is over a sixth.
-- **Admission control still does not see forwarders' queues.** At ten times the links' capacity, a node falls out of touch with some seeds, as it did before.
+- **Admission control still does not see forwarders' queues.** At ten times the links' capacity, a node falls out of touch with 5 seeds of 64, for up to 11 s. Before, it did with 3, for as long. Goodput is 113% either way.

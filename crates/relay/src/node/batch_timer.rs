@@ -9,18 +9,14 @@
 //! or deliveries are queueing anyway, and halves again when they are not. Leaders that have chosen
 //! different periods still share the pulses of the longer.
 //!
-//! Machines that stall make commits late too, and no period cures that. So late commits count for as
-//! much as a pulse costs in frames, which the shortest period stands for.
-//! See journal/decisions/the-quorums-wait-at-the-peak.md.
+//! Machines that stall make commits late too, and no period cures that. So late commits count for less
+//! than late deliveries. See journal/decisions/the-quorums-wait-at-the-peak.md.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use hawser_sequencer::{Now, PackedBatch};
-
-/// Commits that are this late call for the shortest period, and so on in proportion.
-const COMMIT_DELAY_MS: u32 = 10;
 
 /// When leaders may next append. After a pulse that went unused, they may at once.
 pub(super) struct BatchTimer {
@@ -47,11 +43,10 @@ impl BatchTimer {
         Duration::from_millis(self.period_ms.into())
     }
 
-    /// Takes one step towards the longest period that late commits and deliveries call for together.
-    /// Neither calls for more than one and a half times its delay.
+    /// Takes one step towards the longest period that is within the commits' delay, and one and a half
+    /// times the deliveries' more.
     pub(super) fn adapt(&mut self, commit_delay: Duration, delivery_delay: Duration) {
-        let for_commits = commit_delay * *self.periods_ms.start() / COMMIT_DELAY_MS;
-        let affordable = for_commits.min(commit_delay * 3 / 2) + delivery_delay * 3 / 2;
+        let affordable = commit_delay + delivery_delay * 3 / 2;
         if 2 * self.period() <= affordable && 2 * self.period_ms <= *self.periods_ms.end() {
             self.period_ms *= 2;
         } else if self.period() > affordable && self.period_ms > *self.periods_ms.start() {
@@ -139,16 +134,16 @@ mod tests {
     }
 
     #[test]
-    fn late_commits_lengthen_the_period_in_multiples_of_the_shortest() {
+    fn late_commits_make_the_period_no_longer_than_their_delay() {
         let settled = |shortest_ms, delay_ms| {
             let now = Now { instant: Instant::now(), wall_ms: 0 };
             let mut batch_timer = BatchTimer::new(now, shortest_ms..=40);
             (0..4).for_each(|_| batch_timer.adapt(Duration::from_millis(delay_ms), Duration::ZERO));
             batch_timer.period().as_millis()
         };
-        assert_eq!([15, 30, 50, 90].map(|delay_ms| settled(5, delay_ms)), [5, 10, 20, 40]);
+        assert_eq!([15, 30, 50, 90].map(|delay_ms| settled(5, delay_ms)), [10, 20, 40, 40]);
         assert_eq!([15, 30, 50, 90].map(|delay_ms| settled(10, delay_ms)), [10, 20, 40, 40]);
-        assert_eq!([25, 30].map(|delay_ms| settled(20, delay_ms)), [20, 40]);
+        assert_eq!([39, 40].map(|delay_ms| settled(20, delay_ms)), [20, 40]);
     }
 
     #[test]
