@@ -24,12 +24,15 @@ use crate::group::Group;
 const AFTER_WAITING: usize = 8;
 /// The relay is asked for the offers that it held back at most this often.
 const ASKING_MS: u64 = 1000;
-/// A request for offers that the device is waiting for is repeated this much later still.
+/// A request for offers that the device is waiting for is repeated this much later still. That doubles with
+/// each repeat, as a thin uplink takes long over many cursors, and a repeat only adds to them.
 const ANSWER_MS: u64 = 4000;
 /// The same for a Hello's. Every device of a crowd awaits those, and must not add to a late relay's load.
 const HELLO_ANSWER_MS: u64 = 30_000;
 /// [`ASKING_MS`] doubles up to this many times while a declined seat does not end.
 const MOST_DOUBLINGS: u32 = 9;
+/// And [`ANSWER_MS`] this many.
+const MOST_REPEAT_DOUBLINGS: u32 = 6;
 /// A device checks at most this often on one connection whether any Welcome is waiting.
 const CHECKING_MS: u64 = 10 * 60 * 1000;
 
@@ -65,6 +68,8 @@ pub(crate) struct Backlog {
     awaited: Option<u64>,
     /// Whether that request is the Hello.
     is_hello_awaited: bool,
+    /// How often a request has been repeated on this connection.
+    repeats: u32,
     not_before_ms: u64,
     /// The id of the latest request for offers, if that checks whether any Welcome is waiting. It
     /// is the log's time at which it was sent.
@@ -284,8 +289,20 @@ impl Backlog {
     /// When to ask for more offers.
     pub(crate) fn deadline(&self) -> Option<u64> {
         let due_ms = (self.exists && self.has_room).then_some(self.not_before_ms);
-        let answer_ms = if self.is_hello_awaited { HELLO_ANSWER_MS } else { ANSWER_MS };
+        let answer_ms = ANSWER_MS << self.repeats.min(MOST_REPEAT_DOUBLINGS);
+        let answer_ms = if self.is_hello_awaited { HELLO_ANSWER_MS } else { answer_ms };
         due_ms.or(self.declined_ms).or(self.awaited.map(|_| self.not_before_ms + answer_ms))
+    }
+
+    /// The id of the request that is awaited, if there is no other reason to ask.
+    pub(crate) fn unanswered(&self) -> Option<u64> {
+        let has_reason = (self.exists && self.has_room) || self.declined_ms.is_some();
+        self.awaited.filter(|id| *id != 0 && !has_reason && !self.is_hello_awaited)
+    }
+
+    /// That request has been sent again.
+    pub(crate) fn note_repeated(&mut self, now_ms: u64) {
+        (self.not_before_ms, self.repeats) = (now_ms + ASKING_MS, self.repeats + 1);
     }
 
     /// The user has declined a seat, and only an offer of it shows whether the relay has heard.

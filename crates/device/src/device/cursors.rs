@@ -25,11 +25,23 @@ pub(super) struct Cursors {
     pub(super) unfollowed: Vec<Follow>,
 }
 
-/// The part of a request for offers that is sent once the last part has been answered.
+/// The part of a request for offers that was sent last. The next goes once this has been answered.
 #[derive(Clone, Copy)]
-pub(super) struct NextOffers {
+pub(super) struct OffersPart {
+    /// That of the whole request.
     id: u64,
+    index: u16,
     first: GroupId,
+    /// Where the next begins, if there is one.
+    end: Option<GroupId>,
+}
+
+impl OffersPart {
+    /// Each part has an id of its own, or the answer to a repeat would pass for the next part's. Only
+    /// the last has the request's, which is a time and so leaves the top bits free.
+    fn sent_id(self) -> u64 {
+        self.id | self.end.map_or(0, |_| (u64::from(self.index) + 1) << 48)
+    }
 }
 
 impl Device {
@@ -58,7 +70,7 @@ impl Device {
         for (nth, group) in waiting.into_iter().skip(room).enumerate() {
             group.follow_from(self.cx.now_ms + 1000 * (1 + nth / FOLLOWS_PER_S) as u64);
         }
-        self.next_offers = None;
+        self.offers_part = None;
         if listed.len() > room {
             self.inbox.backlog.await_all();
         }
@@ -77,19 +89,28 @@ impl Device {
 
     /// Asks for the seats that the device has not entered. Unless `id` is 0, an Offered ends them.
     pub(super) fn request_offers(&mut self, id: u64) {
-        self.request_offers_from(NextOffers { id, first: GroupId::default() });
+        self.request_offers_from(id, 0, GroupId::default());
         self.inbox.backlog.note_asked(id, self.cx.now_ms);
+    }
+
+    /// Sends again what has not been answered. It keeps its id, as the answer may only be late.
+    pub(super) fn repeat_offers(&mut self, id: u64) {
+        let part = self.offers_part.filter(|it| it.id == id);
+        let (index, first) = part.map(|it| (it.index, it.first)).unwrap_or_default();
+        self.request_offers_from(id, index, first);
+        self.inbox.backlog.note_repeated(self.cx.now_ms);
     }
 
     /// Takes an Offered. Returns whether it ends only a part of the answer, and if so asks for the next.
     pub(super) fn continue_offers(&mut self, id: u64) -> bool {
-        let Some(next) = self.next_offers.take_if(|it| it.id == id) else { return false };
-        self.request_offers_from(next);
+        let answered = self.offers_part.take_if(|it| it.sent_id() == id);
+        let Some(OffersPart { id, index, end: Some(first), .. }) = answered else { return false };
+        self.request_offers_from(id, index.wrapping_add(1), first);
         self.inbox.backlog.note_progress(self.cx.now_ms);
         true
     }
 
-    fn request_offers_from(&mut self, NextOffers { mut id, first }: NextOffers) {
+    fn request_offers_from(&mut self, mut id: u64, index: u16, first: GroupId) {
         let (most, log_ms) = (self.cx.config.cursors_at_once.get(), self.cx.log_ms());
         let mut all = self.groups.range(first..).filter_map(|(id, group)| {
             let (_, cursor) = group.covering_cursor(&self.cx.scope(*id))?;
@@ -100,7 +121,7 @@ impl Device {
         if end.is_some() && id == 0 {
             id = log_ms;
         }
-        self.next_offers = end.map(|first| NextOffers { id, first });
+        let id = self.offers_part.insert(OffersPart { id, index, first, end }).sent_id();
         cursors.sort_by_key(|(is_accepted, _)| !is_accepted);
         let accepted = cursors.partition_point(|(is_accepted, _)| *is_accepted) as u32;
         let cursors = cursors.into_iter().map(|(_, cursor)| cursor).collect();

@@ -219,6 +219,9 @@ impl Device {
         if self.cx.now_ms < due_ms {
             return self.repeat_by(Some(due_ms));
         }
+        if let Some(id) = self.inbox.backlog.unanswered() {
+            return self.repeat_offers(id);
+        }
         // Only the answer to a request with an id says where it ends.
         self.request_offers(if self.inbox.backlog.is_awaited() { self.cx.log_ms() } else { 0 });
     }

@@ -1,8 +1,12 @@
 //! A device has not caught up while the relay holds back seats that it would take.
 
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
 use hawser_device::{Intent, Limit, Quota, Status};
 use hawser_protocol::limits::OFFERS_PER_STRANGER;
-use hawser_protocol::wire::{Policy, notice, request};
+use hawser_protocol::wire::{Policy, Request, notice, request};
 use hawser_protocol::{Clerk, Terms};
 
 use crate::world::{DAY_MS, World, account};
@@ -94,5 +98,56 @@ fn a_device_is_settled_only_once_the_offers_have_ended() {
         world.tamper = Box::new(|_, notice| vec![notice]);
         world.settle();
         assert_eq!(world.phones[phone].device.groups().count(), 1);
+    }
+}
+
+/// Bug ZE2. Each request for offers has all the device's cursors, and so is slow on a thin uplink.
+#[test]
+fn a_request_for_offers_that_is_answered_late_is_answered_all_the_same() {
+    for cursors_at_once in [100, 2] {
+        let mut world = World::new(1);
+        world.config.cursors_at_once = cursors_at_once.try_into().unwrap();
+        let phone = world.enrol("ada");
+        for _ in 0..5 {
+            world.phones[phone].device.create_group("gang", Policy::open(), world.now_ms).unwrap();
+        }
+        world.settle();
+        world.go_offline(phone);
+        world.relay.offers_id = 0;
+        let held = Rc::new(RefCell::new(VecDeque::new()));
+        let (holder, is_due) = (held.clone(), Rc::new(Cell::new(false)));
+        let releases = is_due.clone();
+        // The link carries one request for offers in each 20 s, and its answer comes with the next notice.
+        world.tamper = Box::new(move |_, notice| match notice.kind {
+            Some(notice::Kind::Offered(_)) => {
+                holder.borrow_mut().push_back(notice);
+                Vec::from_iter(releases.take().then(|| holder.borrow_mut().pop_front()).flatten())
+            }
+            _ => {
+                let late = releases.take().then(|| holder.borrow_mut().pop_front()).flatten();
+                late.into_iter().chain([notice]).collect()
+            }
+        });
+        world.requests.clear();
+        world.go_online(phone);
+        let last_part = |world: &World| {
+            let mut requests = world.requests.iter();
+            requests.any(|it| matches!(&it.1.kind, Some(request::Kind::Offers(it)) if it.end == <_>::default()))
+        };
+        for round in 0.. {
+            assert!(round < 20, "it never settles");
+            world.run(20_000);
+            let had_asked_all = last_part(&world);
+            is_due.set(true);
+            world.phones[phone].device.lookup("ada", false, world.now_ms);
+            world.run(500);
+            if world.phones[phone].device.is_settled() {
+                assert!(had_asked_all, "a repeat's answer passed for the next part's");
+                break;
+            }
+        }
+        let is_asking = |it: &&(_, Request)| matches!(it.1.kind, Some(request::Kind::Offers(_)));
+        let parts = 5_usize.div_ceil(cursors_at_once);
+        assert!(world.requests.iter().filter(is_asking).count() <= 3 * parts);
     }
 }
