@@ -4,7 +4,7 @@ Bug: ZC2
 
 Found by: the independent test of the fixes that followed `598afa08`.
 
-Open: After a `block` of a stranger whose flood has paused his request, `status` counts the leave as queued, though it holds.
+**How it showed.** After a `block` of a stranger whose flood has paused his request, `status` counts the leave as queued, though it holds.
 
 - **Harm:** it waits 30 s and exits with 4, "the relays have not confirmed this", though the block and the leave are in force. `status` goes on saying that 1 is queued.
 - **Takes:** a stranger's joined direct request with over 8 MiB that has not been fetched.
@@ -13,6 +13,7 @@ Open: After a `block` of a stranger whose flood has paused his request, `status`
 - **Rule:** report on the relay's word, as `remove` does behind a backlog.
 - **Runs:** the leave stayed queued in every run. The exit code is a race: once it was 0, after 23 s. 598afa08 exits with 0 in 3 s (and leaves it open).
 
-**Fix.** In part: after 5 s `block` takes the relay's word that the conversation has ended, and exited with 0 in 5.4 s. The leave stays queued until the device has read up to it, or she declines the request.
+**Fix.** A paused request sent nothing at all, so it could not ask whether its leave was logged. It now sends its leave and that question, as a group behind a backlog does, and fetches nothing for it. A leave that the relay has confirmed there is not counted as queued. So `block` also ends a conversation that was paused beforehand, which was half of XD18.
+Reading up to the leave would have let the stranger decide how much a block downloads.
 
-**Test.** `audit/bugs/device/zc2_a_block_of_a_flooding_stranger_never_finishes.py`, expected to fail.
+**Test.** `a_block_of_a_stranger_is_confirmed_although_his_flood_pauses_the_request`, and `audit/bugs/device/zc2_a_block_of_a_flooding_stranger_never_finishes.py`.

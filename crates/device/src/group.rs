@@ -99,6 +99,11 @@ impl Group {
 
     /// Forgets which requests have been sent, so that the unanswered ones are sent again.
     pub(crate) fn rewind(&mut self) {
+        self.rewind_all_but_intents();
+        self.intents.rewind();
+    }
+
+    fn rewind_all_but_intents(&mut self) {
         if !self.feed.has_head() {
             self.feed.restart();
         }
@@ -110,7 +115,12 @@ impl Group {
         self.claims.rewind();
         self.turns.rewind();
         self.seating.rewind();
-        self.intents.rewind();
+    }
+
+    /// Whether it is a paused request that the user is leaving. It reads up to the leave only much later,
+    /// so it goes by the relay's word for that.
+    pub(in crate::group) fn is_leaving_unread(&self) -> bool {
+        self.consent.blocks() && self.intents.has_leave()
     }
 
     /// Whether the relay has taken the device's cursor, and so has not lost the group.
@@ -140,6 +150,9 @@ impl Group {
         self.advance_restart(cx);
         if self.is_paused() {
             self.pause(cx);
+            if self.is_leaving_unread() && cx.device.connected {
+                self.send_removals_early(cx);
+            }
         } else if cx.device.connected {
             self.make_requests(cx);
         }
@@ -231,8 +244,8 @@ impl Group {
 
     /// Whether there is nothing to wait for: the group is idle, or has been set aside.
     pub(crate) fn is_settled(&self) -> bool {
-        let is_set_aside =
-            self.consent.blocks() || (self.breaker.is_open() && self.breaker.is_persistent());
+        let is_set_aside = (self.consent.blocks() && !self.awaits_leave())
+            || (self.breaker.is_open() && self.breaker.is_persistent());
         (self.is_idle() || is_set_aside) && self.recovery.wanted_page().is_none()
     }
 
@@ -340,7 +353,10 @@ impl Group {
     fn pause(&mut self, cx: &mut Scope) {
         self.feed.unfollow(cx);
         let restart = self.seats.restart.take();
-        self.rewind();
+        match self.is_leaving_unread() {
+            true => self.rewind_all_but_intents(),
+            false => self.rewind(),
+        }
         self.seats.restart = restart;
         self.repeats().into_iter().for_each(RetryTimer::reset);
     }

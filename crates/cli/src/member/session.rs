@@ -415,7 +415,9 @@ impl Session {
 
 /// All that waits for the relays. A leave that is in the log waits only for another member.
 pub(super) fn queued(device: &Device) -> Vec<Ticket> {
-    let groups = device.groups().filter(|group| !group.is_departing(device.id()));
+    // A paused request reads up to its leave only when that is old.
+    let has_left = |it: &GroupView| it.is_leave_confirmed() && it.is_set_aside();
+    let groups = device.groups().filter(|it| !it.is_departing(device.id()) && !has_left(it));
     let tickets = groups.flat_map(|view| {
         let messages = view.unsent().map(|(id, _)| id).map(Operation::Message);
         let operations = messages.chain(view.intents().map(Operation::Intent));

@@ -305,7 +305,7 @@ impl Group {
     pub(in crate::group) fn send_removals_early(&mut self, cx: &mut Scope) {
         let is_creating = self.standing.member().is_some_and(|it| it.metadata.creating);
         let Some(roster) = self.standing.roster().filter(|_| !is_creating) else { return };
-        if self.feed.has_head() {
+        if self.feed.has_head() || self.is_leaving_unread() {
             let first_pending = self.outbox.first_in_order();
             self.intents.send_early(roster, first_pending, self.turns.is_summoned(), cx);
         }

@@ -1,5 +1,6 @@
 //! A block ends the conversation, whichever of her devices it was made on.
 
+use hawser_device::Limit;
 use hawser_protocol::wire::{Block, BlockList};
 
 use super::*;
@@ -72,4 +73,37 @@ fn a_block_that_none_of_her_devices_has_signed_ends_nothing() {
     world.run(30_000);
     assert_eq!(world.phones[BO].device.blocks().len(), 1);
     assert_eq!(open_ones(&world, BO), [(id, "ana")]);
+}
+
+/// Bug ZC2.
+#[test]
+fn a_block_of_a_stranger_is_confirmed_although_his_flood_pauses_the_request() {
+    for is_paused_first in [false, true] {
+        let mut world = World::new(1);
+        let bytes = Limit { each: 50_000, total: 50_000 };
+        world.config.unaccepted = Some(Quota { bytes, ..Quota::default() });
+        ["ana", "bo"].into_iter().for_each(|person| _ = world.enrol(person));
+        world.settle();
+        let id = say(&mut world, ANA, "bo", "one");
+        world.go_offline(BO);
+        (0..100).for_each(|_| _ = world.send(ANA, id, &"x".repeat(10_000)));
+        world.run(10_000);
+        if is_paused_first {
+            world.go_online(BO);
+            world.run(10_000);
+        }
+        block(&mut world, BO, "ana");
+        for _ in 0..2 {
+            world.crash(BO);
+            world.go_online(BO);
+            world.settle();
+            assert!(world.view(BO, id).is_leave_confirmed());
+        }
+        assert_eq!(open_ones(&world, ANA), []);
+        assert!(world.view(BO, id).request().is_some_and(|it| it.paused));
+        assert!(world.phones[BO].heard(id).len() < 20, "the flood is not fetched");
+        world.phones[BO].device.accept(id, world.now_ms).unwrap();
+        world.run(10_000);
+        assert_eq!(world.phones[BO].heard(id).len(), 101);
+    }
 }
