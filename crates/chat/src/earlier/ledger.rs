@@ -42,9 +42,9 @@ pub struct Page {
     edits: BTreeMap<(u64, AccountId), Edit>,
     /// Each person's last reaction to each record, after its own record.
     responses: BTreeMap<(u64, String), (u64, Bytes)>,
-    /// From this record on, a missing message may have disappeared or been erased here. So no words
-    /// and no reactions are kept for it.
-    wordless_from: Option<u64>,
+    /// A bit for each record whose message has disappeared or been erased here, or is to disappear. No
+    /// words are kept for those. Its trailing zeros are left out.
+    wordless: Vec<u8>,
     /// The accounts whose deletions and edits have been dropped. None of their messages is taken.
     forgotten: BTreeSet<AccountId>,
 }
@@ -98,7 +98,7 @@ impl Ledger {
             let by = (said.words == Words::Deleted).then_some(said.sender.account);
             self.delete(group, Deletion { record, by });
         } else if said.expires_ms.is_some() {
-            self.page(group, record).keep_no_words_from(record);
+            self.page(group, record).keep_no_words_for(record);
         }
     }
 
@@ -115,7 +115,7 @@ impl Ledger {
     pub fn note_erased(&mut self, group: GroupId, pages: impl IntoIterator<Item = u64>) {
         let unsaved = self.0.keys().filter(|it| it.0 == group).map(|it| it.1);
         for first in Vec::from_iter(unsaved.chain(pages)) {
-            self.page(group, first).keep_no_words_from(first);
+            self.page(group, first).wordless = vec![u8::MAX; PAGE_RECORDS as usize / 8];
         }
     }
 
@@ -173,7 +173,8 @@ impl Page {
         self.deletions.extend(other.deletions);
         other.edits.into_iter().for_each(|(key, edit)| self.edit(key, edit));
         other.responses.into_iter().for_each(|(key, response)| self.respond(key, response));
-        other.wordless_from.into_iter().for_each(|record| self.keep_no_words_from(record));
+        self.wordless.resize(self.wordless.len().max(other.wordless.len()), 0);
+        self.wordless.iter_mut().zip(other.wordless).for_each(|(own, other)| *own |= other);
         self.forgotten.extend(other.forgotten);
         self.drop_outdated();
         self.drop_excess();
@@ -221,17 +222,18 @@ impl Page {
         }
     }
 
-    fn keep_no_words_from(&mut self, record: u64) {
-        self.wordless_from = Some(self.wordless_from.map_or(record, |it| it.min(record)));
+    fn keep_no_words_for(&mut self, record: u64) {
+        let (byte, mask) = bit_of(record);
+        self.wordless.resize(self.wordless.len().max(byte + 1), 0);
+        self.wordless[byte] |= mask;
     }
 
     fn drop_outdated(&mut self) {
-        let (deletions, from) = (&self.deletions, self.wordless_from.unwrap_or(u64::MAX));
         self.edits.retain(|&(record, author), edit| {
-            edit.words.take_if(|_| record >= from);
-            Deletion::among(deletions, record, author).is_none()
+            let (byte, mask) = bit_of(record);
+            edit.words.take_if(|_| self.wordless.get(byte).is_some_and(|it| it & mask != 0));
+            Deletion::among(&self.deletions, record, author).is_none()
         });
-        self.responses.retain(|key, _| key.0 < from);
     }
 
     fn drop_excess(&mut self) {
@@ -258,6 +260,11 @@ impl Deletion {
     pub(super) fn among(all: &BTreeSet<Self>, record: u64, author: AccountId) -> Option<Self> {
         [Some(author), None].map(|by| Self { record, by }).into_iter().find(|it| all.contains(it))
     }
+}
+
+/// Which byte of a page's bitmap stands for a record, and which bit of that.
+fn bit_of(record: u64) -> (usize, u8) {
+    ((record % PAGE_RECORDS / 8) as usize, 1 << (record % 8))
 }
 
 /// The fewest owners without whom the total weight is within a limit.
