@@ -33,15 +33,17 @@ pub(super) struct TimelineEditor<'a> {
     /// How much the history has grown.
     pub(super) growth_bytes: i64,
     ledger: Ledger,
+    /// The device's own entries that are reactions to messages which have been [removed](Self::unindex).
+    orphans: BTreeMap<Position, Entry>,
     /// The last position of each group's earlier history, once that has been needed.
     last_earlier: BTreeMap<GroupId, Option<Position>>,
 }
 
 impl<'a> TimelineEditor<'a> {
     pub(super) fn new(store: &'a Store) -> Self {
-        let (ledger, last_earlier) = Default::default();
+        let (ledger, orphans, last_earlier) = Default::default();
         let messages = Messages { store, index: Index::new(store) };
-        Self { messages, growth_bytes: 0, ledger, last_earlier }
+        Self { messages, growth_bytes: 0, ledger, orphans, last_earlier }
     }
 
     /// Appends entries for the person `me`.
@@ -163,6 +165,8 @@ impl<'a> TimelineEditor<'a> {
     }
 
     pub(super) fn finish(mut self) -> Result<(), Error> {
+        // They stay listed, so a parcel that brings their message back must not list them again.
+        self.orphans.values().for_each(|it| self.ledger.note_amendment(it, false, wall_ms()));
         self.messages.index.save()?;
         self.messages.store.merge_ledger(self.ledger)?;
         self.messages.store.note_growth(self.growth_bytes)
@@ -195,9 +199,19 @@ impl<'a> TimelineEditor<'a> {
     /// Forgets an entry that is about to be deleted. A message's edits are erased, as nothing could
     /// find them afterwards, and the last leaves a gap.
     pub(super) fn unindex(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
+        self.orphans.remove(&position);
         let Some(Slot::Message(slot)) = self.messages.index.remove(group, position)? else {
             return Ok(());
         };
+        let (floor, reactions) =
+            (self.messages.index.floor()?, MessageSlot { last_edit: None, ..slot });
+        let with = Amendments::LastEditAndReactions;
+        self.orphans.extend(self.messages.amendments(
+            group,
+            floor.max(position),
+            reactions,
+            with,
+        )?);
         let message = self.messages.fold(group, position, slot, Amendments::LastEdit)?;
         let said = message.item(position).and_then(|it| it.said());
         said.inspect(|it| self.ledger.note_removed(group, it));
