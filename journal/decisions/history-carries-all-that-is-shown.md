@@ -16,8 +16,7 @@ None of the options that were passed over was built.
 We meant to send the title as a note in the own channel. But every device of the account reads those, and only parcels are sealed to one. So it is in the parcel, whose version is then 2.
 A parcel for a sibling that has a seat needs none, and keeps version 1. Release `598afa08` fetches only those. Backups have version 2, which it refuses as later.
 
-This changes what a decline and a block do to later devices. A backup that was made before either now brings that request or conversation to a new phone, as history with no seat, where a test used to check that it did not.
-Only the device that declined knows of it, and a blocked person's messages may be evidence. A link after the decline brings none of the request, as the giver has erased it.
+At first this let a backup from before a decline or a block bring that request or conversation to a new phone. We had thought that only the declining device knew of it, but her signed answers say so too. See [ZD9](../bugs/zd9-a-later-phone-gets-back-what-was-declined-or-blocked.md).
 
 ## Which devices have room
 

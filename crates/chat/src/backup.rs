@@ -250,13 +250,14 @@ impl Restore {
         let is_limited = store.storage()?.limit_bytes.is_some();
         let parcel = held.as_ref().expect("it has just been matched");
         let (group, outcome) = (parcel.group, siblings.import(device, store, parcel, now_ms)?);
-        *held = None;
+        let given = held.take().and_then(|it| it.title).unwrap_or_default().name;
         self.imported.added += outcome.added.len();
         if is_limited {
             self.added.entry(group).or_default().extend(outcome.added);
         }
         for (reason, count) in outcome.left_out {
-            let name = siblings.intake().title(device, group).name;
+            let known = siblings.intake().title(device, group).name;
+            let name = if known.is_empty() { given.clone() } else { known };
             self.imported.leave_out(Omission { group, name, reason, count });
         }
         Ok(None)

@@ -27,12 +27,12 @@ use hawser_device::{CommandError, Device};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
-pub(crate) use intake::{Intake, Outcome};
+pub(crate) use intake::{Intake, Origin, Outcome};
 pub use ledger::{Ledger, Page, PageId};
 pub use omission::{Imported, Obstacle, Omission};
 pub(crate) use outstanding::{Outstanding, Packing};
-pub use parcel::Title;
 pub(crate) use parcel::{Parcel, queued_deletions};
+pub use parcel::{Request, Title};
 pub(crate) use released::ReleasedIntake;
 pub use store::{FLOOR, Insertion, Store, position_of};
 

@@ -38,7 +38,7 @@ impl Recorder<'_> {
         }));
         moves.iter().for_each(|&(from, to)| self.operations.note_move(from, to));
         entries.iter_mut().for_each(|entry| self.operations.explain(entry));
-        entries.iter_mut().for_each(|entry| self.siblings.widen_decline(entry));
+        entries.iter_mut().for_each(|entry| self.siblings.widen_decline(device, entry));
         self.siblings.note(device, events, &entries, now_ms);
         let restarted = events.iter().filter_map(|event| match event {
             Event::Group(_, GroupEvent::RestartChanged(Some(new))) if !new.is_direct() => {

@@ -18,7 +18,7 @@ use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::earlier::{Intake, Outcome, Parcel, Store, Title};
+use crate::earlier::{Intake, Origin, Outcome, Parcel, Store, Title};
 use crate::timeline::{Entry, KEEP_NOTHING, Kind};
 use channel::{Channels, Note};
 use inbox::Inbox;
@@ -134,6 +134,19 @@ impl Siblings {
         self.is_changed = true;
     }
 
+    /// The user declines a [request](Title::request) of which the device has only earlier history. Returns
+    /// the entry that erases that, which the driver must save with this change. `None` if it is no such one.
+    pub fn decline_seatless(
+        &mut self,
+        device: &Device,
+        group: GroupId,
+        time_ms: u64,
+    ) -> Option<Entry> {
+        self.seatless(device).get(&group)?.request.as_ref()?;
+        self.handle_cleared(device, group);
+        Some(Entry { group, time_ms, ends: None, kind: Kind::Declined { kept: KEEP_NOTHING } })
+    }
+
     /// The user mutes a group's conversation or not, on all her devices. It counts from now even if
     /// nothing changes here, as a sibling may have chosen otherwise unknown to this device.
     pub fn set_muted<S: Store>(
@@ -164,9 +177,9 @@ impl Siblings {
     }
 
     /// Has a decline erase the group's earlier history too, if all of that is of the request.
-    pub(crate) fn widen_decline(&mut self, entry: &mut Entry) {
+    pub(crate) fn widen_decline(&mut self, device: &Device, entry: &mut Entry) {
         if let Kind::Declined { kept: kept @ None } = &mut entry.kind
-            && self.intake.decline(entry.group)
+            && self.intake.decline(device, entry.group)
         {
             (*kept, self.is_changed) = (KEEP_NOTHING, true);
         }
@@ -298,7 +311,7 @@ impl Siblings {
         now_ms: u64,
     ) -> Result<Outcome, S::Error> {
         self.is_changed |= self.intake.file(store)?;
-        let outcome = self.intake.import(device, store, parcel)?;
+        let outcome = self.intake.import(device, store, (parcel, Origin::Backup))?;
         self.is_changed |= outcome.is_changed;
         if self.orders.pass_on(device, (parcel.group, None), &outcome, now_ms) {
             self.wake();

@@ -125,7 +125,7 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
 }
 
 /// That of a conversation of which the device has only earlier messages.
-fn seatless_summary(phone: &Phone, id: GroupId, Title { name, peer }: Title) -> Summary {
+fn seatless_summary(phone: &Phone, id: GroupId, Title { name, peer, .. }: Title) -> Summary {
     let (me, queued) = (phone.device.person(), Queued::of(&phone.device, id));
     Summary {
         id: id.to_string(),

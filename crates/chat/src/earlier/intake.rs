@@ -1,6 +1,7 @@
 //! Deciding what a device takes of a parcel.
 //!
-//! It takes every message that it lacks, whatever the group's state, and counts each that it cannot.
+//! It takes every message that it lacks, whatever the group's state, and counts each that it cannot or
+//! that its user has since said that she does not want.
 //! A deletion wins whichever comes first, and otherwise the later in the log does. A parcel is only
 //! a sibling's word, so it changes a message that the device has read itself only if the device has
 //! missed part of the log since. Otherwise a thief of one device could wipe all the others.
@@ -14,11 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use super::ledger::{Deletion, Ledger, Page};
 use super::omission::Obstacle;
-use super::parcel::{Content, Earlier, Parcel, Title};
+use super::parcel::{Content, Earlier, Parcel, Request, Title};
 use super::plan::{Plan, is_own};
 use super::store::{FLOOR, GROUP_POSITIONS, Insertion, Store, pages, position_of};
 use crate::conversation::Item;
-use crate::timeline::{Entry, Kind, Position};
+use crate::timeline::{Entry, Kind, Message, Position};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Intake {
@@ -33,6 +34,8 @@ pub(crate) struct Intake {
 pub(super) struct Known {
     /// The first record of the device's last gap, or 0.
     gap: u64,
+    /// The record and the epoch of the first message that the device has read itself.
+    pub(super) first_read: Option<(u64, u64)>,
     /// The record after the last message that has been imported.
     end: u64,
     /// The user has erased the messages before this record.
@@ -40,6 +43,13 @@ pub(super) struct Known {
     /// Whether any that has been imported is not known to be of a request.
     has_unrequested: bool,
     title: Title,
+}
+
+/// Where a parcel comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Sibling,
+    Backup,
 }
 
 /// What a parcel came to.
@@ -61,14 +71,22 @@ pub(crate) struct Outcome {
 }
 
 impl Intake {
-    /// Takes each of the device's own entries. Returns whether it tells of records that were missed.
+    /// Takes each of the device's own entries. Returns whether it has changed.
     pub(crate) fn note(&mut self, entry: &Entry) -> bool {
-        let (Kind::Gap { from, .. } | Kind::Undecryptable { record: from, .. }) = entry.kind else {
-            return false;
-        };
-        let gap = &mut self.groups.entry(entry.group).or_default().gap;
-        *gap = from.max(*gap);
-        true
+        match entry.kind {
+            Kind::Gap { from, .. } | Kind::Undecryptable { record: from, .. } => {
+                let gap = &mut self.groups.entry(entry.group).or_default().gap;
+                *gap = from.max(*gap);
+                true
+            }
+            Kind::Message(Message { record: Some(record), epoch: Some(epoch), .. }) => {
+                let first = &mut self.groups.entry(entry.group).or_default().first_read;
+                let is_first = first.is_none();
+                first.get_or_insert((record, epoch));
+                is_first
+            }
+            _ => false,
+        }
     }
 
     /// The user has erased a group's messages, and none of them is to come back.
@@ -76,13 +94,15 @@ impl Intake {
         let known = self.groups.entry(group).or_default();
         let cursor = device.group(group).map_or(0, |it| it.cursor());
         known.erased_before = known.erased_before.max(known.end).max(cursor);
+        known.title = Title::default();
     }
 
     /// The user has declined a request. Returns whether all of the group's earlier history is of that,
     /// and so is to go with it.
-    pub(crate) fn decline(&mut self, group: GroupId) -> bool {
-        let known = self.groups.get_mut(&group).filter(|it| it.end > 0 && !it.has_unrequested);
-        known.map(|it| it.end = 0).is_some()
+    pub(crate) fn decline(&mut self, device: &Device, group: GroupId) -> bool {
+        let known =
+            self.groups.get_mut(&group).filter(|it| it.end > 0 && !it.has_wanted(device, group));
+        known.map(|it| (it.end, it.title) = Default::default()).is_some()
     }
 
     /// Gives the store what an earlier release kept here. Returns whether there was any.
@@ -104,12 +124,25 @@ impl Intake {
         let listed = BTreeSet::from_iter(device.groups().map(|it| it.id()));
         let shown = self.groups.iter().filter(|(_, it)| it.end > it.erased_before);
         let seatless = shown.filter(|(id, _)| !listed.contains(id));
-        seatless.map(|(id, it)| (*id, it.title.clone())).collect()
+        let title = |id, it: &Known| {
+            let request = it.title.request.clone().filter(|_| !it.has_wanted(device, id));
+            Title { request, ..it.title.clone() }
+        };
+        seatless.map(|(id, it)| (*id, title(*id, it))).collect()
     }
 
     pub(crate) fn title(&self, device: &Device, group: GroupId) -> Title {
-        let own = device.group(group).map(Title::of).filter(|it| !it.name.is_empty());
-        own.or_else(|| Some(self.groups.get(&group)?.title.clone())).unwrap_or_default()
+        let (view, known) = (device.group(group), self.groups.get(&group));
+        let own = view.map(Title::of).filter(|it| !it.name.is_empty());
+        let mut title = own.or_else(|| Some(known?.title.clone())).unwrap_or_default();
+        if let Some(view) = view {
+            let (since, erasable) = view.request_epochs(device.account());
+            let has_wanted = known.is_some_and(|it| it.has_wanted(device, group));
+            let first_epoch = if has_wanted { since } else { erasable };
+            title.request =
+                view.request().map(|it| Request { adder: it.adder, since, first_epoch });
+        }
+        Title { is_peer_blocked: device.has_blocked_peer(group), ..title }
     }
 
     /// Doing this again has no further effect.
@@ -117,14 +150,14 @@ impl Intake {
         &mut self,
         device: &Device,
         store: &mut S,
-        parcel: &Parcel,
+        (parcel, origin): (&Parcel, Origin),
     ) -> Result<Outcome, S::Error> {
-        self.import_as(Standing::of(device, parcel.group), store, parcel)
+        self.import_as(Standing::of(device, parcel, origin), store, parcel)
     }
 
     pub(super) fn import_as<S: Store>(
         &mut self,
-        Standing { account, seat, is_declined, requested_in }: Standing,
+        Standing { account, seat, is_declined, declined_from, is_blocked, requested_in }: Standing,
         store: &mut S,
         parcel: &Parcel,
     ) -> Result<Outcome, S::Error> {
@@ -135,9 +168,17 @@ impl Intake {
         let known = self.groups.get(&group).cloned().unwrap_or_default();
         let base = base(store, group)?.filter(|_| self.has_room);
         let mut import = Import {
-            plan: Plan { group, base: base.unwrap_or(0), insertion: Insertion::default() },
+            plan: Plan {
+                group,
+                base: base.unwrap_or(0),
+                passed: known.first_read.map_or(u64::MAX, |(record, _)| record)
+                    ..seat.map_or(u64::MAX, |it| it.cursor),
+                insertion: Insertion::default(),
+            },
+            declined_from,
             obstacle: match base {
                 _ if is_declined => Some(Obstacle::Declined),
+                _ if is_blocked && known.end <= known.erased_before => Some(Obstacle::Blocked),
                 base => base.is_none().then_some(Obstacle::NoRoom),
             },
             trimmed_to: if store.storage()?.is_full() { store.trimmed_to(group)? } else { 0 },
@@ -151,15 +192,23 @@ impl Intake {
         if !plan.insertion.is_empty() {
             store.insert(group, plan.insertion)?;
         }
-        known.has_unrequested |= !is_declined
+        known.has_unrequested |= !(is_declined || is_blocked)
             && parcel.messages.iter().any(|it| requested_in.is_none_or(|since| it.epoch < since));
-        known.retitle(account, parcel);
+        if known.end > known.erased_before {
+            known.retitle(account, parcel);
+        }
         outcome.is_changed = self.groups.insert(group, known.clone()) != Some(known);
         Ok(outcome)
     }
 }
 
 impl Known {
+    /// Whether any of what has been imported is more than a request that the user has yet to accept.
+    fn has_wanted(&self, device: &Device, group: GroupId) -> bool {
+        self.has_unrequested
+            || self.title.request.as_ref().is_some_and(|it| device.has_kept(group, it.since))
+    }
+
     /// Release `598afa08` wrote no titles, but a direct conversation's is among its senders.
     fn retitle(&mut self, me: AccountId, parcel: &Parcel) {
         let mut others = parcel.messages.iter().map(|it| &it.sender);
@@ -167,6 +216,7 @@ impl Known {
         let found = other.filter(|_| self.title.name.is_empty()).map(|it| Title {
             name: it.person.clone(),
             peer: Some(Person { account: it.account, person: it.person.clone() }),
+            ..Title::default()
         });
         let is_sound = |it: &Title| (1..=NAME_BYTES).contains(&it.name.len());
         if let Some(mut title) = parcel.title.clone().filter(is_sound).or(found) {
@@ -190,8 +240,13 @@ fn base<S: Store>(store: &mut S, group: GroupId) -> Result<Option<Position>, S::
 pub(super) struct Standing {
     pub(super) account: AccountId,
     pub(super) seat: Option<Seat>,
+    /// Whether the user has declined the group here, and has not been added again.
     pub(super) is_declined: bool,
-    /// The epoch in which its person was added, if that is a request.
+    /// From which epoch the parcel is of a request that she has declined on any device.
+    pub(super) declined_from: Option<u64>,
+    /// Whether it would bring back a conversation with somebody whom she has blocked since.
+    pub(super) is_blocked: bool,
+    /// From which epoch the group is a request.
     pub(super) requested_in: Option<u64>,
 }
 
@@ -203,14 +258,24 @@ pub(super) struct Seat {
 }
 
 impl Standing {
-    fn of(device: &Device, id: GroupId) -> Self {
-        let group = device.group(id);
+    fn of(device: &Device, parcel: &Parcel, origin: Origin) -> Self {
+        let (id, title) = (parcel.group, parcel.title.as_ref());
+        let (group, request) = (device.group(id), title.and_then(|it| it.request.as_ref()));
         let followed = group.filter(|it| it.status() != Status::Removed && !it.is_rolled_back());
         let seat =
             |it: GroupView| Some(Seat { epoch: it.seated_in(device.id())?, cursor: it.cursor() });
         Self {
             account: device.account(),
-            requested_in: group.and_then(|it| it.request().and(it.member_since(device.account()))),
+            requested_in: match group {
+                Some(it) => it.request().and(it.member_since(device.account())),
+                None => request.map(|it| it.first_epoch),
+            },
+            declined_from: (request.filter(|it| device.has_declined(id, it.since)))
+                .map(|it| it.first_epoch),
+            is_blocked: origin == Origin::Backup
+                && group.is_none()
+                && !title.is_some_and(|it| it.is_peer_blocked)
+                && device.has_blocked_peer(id),
             seat: followed.and_then(seat),
             is_declined: group.is_some() && device.groups().all(|it| it.id() != id),
         }
@@ -222,6 +287,7 @@ struct Import {
     plan: Plan,
     /// What keeps all of the group's messages out.
     obstacle: Option<Obstacle>,
+    declined_from: Option<u64>,
     trimmed_to: Position,
     seat: Option<Seat>,
     deletions: BTreeSet<Deletion>,
@@ -269,6 +335,9 @@ impl Import {
         let deletion = offer.deletion().or(self.deletion(record, offer.sender.account, page));
         let added = match self.obstacle {
             Some(obstacle) => Err(obstacle),
+            None if self.declined_from.is_some_and(|it| it <= offer.epoch) => {
+                Err(Obstacle::Declined)
+            }
             None if record < self.known.erased_before => Err(Obstacle::Erased),
             None if self.plan.base + record <= self.trimmed_to => Err(Obstacle::Limit),
             None => self.plan.add(offer, deletion, page).ok_or(Obstacle::Outdated),

@@ -38,8 +38,10 @@ pub enum Obstacle {
     Limit,
     /// The user has erased the group's messages here.
     Erased,
-    /// She has declined the group here, and has not been added again.
+    /// She has declined the request that it is of.
     Declined,
+    /// It is of a direct conversation with somebody whom she has blocked since the backup was made.
+    Blocked,
     /// It has been changed since, and its last words are not known.
     Outdated,
     /// The store has no positions for it.
@@ -60,7 +62,7 @@ impl Imported {
 impl Obstacle {
     /// Whether the user has not chosen it.
     pub(crate) fn is_loss(self) -> bool {
-        !matches!(self, Self::Erased | Self::Declined)
+        !matches!(self, Self::Erased | Self::Declined | Self::Blocked)
     }
 }
 
@@ -74,7 +76,10 @@ impl fmt::Display for Omission {
         let why = match self.reason {
             Obstacle::Limit => "this device is at its storage limit. Raise that, and restore again",
             Obstacle::Erased => "you deleted its messages on this device",
-            Obstacle::Declined => "you declined it on this device",
+            Obstacle::Declined => "you declined it",
+            Obstacle::Blocked => {
+                "you have blocked them since. To have those, unblock them and restore again"
+            }
             Obstacle::Outdated => {
                 "this device knows of later edits, and lacks their words. A newer backup has them"
             }

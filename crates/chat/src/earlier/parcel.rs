@@ -36,6 +36,21 @@ pub struct Title {
     pub name: String,
     /// That person, if it is a direct conversation.
     pub peer: Option<Person>,
+    /// Whether she was blocked already, so that the user has kept the conversation all the same.
+    pub is_peer_blocked: bool,
+    /// Whose request it is, if the user has not accepted it.
+    pub request: Option<Request>,
+}
+
+/// The part of a conversation that a stranger has asked the user to accept.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Who has.
+    pub adder: Peer,
+    /// The epoch by which the user's answers name it.
+    pub(super) since: u64,
+    /// The messages of earlier epochs are no part of it.
+    pub(super) first_epoch: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -101,7 +116,7 @@ impl Parcel {
 impl Title {
     pub(super) fn of(group: GroupView) -> Self {
         let name = group.unverified_name().unwrap_or(group.name());
-        Self { name: name.into(), peer: group.direct_peer().cloned() }
+        Self { name: name.into(), peer: group.direct_peer().cloned(), ..Self::default() }
     }
 }
 

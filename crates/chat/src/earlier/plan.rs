@@ -1,6 +1,7 @@
 //! The entries by which a store takes what a parcel says.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_device::Peer;
@@ -17,6 +18,8 @@ pub(super) struct Plan {
     pub(super) group: GroupId,
     /// The position of record 0.
     pub(super) base: Position,
+    /// The records from the first that the device has read itself, up to the next that it will.
+    pub(super) passed: Range<u64>,
     pub(super) insertion: Insertion,
 }
 
@@ -27,7 +30,7 @@ struct Origin<'a> {
     epoch: Option<u64>,
     time_ms: u64,
     sender: &'a Peer,
-    /// Whether the device has read it itself.
+    /// Whether the device has read it itself, or the amendment that is to be replaced.
     is_own: bool,
 }
 
@@ -92,17 +95,24 @@ impl Plan {
         end: u64,
     ) -> bool {
         let is_new = |record, last: u64| last.max(at.record) < record && record < end;
+        // An amendment is listed after the one that it replaces, which may be among the device's own.
+        let passed = self.passed.clone();
+        let replacing = |last, record| {
+            let is_own =
+                at.is_own || (last > 0 && passed.contains(&last) && passed.contains(&record));
+            Origin { is_own, ..at }
+        };
         let mut has_any = false;
         if is_new(written.edited_in, edited_in) {
             let edit = worded(Payload::edit(at.record, &written.body), written);
+            let at = replacing(edited_in, written.edited_in);
             has_any |= self.push(at, written.edited_in, Kind::Message, edit);
         }
         for (record, person, emoji) in &written.reactions {
             let reaction = Payload::reaction(at.record, emoji);
-            if is_new(*record, reacted_in.get(person).copied().unwrap_or(0))
-                && reaction.traits().fits
-            {
-                let by = Origin { sender: &named(person), ..at };
+            let last = reacted_in.get(person).copied().unwrap_or(0);
+            if is_new(*record, last) && reaction.traits().fits {
+                let by = Origin { sender: &named(person), ..replacing(last, *record) };
                 has_any |= self.push(by, *record, Kind::Message, reaction.to_bytes());
             }
         }

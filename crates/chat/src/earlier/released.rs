@@ -15,7 +15,8 @@ use super::ledger::{Deletion, Edit};
 #[derive(Deserialize)]
 pub(crate) struct ReleasedIntake {
     has_room: bool,
-    /// Each with its first position, its first epoch and its first record, none of which is needed.
+    /// Each with its first position, its first epoch and its first record. The last two are the
+    /// device's own.
     groups: BTreeMap<GroupId, (u64, u64, u64, Overtaken)>,
 }
 
@@ -30,7 +31,9 @@ impl From<ReleasedIntake> for Intake {
     fn from(ReleasedIntake { has_room, groups }: ReleasedIntake) -> Self {
         let mut intake = Self { has_room, ..Self::default() };
         let ledger = &mut intake.unfiled;
-        for (group, (.., Overtaken { deletions, edits, responses })) in groups {
+        for (group, (_, epoch, record, Overtaken { deletions, edits, responses })) in groups {
+            intake.groups.entry(group).or_default().first_read =
+                (record < u64::MAX).then_some((record, epoch));
             deletions.into_iter().for_each(|it| ledger.delete(group, it));
             edits.into_iter().for_each(|(key, edit)| ledger.edit(group, key, edit));
             responses.into_iter().for_each(|(key, it)| ledger.respond(group, key, it));

@@ -46,6 +46,10 @@ macro_rules! store_scenes {
             the_limit_takes_the_oldest_although_a_hole_has_been_filled,
             a_decline_erases_the_request_and_no_earlier_history,
             a_reaction_that_was_read_here_is_listed_once,
+            a_reaction_that_outlasts_its_message_is_listed_once,
+            an_amendment_is_listed_after_the_one_that_it_replaces,
+            a_disappearing_message_costs_no_other_its_amendments,
+            a_late_message_of_an_old_epoch_takes_the_edit_that_raced_its_parcel,
             each_persons_last_reaction_counts_whoever_has_reacted_since,
             a_sibling_amends_what_was_read_here_only_before_a_hole,
             what_the_device_reads_itself_takes_over_from_an_imported_copy,
@@ -75,7 +79,9 @@ impl<D: Driver> Phone<D> {
     }
 
     fn read<const N: usize>(&mut self, log: [(&str, u64, Payload); N]) {
-        self.driver.append(log.map(|(by, record, it)| logged(by, record, it)).into());
+        let entries = log.map(|(by, record, it)| logged(by, record, it));
+        entries.iter().for_each(|it| _ = self.intake.note(it));
+        self.driver.append(entries.into());
     }
 
     fn read_filler(&mut self, records: Range<u64>) {
@@ -220,6 +226,68 @@ pub fn a_reaction_that_was_read_here_is_listed_once<D: Driver>() {
     new.read(later());
     new.take(&old.pack(true));
     assert_eq!(new.lines(), ["new+!"]);
+}
+
+/// Bug ZD4.
+pub fn a_reaction_that_outlasts_its_message_is_listed_once<D: Driver>() {
+    let mut phone = Phone::<D>::new();
+    phone.read([("eve", 1, Payload::text("Sunday?")), ("cy", 2, Payload::reaction(1, "!"))]);
+    phone.read_filler(3..200);
+    phone.read([("bo", 200, Payload::reaction(1, "+"))]);
+    let backup = phone.pack(true);
+    phone.driver.set_limit(Some(LIMIT_BYTES));
+    phone.read_filler(201..202);
+    assert!(phone.shown()[0].0 > 2);
+    phone.driver.set_limit(None);
+    phone.take(&backup);
+    assert_eq!(phone.lines()[0], "Sunday?+!");
+}
+
+/// Bug ZD3.
+pub fn an_amendment_is_listed_after_the_one_that_it_replaces<D: Driver>() {
+    for has_message_first in [true, false] {
+        let (mut phone, mut laptop) = (Phone::<D>::new(), Phone::<D>::new());
+        let both =
+            || [("eve", 2, Payload::edit(1, "gate 2")), ("bo", 3, Payload::reaction(1, "+"))];
+        phone.read([("eve", 1, Payload::text("gate 1"))]);
+        if has_message_first {
+            laptop.take(&phone.pack(true));
+        }
+        phone.read(both());
+        laptop.read(both());
+        phone.read([("eve", 4, Payload::edit(1, "gate 3")), ("bo", 5, Payload::reaction(1, "!"))]);
+        laptop.take(&phone.pack(true));
+        assert_eq!(laptop.lines(), ["gate 3!"]);
+        let listed = laptop.driver.listed(GROUP);
+        let place = |record| listed.iter().position(|it| *it == record);
+        assert!(place(2) <= place(4) && place(3) <= place(5), "{listed:?}");
+    }
+}
+
+/// Bug ZD7.
+pub fn a_disappearing_message_costs_no_other_its_amendments<D: Driver>() {
+    let (mut phone, mut laptop) = (Phone::<D>::new(), Phone::<D>::new());
+    laptop.read([("eve", 1, text("brief".into(), 60))]);
+    phone.read([("eve", 2, Payload::text("first")), ("eve", 3, Payload::text("second"))]);
+    laptop.read([("eve", 4, Payload::edit(2, "edited")), ("bo", 5, Payload::reaction(3, "+"))]);
+    assert_eq!(laptop.take(&phone.pack(true)), (2, vec![]));
+    assert!(laptop.lines().ends_with(&["edited".into(), "second+".into()]));
+}
+
+/// Bug KA36.
+pub fn a_late_message_of_an_old_epoch_takes_the_edit_that_raced_its_parcel<D: Driver>() {
+    let (mut old, mut new) = (Phone::<D>::new(), Phone::<D>::new());
+    let later = || [("bo", 2, Payload::text("later"))];
+    old.read([("bo", 1, Payload::text("first"))]);
+    new.read(later());
+    new.take(&old.pack(true));
+    old.read(later());
+    old.read([("eve", 3, Payload::text("stale"))]);
+    let parcels = old.pack(true);
+    new.read([("eve", 4, Payload::edit(3, "fresh"))]);
+    new.seat = Some(Seat { epoch: 1, cursor: 5 });
+    new.take(&parcels);
+    assert_eq!(new.lines(), ["first", "later", "fresh"]);
 }
 
 /// Bug XD16.

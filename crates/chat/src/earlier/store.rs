@@ -26,7 +26,7 @@ pub fn position_of(record: u64, other: Position) -> Position {
 pub struct Insertion {
     /// Entries for positions below [`FLOOR`]. Each replaces anything but a message that is there.
     pub earlier: BTreeMap<Position, Entry>,
-    /// Edits and reactions for messages that the device has read itself, which must follow those.
+    /// Edits and reactions that must follow entries which the device has read itself.
     pub appended: Vec<Entry>,
     /// Deletions of messages that the store has. They are applied, and get no position.
     pub deletions: Vec<Entry>,

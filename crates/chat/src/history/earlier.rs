@@ -91,14 +91,13 @@ impl History {
     fn insert_earlier(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Missing> {
         let Insertion { earlier, appended, deletions, mut ledger } = insertion;
         let (mut fresh, mut amendments) = (Conversation::new(group), Vec::new());
-        for (position, entry) in earlier {
+        let newest = self.newest + appended.len() as u64;
+        for (position, entry) in earlier.into_iter().chain((self.newest + 1..).zip(appended)) {
             match amended_record(&entry).is_some_and(|it| fresh.message(it).is_none()) {
                 true => amendments.push((position, entry)),
                 false => _ = fresh.push(position, entry),
             }
         }
-        let newest = self.newest + appended.len() as u64;
-        amendments.extend((self.newest + 1..).zip(appended));
         amendments.extend(deletions.into_iter().map(|it| (0, it)));
         let targets = amendments.iter().map(|it| amended_record(&it.1).unwrap_or_default());
         let holders = self.holders(group, &Vec::from_iter(targets))?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Turn;
 use super::orders::Orders;
-use crate::earlier::{Intake, Parcel, Store};
+use crate::earlier::{Intake, Origin, Parcel, Store};
 
 /// How many are fetched at once.
 const FETCHES: usize = 4;
@@ -119,7 +119,7 @@ impl Inbox {
         let opened = file.as_ref().and_then(|it| device.open_from_sibling(it));
         match opened.and_then(|it| Parcel::from_bytes(&it)) {
             Some(parcel) => {
-                let outcome = intake.import(device, store, &parcel)?;
+                let outcome = intake.import(device, store, (&parcel, Origin::Sibling))?;
                 orders.pass_on(device, (parcel.group, Some(self.0[at].from)), &outcome, now_ms);
                 turn.losses += usize::from(outcome.left_out.keys().any(|it| it.is_loss()));
             }

@@ -127,6 +127,12 @@ pub(super) async fn decline(Decline { group, from }: Decline, session: &Session)
 }
 
 async fn decline_one(group: GroupId, session: &Session) -> Result<()> {
+    if session.client.seatless().await?.get(&group).is_some_and(|it| it.request.is_some()) {
+        eprintln!(
+            "hawser: this device had only the request's earlier messages. If it is still open, decline it on the device that they came from too"
+        );
+        return Ok(session.client.decline(group).await?);
+    }
     // If it was never saved, no relay will say that the device has left it.
     let is_saved = session.view(group, |it| it.status()).await? != Status::Creating;
     session.client.decline(group).await?;

@@ -8,7 +8,7 @@ use hawser_protocol::handle::selects;
 use hawser_protocol::text::fold;
 use serde_json::{Value, json};
 
-use super::json::person;
+use super::json::{self, person};
 use super::session::Session;
 use super::text::{line, marked};
 
@@ -32,7 +32,9 @@ pub(super) async fn direct_with(handle: &str, session: &Session) -> Result<Optio
 }
 
 /// Its line of `hawser groups`, and the object that a group has there.
-pub(super) fn describe(id: GroupId, Title { name, peer }: &Title) -> ([String; 5], Value) {
+pub(super) fn describe(id: GroupId, title: &Title) -> ([String; 5], Value) {
+    let Title { name, peer, request, .. } = title;
+    let status = if request.is_some() { "request, history only" } else { "history only" };
     let direct = json!({ "with": peer.as_ref().map(person), "state": DirectState::Ended.name() });
     let object = json!({
         "group": id.to_string(),
@@ -41,7 +43,7 @@ pub(super) fn describe(id: GroupId, Title { name, peer }: &Title) -> ([String; 5
         "direct": id.is_direct().then_some(direct),
         "topic": "",
         "status": Status::Removed.name(),
-        "request": null,
+        "request": request.as_ref().map(|it| json!({ "adder": json::peer(&it.adder), "paused": false })),
         "trouble": null,
         "restart": null,
         "delayed": 0,
@@ -52,5 +54,5 @@ pub(super) fn describe(id: GroupId, Title { name, peer }: &Title) -> ([String; 5
         "wait": null,
     });
     let title = marked(line(name), peer.is_some());
-    ([title, id.to_string(), "history only".into(), "0".into(), "-".into()], object)
+    ([title, id.to_string(), status.into(), "0".into(), "-".into()], object)
 }

@@ -237,9 +237,10 @@ impl Client {
         self.run(move |device, now| device.accept(group, now)).await
     }
 
-    /// See [`Device::decline`]. What was stored of a request is erased.
+    /// See [`Device::decline`]. What was stored of a request is erased, even if this device has only its
+    /// [earlier messages](Self::seatless).
     pub async fn decline(&self, group: GroupId) -> Result<(), Error> {
-        self.run(move |device, now| device.decline(group, now)).await
+        self.handle.command(move |session, _| session.decline(group)).await
     }
 
     /// See [`Device::retry_group`].

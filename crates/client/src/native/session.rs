@@ -12,13 +12,13 @@ use hawser_chat::conversation::Clock;
 use hawser_chat::earlier;
 use hawser_chat::recorder::{Recorded, Recorder};
 use hawser_chat::siblings::Siblings;
-use hawser_chat::timeline::{Operations, TimelineWriter};
+use hawser_chat::timeline::{Entry, Operations, TimelineWriter};
 use hawser_device::internal::{decode, encode};
 use hawser_device::{
     Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId, Task, Transfer,
 };
 use hawser_protocol::wire::Invitation;
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{Denial, DeviceId, GroupId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -83,6 +83,8 @@ pub(super) struct DeviceSession {
     horizon_ms: Option<u64>,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
+    /// The entries that come of no event. They are saved with the change to `siblings`.
+    erasures: Vec<Entry>,
     replies: Replies,
     rejected: Option<Denial>,
 }
@@ -147,6 +149,7 @@ impl DeviceSession {
             horizon_ms: store.note(HORIZON)?,
             questions: Vec::new(),
             notes: Notes::new(),
+            erasures: Vec::new(),
             replies: Replies::default(),
             rejected: None,
         };
@@ -198,6 +201,14 @@ impl DeviceSession {
         self.questions.into_iter().for_each(|it| it.conclude(Err(error.clone())));
     }
 
+    pub(super) fn decline(&mut self, group: GroupId) -> Result<(), Error> {
+        match self.siblings.decline_seatless(&self.device, group, wall_ms()) {
+            Some(erasure) => self.erasures.push(erasure),
+            None => self.device.decline(group, self.now_ms())?,
+        }
+        Ok(())
+    }
+
     /// A note as the next transaction will leave it.
     fn note(&self, store: &Store, name: &str) -> Result<Option<u64>, Error> {
         Ok(self.notes.get(name).copied().or(store.note(name)?))
@@ -233,7 +244,8 @@ impl DeviceSession {
             self.save_batches(store, state, false)?;
             if let Some(change) = self.siblings.take_change() {
                 let (me, notes) = (self.device.person(), Notes::new());
-                store.save(vec![change], Vec::new(), me, &notes, Clock::default())?;
+                let erasures = std::mem::take(&mut self.erasures);
+                store.save(vec![change], erasures, me, &notes, Clock::default())?;
             }
         }
         if !self.is_ahead {
@@ -273,7 +285,7 @@ impl DeviceSession {
         while let Some(mut batch) = self.device.poll_batch() {
             let wall_ms = wall_ms();
             let Self { timeline_writer, operations, siblings, device, clock, .. } = self;
-            let Recorded { entries, continuations, moves } =
+            let Recorded { mut entries, continuations, moves } =
                 Recorder { timeline_writer, operations, siblings }.record(
                     device,
                     &batch.events,
@@ -284,6 +296,7 @@ impl DeviceSession {
             self.notes.extend(moves.into_iter().map(|(from, to)| Store::move_note(from, to)));
             self.note_ended_removals(store, &entries)?;
             batch.changes.extend(self.siblings.take_change());
+            entries.append(&mut self.erasures);
             if self.operations != self.saved_operations {
                 self.saved_operations.clone_from(&self.operations);
                 batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));

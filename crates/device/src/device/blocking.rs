@@ -3,7 +3,7 @@
 //! The relays refuse a blocked person's additions, so no list that they make up ends or hides a seat.
 
 use hawser_protocol::limits::{BLOCKS, HANDLE_BYTES};
-use hawser_protocol::wire::{Answer, Block, BlockList, Reason, Standing};
+use hawser_protocol::wire::{Answer, Block, BlockList, Certificate, Reason, Standing};
 use hawser_protocol::{AccountId, GroupId};
 
 use super::Device;
@@ -61,6 +61,37 @@ impl Device {
         self.blocks.shown()
     }
 
+    /// Whether this is a direct conversation with somebody who is blocked, by the word of a device that
+    /// the user has had and not just of a relay.
+    pub fn has_blocked_peer(&self, group: GroupId) -> bool {
+        let is_with = |it| GroupId::direct([self.account(), it], 0).generations().contains(&group);
+        let mut blocks = self.blocks.list().entries.iter();
+        group.is_direct()
+            && blocks.any(|block| {
+                block.blocked().is_some_and(is_with)
+                    && !self.blocks.was_lifted(block)
+                    && self.is_signed_by_own(|it| block.is_signed_by(it))
+            })
+    }
+
+    /// Whether the user keeps her place in a group that began at this epoch, on any of her devices.
+    pub fn has_kept(&self, group: GroupId, since: u64) -> bool {
+        self.blocks.list().keeps(group, since)
+    }
+
+    /// Whether she has declined it instead, by the word of a device that she has had. The relays
+    /// remember her last [few](hawser_protocol::limits::OTHER_PLACES) declines.
+    pub fn has_declined(&self, group: GroupId, since: u64) -> bool {
+        let answer = self.blocks.list().answer(group, since, Standing::Declined);
+        !self.has_kept(group, since)
+            && answer.is_some_and(|answer| self.is_signed_by_own(|it| answer.is_signed_by(it)))
+    }
+
+    /// Whether any device that the user has had passes this test of a signature.
+    pub(super) fn is_signed_by_own(&self, is_signed_by: impl Fn(&Certificate) -> bool) -> bool {
+        self.account.list().devices().iter().any(|it| is_signed_by(&it.certificate))
+    }
+
     pub(super) fn handle_block_list(&mut self, list: BlockList) {
         if self.blocks.handle_list(list, &mut self.cx) {
             self.work.stir_all(self.inbox.requests());
@@ -94,8 +125,7 @@ impl Device {
         }
         let answer =
             self.blocks.list().answer(id, group.place_since(self.account()), Standing::Accepted);
-        let mut devices = self.account.list().devices().iter();
-        if answer.is_some_and(|answer| devices.any(|it| answer.is_signed_by(&it.certificate))) {
+        if answer.is_some_and(|answer| self.is_signed_by_own(|it| answer.is_signed_by(it))) {
             self.make_contacts(id);
         }
     }

@@ -132,9 +132,12 @@ impl Device {
         let me = self.account();
         let Some((group, mut cx)) = self.stir(id) else { return };
         let since = group.consent.request().map(|_| group.place_since(me));
+        let last = group.open_epochs().1;
         if let Some(epoch) = group.withdraw_consent(&mut cx) {
             self.set_open(id, since.map(|since| Place { since, epoch }));
             self.queue_removal(id, epoch);
+        } else if since.is_some() {
+            self.note_declined(id, last);
         }
         self.inbox.backlog.note_declined(self.cx.now_ms);
     }
@@ -172,13 +175,18 @@ impl Device {
         if !seat.ended {
             return self.queue_removal(seat.group, seat.epoch);
         }
-        // The list has room for only so many unanswered requests.
-        let (id, list) = (seat.group, self.blocks.list());
-        let is_listed = |it: &&Place| list.answer(id, it.since, Standing::Unanswered).is_some();
-        if let Some(place) = self.declines.open.get(&id).filter(is_listed) {
-            self.blocks.note(Answer::new(id, place.epoch, Standing::Declined), &mut self.cx);
+        if let Some(place) = self.declines.open.get(&seat.group) {
+            self.note_declined(seat.group, place.epoch);
         }
-        self.set_open(id, None);
+        self.set_open(seat.group, None);
+    }
+
+    /// Tells the user's other devices, later ones too, of a declined request whose seat has ended. The
+    /// list has room for only so many unanswered requests, and this takes the place of one.
+    fn note_declined(&mut self, id: GroupId, epoch: u64) {
+        if self.blocks.list().answer(id, 0, Standing::Unanswered).is_some() {
+            self.blocks.note(Answer::new(id, epoch, Standing::Declined), &mut self.cx);
+        }
     }
 
     fn queue_removal(&mut self, id: GroupId, epoch: u64) {

@@ -4,7 +4,7 @@
 //! has it. Only a seated device can sign one. The others say so among the user's signed answers, and
 //! whichever of her seated devices first hears of that leaves for them all.
 
-use hawser_protocol::wire::{Answer, Certificate, Standing};
+use hawser_protocol::wire::{Answer, Standing};
 use hawser_protocol::{AccountId, GroupId};
 
 use super::Device;
@@ -50,26 +50,20 @@ impl Device {
         self.work.stir_all(blocked.chain(left).filter(|id| self.groups.contains_key(id)));
     }
 
-    /// A paused request reads nothing, and so could not see its leave through.
+    /// A paused request that has not been joined has no seat to leave, and will have none for long.
     fn can_leave_direct(&self, id: GroupId) -> bool {
         !self.cx.conversations.unstarted.contains(&id)
             && self.group(id).is_some_and(|it| {
                 it.direct_state() != Some(DirectState::Ended)
-                    && !it.request().is_some_and(|it| it.paused)
+                    && (it.epoch().is_some() || !it.request().is_some_and(|it| it.paused))
             })
     }
 
     /// Whether a device that the user has had, and not just a relay, says that she has blocked the other
     /// person or left the conversation.
     fn has_ended_elsewhere(&self, id: GroupId) -> bool {
-        let (list, devices) = (self.blocks.list(), self.account.list().devices());
-        let by_hers = |is_signed_by: &dyn Fn(&Certificate) -> bool| {
-            devices.iter().any(|it| is_signed_by(&it.certificate))
-        };
-        let peer = self.cx.conversations.peers.get(&id).map(|it| it.account);
-        let mut blocks = list.entries.iter().filter(|it| peer.is_some() && it.blocked() == peer);
-        let left = list.answer(id, LEFT_FOR_GOOD, Standing::Declined);
-        blocks.any(|block| !self.blocks.was_lifted(block) && by_hers(&|it| block.is_signed_by(it)))
-            || left.is_some_and(|answer| by_hers(&|it| answer.is_signed_by(it)))
+        let left = self.blocks.list().answer(id, LEFT_FOR_GOOD, Standing::Declined);
+        (self.cx.conversations.peers.contains_key(&id) && self.has_blocked_peer(id))
+            || left.is_some_and(|answer| self.is_signed_by_own(|it| answer.is_signed_by(it)))
     }
 }

@@ -172,6 +172,13 @@ impl<'a> GroupView<'a> {
         self.group.consent.request()
     }
 
+    /// For a request: an epoch of the user's place there, and the first epoch whose messages a decline
+    /// would erase.
+    #[doc(hidden)]
+    pub fn request_epochs(&self, me: AccountId) -> (u64, u64) {
+        (self.group.place_since(me), self.group.seats.past().kept.unwrap_or(0))
+    }
+
     /// Who added the device, stranger or not, until the user has accepted the group. It is one of her
     /// own devices if this has the group only because another had.
     pub fn adder(&self) -> Option<&'a Peer> {

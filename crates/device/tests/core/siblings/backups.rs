@@ -1,11 +1,17 @@
 //! Backups and exports.
 
 use hawser_chat::backup::{Backup, BackupError, MAGIC, Restore};
-use hawser_chat::earlier::Imported;
-use hawser_protocol::wire::Payload;
+use hawser_chat::earlier::{Imported, Obstacle};
+use hawser_device::{Intent, Person, Quota};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Policy};
 
 use super::app::PASSPHRASE;
+use super::apps::Apps;
 use super::{fleeting, pair};
+use crate::world::{World, account};
+
+const STRANGER: usize = 2;
 
 #[test]
 fn a_backup_brings_back_nothing_that_this_phone_or_a_sibling_knows_to_be_deleted() {
@@ -159,4 +165,92 @@ fn no_sender_can_forge_a_line_of_an_export_or_drive_a_terminal() {
     let firsts = Vec::from_iter(text.lines().skip(1).filter(|it| !it.starts_with("    | ")));
     assert_eq!(firsts.len(), 9, "{text}");
     assert!(firsts.iter().all(|it| it.split(' ').nth(2) == Some("p1:")), "{text}");
+}
+
+/// Phone 0 has a stranger's request, a direct conversation with phone 1 and a group, each with a message.
+fn unwanted() -> (Apps, [GroupId; 3]) {
+    let mut world = World::new(1);
+    world.config.unaccepted = Some(Quota::default());
+    let group = world.form_group(2, Policy::default());
+    assert_eq!(world.enrol("stranger"), STRANGER);
+    world.settle();
+    let now_ms = world.now_ms;
+    let request =
+        world.phones[STRANGER].device.create_group("spam", Policy::default(), now_ms).unwrap();
+    world.grant(STRANGER, request, Intent::AddPeople(vec!["p0".into()]));
+    let peer = Person { account: account("p1"), person: "p1".into() };
+    let direct = world.phones[0].device.open_direct(peer, None, world.now_ms).unwrap();
+    world.settle();
+    let mut apps = Apps::new(world);
+    apps.say(STRANGER, request, Payload::text("spam"));
+    apps.say(0, direct, Payload::text("private"));
+    apps.say(0, group, Payload::text("erased"));
+    (apps, [request, direct, group])
+}
+
+/// Bug ZD9.
+#[test]
+fn what_has_been_declined_or_blocked_or_erased_does_not_come_back() {
+    for has_request_ended in [false, true] {
+        let (mut apps, [request, direct, group]) = unwanted();
+        if has_request_ended {
+            apps.world.grant(STRANGER, request, Intent::RemovePeople(vec!["p0".into()]));
+            apps.run(5000);
+        }
+        let (file, now_ms) = (apps.back_up(0), apps.world.now_ms);
+        apps.world.phones[0].device.decline(request, now_ms).unwrap();
+        apps.world.phones[0].device.block(account("p1"), "p1", now_ms).unwrap();
+        apps.run(10_000);
+        let new = apps.link(0, false);
+        apps.run(10_000);
+        apps.apps[new].siblings.handle_cleared(&apps.world.phones[new].device, group);
+        let imported = apps.restore(new, &file).unwrap();
+        assert_eq!((imported.added, imported.left_out), (0, 3));
+        let reason = |id| imported.omissions.iter().find(|it| it.group == id).unwrap().reason;
+        assert_eq!(
+            [request, direct, group].map(reason),
+            [Obstacle::Declined, Obstacle::Blocked, Obstacle::Erased]
+        );
+        apps.run(10_000);
+        assert_eq!(Vec::from_iter(apps.device(new).groups().map(|it| it.id())), [group]);
+        assert!(apps.apps[new].siblings.seatless(apps.device(new)).is_empty());
+        assert!(["spam", "private", "erased"].iter().all(|it| !apps.apps[new].holds(it)));
+    }
+}
+
+#[test]
+fn a_blocked_persons_messages_come_if_they_were_kept_after_the_block_or_it_is_lifted() {
+    let (mut apps, [_, direct, _]) = unwanted();
+    let (before, now_ms) = (apps.back_up(0), apps.world.now_ms);
+    apps.world.phones[0].device.block(account("p1"), "p1", now_ms).unwrap();
+    apps.run(10_000);
+    let after = apps.back_up(0);
+    let phones @ [_, restored, unblocked] = [true, false, false].map(|it| apps.link(0, it));
+    apps.run(20_000);
+    apps.restore(restored, &after).unwrap();
+    apps.world.phones[unblocked].device.unblock(account("p1"), apps.world.now_ms).unwrap();
+    apps.restore(unblocked, &before).unwrap();
+    assert_eq!(phones.map(|it| apps.reads(it, direct)), [["private"]; 3]);
+}
+
+/// Bug ZD8.
+#[test]
+fn a_request_of_which_a_phone_has_only_the_history_stays_one_and_can_be_declined() {
+    let (mut apps, [request, direct, _]) = unwanted();
+    let (file, now_ms) = (apps.back_up(0), apps.world.now_ms);
+    let invitation = apps.world.phones[0].device.sponsor(3_600_000, now_ms);
+    let new = apps.world.unbox(invitation);
+    apps.world.go_online(new);
+    apps.run(3000);
+    apps.restore(new, &file).unwrap();
+    let (device, app) = (&apps.world.phones[new].device, &mut apps.apps[new]);
+    let titles = app.siblings.seatless(device);
+    let adder = |id| titles[&id].request.as_ref().map(|it| &*it.adder.person);
+    assert_eq!([request, direct].map(adder), [Some("stranger"), None]);
+    assert!(app.siblings.decline_seatless(device, direct, now_ms).is_none());
+    app.history.push(app.siblings.decline_seatless(device, request, now_ms).unwrap());
+    apps.run(1000);
+    assert_eq!(apps.restore(new, &file).unwrap().added, 0);
+    assert!(!apps.apps[new].siblings.seatless(apps.device(new)).contains_key(&request));
+    assert_eq!([request, direct].map(|it| apps.reads(new, it).len()), [0, 1]);
 }
