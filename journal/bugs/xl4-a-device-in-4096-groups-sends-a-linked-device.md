@@ -4,7 +4,7 @@ Bug: XL4
 
 Found by: the independent test of limits at `598afa08`. What follows is of that commit.
 
-Open: A device in 4,096 groups sends a linked device no history.
+**How it showed.** A device in 4,096 groups sends a linked device no history.
 
 `xl4_a_link_at_the_limit_of_groups_sends_no_history.py`. **Broken promise. Plain use.**
 
@@ -16,6 +16,6 @@ Open: A device in 4,096 groups sends a linked device no history.
 - **Cause (read).** The hidden group "Your devices" counts as one that she has made, and is refused (`sequencer/src/sequencer/commits.rs:233`). `chat/src/siblings/channel.rs:74` tries again each minute and tells nobody.
 - **Rule.** What the product makes for itself does not use a person's allowance, and a final refusal of it is shown.
 
-**Fix.** None has been tried.
+**Fix.** A leader lets a person make one own channel for each device that she may have, beyond her allowance. If one is refused all the same, that is shown as a refusal of the history.
 
-**Test.** `audit/bugs/signal/xl4_a_link_at_the_limit_of_groups_sends_no_history.py`, expected to fail.
+**Test.** `a_person_founds_only_so_many_groups_whatever_their_devices`, and `audit/bugs/signal/xl4_a_link_at_the_limit_of_groups_sends_no_history.py`.

@@ -18,7 +18,10 @@ use crate::dock::Dock;
 use crate::phone::{GROUP, Phone};
 
 fn new_group(dock: &mut Dock, phone: usize, number: usize) -> (GroupId, Group) {
-    let id = GroupId::from_bytes((number as u128).to_be_bytes());
+    group_with_id(dock, phone, GroupId::from_bytes((number as u128).to_be_bytes()))
+}
+
+fn group_with_id(dock: &mut Dock, phone: usize, id: GroupId) -> (GroupId, Group) {
     let (Phone { identity, trust, rng, .. }, policy) = (&mut dock.phones[phone], Policy::open());
     (
         id,
@@ -145,6 +148,15 @@ fn a_person_founds_only_so_many_groups_whatever_their_devices() {
     assert!((1..=PERSON_GROUPS).all(|number| found([1, twin][number % 2], number).is_none()));
     assert_eq!([found(1, 0), found(twin, 0)], [Some(Reason::TooLarge); 2]);
     assert_eq!(found(0, 0), None);
+
+    // Bug XL4. Her devices can still make their own channels, but only a few.
+    let mut found_channel = || {
+        let id = GroupId::own_channel(0, &mut dock.phones[1].rng);
+        let group = group_with_id(&mut dock, 1, id);
+        dock.refusal(1, creation(&group))
+    };
+    assert!((0..PERSON_DEVICES).all(|_| found_channel().is_none()));
+    assert_eq!(found_channel(), Some(Reason::TooLarge));
 }
 
 #[test]
