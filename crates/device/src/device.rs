@@ -507,7 +507,11 @@ impl Device {
 
     fn wait(&self) -> Wait {
         let is_asking = self.directory.is_waiting() || self.account.has_operations();
-        if self.presence.is_expectant() || !self.work.operations().is_empty() || is_asking {
+        // A leave that the log has waits only for another member, who may be away for days.
+        let is_awaited =
+            |id: &GroupId| self.group(*id).is_some_and(|it| !it.is_departing(self.id()));
+        let has_operations = self.work.operations().iter().any(is_awaited);
+        if self.presence.is_expectant() || has_operations || is_asking {
             Wait::Operation
         } else if self.cx.connected
             && !(self.work.unsettled().is_empty()

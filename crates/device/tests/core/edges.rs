@@ -1,6 +1,6 @@
 //! A device goes to an edge when it is referred, and never depends on one.
 
-use hawser_device::DirectState;
+use hawser_device::{DirectState, Intent};
 use hawser_protocol::wire::{
     Block, BlockList, Challenge, Policy, Referral, Relay, Relays, Resumed, Stalled, notice, request,
 };
@@ -311,4 +311,16 @@ fn an_edge_ends_no_conversation_by_a_block_that_the_device_has_seen_lifted() {
     world.run(10_000);
     assert_eq!((edge(&world), blocked(&world, 0)), (Some(2), vec!["carl".to_owned()]));
     assert_eq!(world.view(0, id).direct_state(), Some(DirectState::Open));
+}
+
+/// Bug ZF1.
+#[test]
+fn a_leave_that_waits_for_another_member_keeps_no_device_from_an_edge() {
+    let (mut world, group) = pair(1);
+    world.go_offline(1);
+    world.request_change(0, group, Intent::Leave);
+    world.run(20_000);
+    assert!(world.view(0, group).is_departing(world.id(0)));
+    move_to_edge(&mut world, 2);
+    assert_eq!(edge(&world), Some(2));
 }
