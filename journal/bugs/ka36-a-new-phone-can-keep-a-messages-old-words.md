@@ -4,12 +4,12 @@ Bug: KA36
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
-Open: A new phone can keep a message's old words, if the edit races its history.
+**How it showed.** A new phone can keep a message's old words, if the edit races its history.
 
 - **What.** A new phone can keep a message's old words, if the edit races its parcel
 - **Recorded in.** `runs/trying-to-break-earlier-history.md:42`
 - **Evidence.** The developers only read it
 
-**Fix.** None has been tried.
+**Fix.** It ended with [the ledger](../decisions/every-deletion-is-kept.md), which keeps the edit of any missing message, whatever its record. `598afa08` kept only those of records before the first that the device had read. Nobody had checked that, or closed this.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** The scene `a_late_message_of_an_old_epoch_takes_the_edit_that_raced_its_parcel`, on both stores. It fails if the ledger leaves out such an edit.

@@ -22,6 +22,6 @@ Found by: the independent test of a person's devices at `598afa08`. What follows
 - **Cause:** crates/cli/src/member/devices.rs:218 gives history without waiting for its own parcels. An order is finished once it has reached the oldest entry that was there (crates/chat/src/siblings/orders.rs:188).
 - **Rule:** a group's order is not finished while parcels of that group are still awaited.
 
-**Fix.** An order now owes whatever its giver takes in later. See [the decision](../decisions/history-carries-all-that-is-shown.md). Nobody is yet told while history is still owed, which is XD9 and XD12.
+**Fix.** An order now owes whatever its giver takes in later. See [the decision](../decisions/history-carries-all-that-is-shown.md). `devices share` also waits for what is still coming to this device, and exits with 4 if [more is owed](../decisions/an-order-is-a-debt.md).
 
 **Test.** `audit/bugs/device/xd10_history_is_passed_on_before_it_has_come.py` and `audit/bugs/record/xr13_a_second_link_gets_part_of_the_history.py`.

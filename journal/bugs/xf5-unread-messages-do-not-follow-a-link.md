@@ -2,7 +2,7 @@
 
 Bug: XF5
 
-Open: Messages that are unread when a device is linked are not marked as new on it, and reading them there does not clear them on the old one.
+**How it showed.** Messages that are unread when a device is linked are not marked as new on it, and reading them there does not clear them on the old one.
 
 Found by: a trial of the web app at `598afa08`.
 
@@ -10,8 +10,6 @@ Found by: a trial of the web app at `598afa08`.
 
 **Cause.** Earlier history lies behind every read mark. So nothing on the new device can say that one of those messages is unread, or that it has since been seen.
 
-**Why it is not fixed.** No fix was built. docs/cli.md promises that earlier messages are never unread, and scripts and the audit's checker rely on that. A fix needs a second mark below the floor. That cannot move until all of a group's history has come, as parcels arrive newest first. Its [spans](../decisions/shown-is-not-read.md) would also have to leave out the disappearing messages, which stay behind, or XD1 would return.
+**Fix.** The new device puts its read mark back to the first message that was unread on the old one, and tells that one as it reads on. See [the decision](../decisions/unread-messages-follow-a-link.md).
 
-Nothing is lost or hidden: the messages stay unread on the device that has them as new. The workers' guide, which said only that the two share what you have read, now says so.
-
-**Test.** `audit/bugs/device/xf5_unread_messages_do_not_follow_a_link.py`, which is expected to fail.
+**Test.** `siblings::unread`, the scene `a_read_mark_goes_back_only_from_where_it_was_left` on both stores, `web/tests/earlier.spec.ts`, and `audit/bugs/device/xf5_unread_messages_do_not_follow_a_link.py`.

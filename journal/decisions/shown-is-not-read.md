@@ -23,6 +23,6 @@
 - A notification must not overtake the mark. So up to 64 pages are stepped over in the turn that saved them.
 - A program's `mark_read` is documented to start lifetimes. It starts those that it newly marks, and the one that it names.
 
-**What it costs.** A mark now reads the lines that it passes, where it read one. A group keeps at most 32 spans, and one that is dropped only leaves messages unread. A phone that had unread messages when a laptop was linked keeps that group unread until they are read on the phone.
+**What it costs.** A mark now reads the lines that it passes, where it read one. A group keeps at most 32 spans, and one that is dropped only leaves messages unread. What was unread at a link has [a rule of its own](unread-messages-follow-a-link.md).
 
 **Formats.** The saved dealings with siblings have format 2. Spans travel in a field of `SiblingPayload` that `598afa08` ignores. It still gets one record, and treats that as it always did.

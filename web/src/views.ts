@@ -45,6 +45,10 @@ relaysFull: boolean,
  */
 notifying: boolean | null, push: Push, exchange: Exchange,
 /**
+ * Why the relays refuse the history that it is sending, if they do.
+ */
+historyRefusal: string | null,
+/**
  * Whether it can take a backup in.
  */
 canRestore: boolean, groups: Array<Summary>, displayName: string,
@@ -648,7 +652,7 @@ export type Exchange = {
  */
 sending: boolean,
 /**
- * Whether it has yet to fetch some that they hold for it.
+ * Whether it has yet to fetch some, or a sibling has said that more is to come.
  */
 receiving: boolean,
 /**

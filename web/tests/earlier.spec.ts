@@ -14,7 +14,8 @@ async function downloaded(who: Phone, button: string) {
   return readFileSync(await (await download).path());
 }
 
-test("a linked phone gets the history, shares mutes, and marks no earlier message as read", async ({
+// Bug XF5.
+test("a linked phone gets the history with what is unread, and shares marks and mutes", async ({
   harbor,
   phone,
 }) => {
@@ -33,8 +34,15 @@ test("a linked phone gets the history, shares mutes, and marks no earlier messag
   const link = await ada.page.evaluate(() => navigator.clipboard.readText());
   const tablet = await (await phone()).join(await ada.readPasscode(link));
 
+  await expect(tablet.page.locator(".badge")).toHaveText("999+ unread");
+  await ada.visit();
+  await expect(ada.page.locator(".badge")).toHaveText("999+ unread");
   await tablet.visit(GROUP);
+  await expect(tablet.saved().first()).toHaveText(lines[0]);
+  await tablet.tap("Go to the latest, 999+ unread");
   await expect(tablet.saved().last()).toHaveText("Berth 4");
+  // Only the old phone has the gate code.
+  await expect(ada.page.locator(".badge")).toHaveText("1 unread");
   await tablet.page.reload();
   await expect(tablet.saved().last()).toHaveText("Berth 4");
   await expect(tablet.page.locator(".fresh")).toHaveCount(0);
@@ -60,8 +68,8 @@ test("a linked phone gets the history, shares mutes, and marks no earlier messag
   await expect(ada.page.getByLabel("Muted")).toBeVisible();
   await tablet.page.getByRole("switch", { name: /Mute/ }).click();
   await expect(ada.page.getByLabel("Muted")).toHaveCount(0);
-  // No phone has shown the earlier ones, and only this one has the gate code.
-  await expect(ada.page.locator(".badge")).toHaveText("999+ unread");
+  // No mark passes the gate code, which no phone has shown.
+  await expect(ada.page.locator(".badge")).toHaveText("2 unread");
 });
 
 test("a backup brings the history to a recovered phone", async ({ harbor, phone }) => {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """ZE2: until version 7 is in force, a new device in many groups never settles on a thin uplink, and uploads its cursors for ever.
 
-RELEASED names the folder of 598afa08's programs, which the relays run. Run from the project's root with PYTHONPATH=audit/bugs:audit/promises.
+HAWSER_LAST names the folder of 598afa08's programs, which the relays run. Run from the project's root with PYTHONPATH=audit/bugs:audit/promises.
 """
 import os, time
 from pathlib import Path
@@ -13,7 +13,7 @@ from shared.clusters import cluster
 from shared.commands import plainly
 from shared.links import Link
 
-NEW, OLD = kit.HAWSER, Path(os.environ["RELEASED"]).resolve() / "hawser"
+NEW, OLD = kit.HAWSER, Path(os.environ["HAWSER_LAST"]).resolve() / "hawser"
 GROUPS, UP_KBIT, LIMIT_S = (int(os.environ.get(*it)) for it in [("GROUPS_", 1000), ("UP", 44), ("LIMIT", 40)])
 
 

@@ -78,14 +78,14 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Stretching the passphrase takes a moment, and 64 MiB.
+    /// Stretching the passphrase takes a moment, and 64 MiB. A device that has been revoked can make one
+    /// too, as it may have the only copy.
     pub fn new(
         device: &Device,
         siblings: &Siblings,
         passphrase: &str,
         salt: Salt,
     ) -> Result<Self, BackupError> {
-        device.check_valid()?;
         let passphrase = passphrase::choose(passphrase)?;
         if passphrase.chars().count() < PASSPHRASE_CHARS {
             return Err(BackupError::ShortPassphrase);

@@ -8,8 +8,8 @@
 //!
 //! A device counts its own entries from above [`FLOOR`], and an earlier entry's position below that
 //! follows from its group and its record. So it sorts before all that the device has read itself, can be
-//! there only once, and is behind every read mark and every reader of news. If the device later reads
-//! that record itself, its own reading takes over.
+//! there only once, and is behind every reader of news. It is behind the read mark too, unless it was
+//! unread on the device that sent it. If the device later reads that record itself, its own reading takes over.
 
 mod intake;
 mod ledger;

@@ -278,13 +278,15 @@ impl History {
     /// Notes that a group has been read up to a position.
     pub fn mark_read(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
         let summaries = self.ids(group).iter().map(|id| (*id, &self.summaries[id]));
-        let read =
-            summaries.filter(|(_, it)| it.first <= position && it.read < position.min(it.last));
+        // Earlier history may yet be added to a segment, beyond its last item.
+        let floor = self.floor();
+        let reach = |it: &Summary| position.min(it.last.max(floor));
+        let read = summaries.filter(|(_, it)| it.first <= position && it.read < reach(it));
         let read = Vec::from_iter(read.map(|(id, it)| (id, position < it.last)));
         self.require(read.iter().filter(|(_, in_part)| *in_part).map(|(id, _)| *id))?;
         for (id, in_part) in read {
             let summary = self.summaries.get_mut(&id).expect("it was just listed");
-            (summary.read, summary.unread) = (position.min(summary.last), Unread::default());
+            (summary.read, summary.unread) = (reach(summary), Unread::default());
             self.revised.insert(id);
             if in_part {
                 self.summarise(id);
@@ -514,7 +516,7 @@ impl History {
 
     fn summarise(&mut self, id: SegmentId) {
         let Summary { group, read, bytes, .. } = self.summaries[&id];
-        let (read, is_last) = (read.max(self.floor()), self.ids(group).last() == Some(&id));
+        let (read, is_last) = (self.read_mark(read), self.ids(group).last() == Some(&id));
         let earlier = self.ids(group).iter().take_while(|it| **it != id);
         // Earlier history that fills a gap has higher records than what the device read before that.
         let is_own = self.resident[&id].items()[0].position > self.floor();

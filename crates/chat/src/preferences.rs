@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::conversation::{Conversation, DISAPPEARING, Words};
 use crate::timeline::Position;
 pub use continuation::Continuation;
-pub use line::Line;
+pub use line::{Line, Nature};
 pub use table::PreferenceTable;
 
 /// One group's settings on one device.

@@ -4,30 +4,37 @@
 //! that is offline, and learn only sizes and times.
 
 mod channel;
+mod claims;
 mod inbox;
 mod marks;
+mod order;
 mod orders;
 mod released;
 mod spans;
+mod unread;
 
 use std::collections::BTreeMap;
 
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, LoadError, Received, Via};
-use hawser_protocol::limits::PERSON_DEVICES;
+use hawser_protocol::limits::{DAY_MS, PERSON_DEVICES};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::earlier::{Intake, Origin, Outcome, Parcel, Store, Title};
 use crate::timeline::{Entry, KEEP_NOTHING, Kind};
 use channel::{Channels, Note};
+use claims::Claims;
 use inbox::Inbox;
 use marks::Marks;
-use orders::{Orders, Scope};
+use order::Scope;
+use orders::Orders;
 
 const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
 const RETRY_MS: u64 = 60_000;
+/// For how long after its enrolment a device is new, and so takes parcels whose sender has been revoked.
+const NEW_MS: u64 = 7 * DAY_MS;
 
 /// One device's dealings with its person's others. It does no I/O.
 ///
@@ -46,6 +53,7 @@ pub struct Siblings {
     invitations: Vec<Vec<u8>>,
     orders: Orders,
     inbox: Inbox,
+    claims: Claims,
     marks: Marks,
     /// How many times some history could not be sent or fetched, since the user was last told.
     losses: usize,
@@ -67,10 +75,26 @@ pub struct Siblings {
 pub struct Exchange {
     /// Whether this device has history that has yet to reach the relays.
     pub sending: bool,
-    /// Whether it has yet to fetch some that they hold for it.
+    /// Whether it has yet to fetch some, or a sibling has said that more is to come.
     pub receiving: bool,
     /// Whether some could not be sent or fetched.
     pub lost: bool,
+}
+
+/// Why a sibling is not sure to get all the history that this device was to give it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Debt {
+    /// Some has yet to reach the relays, or to reach this device from another.
+    Unsent,
+    /// They have refused some, for this reason. It is tried again from time to time.
+    Refused(String),
+}
+
+impl Debt {
+    /// That reason.
+    pub fn refusal(self) -> Option<String> {
+        if let Self::Refused(why) = self { Some(why) } else { None }
+    }
 }
 
 impl Siblings {
@@ -204,9 +228,23 @@ impl Siblings {
             match event {
                 _ if !group.is_own_channel() => continue,
                 GroupEvent::Received(it) => self.hear(device, *group, it, now_ms),
-                GroupEvent::Failed { .. } => {
-                    self.losses += self.orders.begin_again();
-                    self.marks.handle_failure();
+                &GroupEvent::Saved { id, .. } => {
+                    if !self.orders.handle_ending((*group, id), None, now_ms) {
+                        continue;
+                    }
+                }
+                GroupEvent::Failed { id, failure } => {
+                    if !self.orders.handle_ending((*group, *id), Some(failure), now_ms) {
+                        self.marks.handle_failure();
+                    }
+                }
+                GroupEvent::NotCreated(denial) => {
+                    self.orders.handle_no_channel(device, &denial.detail, now_ms);
+                }
+                // Nothing says whether it held parcels.
+                GroupEvent::Gap { .. } if channel::is_own(device, *group) => {
+                    self.losses += 1;
+                    self.claims.note_gap();
                 }
                 GroupEvent::Entered(it) => match &it.via {
                     Via::Commit(change) if change.added.is_empty() => continue,
@@ -254,8 +292,9 @@ impl Siblings {
             self.give_history(device, to, now_ms);
         }
         channel::leave_foreign(device, now_ms);
-        let mut turn = Turn { now_ms, is_changed: false, due_ms: None, losses: 0 };
+        let mut turn = Turn { now_ms, ..Turn::default() };
         let result = self.work(device, store, &mut turn);
+        device.set_own_revocation_obstacle(self.orders.obstacle(device), now_ms);
         self.is_changed |= turn.is_changed;
         self.losses += turn.losses;
         result?;
@@ -275,10 +314,32 @@ impl Siblings {
         let is_uploading = || device.transfers().any(channel::is_upload);
         let is_valid = device.check_valid().is_ok();
         Exchange {
-            sending: is_valid && (self.orders.has_work(device) || is_uploading()),
-            receiving: is_valid && self.inbox.has_work(device),
+            sending: is_valid
+                && (self.orders.of_history(device).any(|it| it.is_owing())
+                    || self.orders.has_work(device)
+                    || is_uploading()),
+            receiving: is_valid && (self.inbox.has_work(device) || self.debtors().next().is_some()),
             lost: self.losses > 0,
         }
+    }
+
+    /// The siblings that have said that they have more history for this device. Revoking one loses that.
+    pub fn debtors(&self) -> impl Iterator<Item = DeviceId> {
+        self.claims.debtors()
+    }
+
+    /// What stands between a sibling and the history that it has been [given](Self::give_history), if
+    /// anything does. With `None`, it is of whichever sibling.
+    pub fn debt(&self, device: &Device, to: Option<DeviceId>) -> Option<Debt> {
+        let orders = self.orders.of_history(device).filter(|it| to.is_none_or(|to| it.to == to));
+        let debts = orders.filter_map(|order| match &order.refusal {
+            Some(why) if order.is_owing() => Some(Debt::Refused(why.clone())),
+            _ => (order.is_owing()
+                || self.inbox.has_work(device)
+                || self.debtors().any(|it| it != order.to))
+            .then_some(Debt::Unsent),
+        });
+        debts.max_by_key(|it| *it != Debt::Unsent)
     }
 
     /// Whether the device has yet to read or apply something that its siblings have sent.
@@ -326,9 +387,13 @@ impl Siblings {
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
         self.channels.replace_lost(device, turn);
-        self.inbox.advance(device, store, (&mut self.intake, &mut self.orders), turn)?;
+        let result = self.inbox.advance(device, store, (&mut self.intake, &mut self.orders), turn);
+        turn.partial.drain(..).for_each(|(from, group)| self.claims.note_partial(from, group));
+        result?;
+        let (marks, orders) = (&mut self.marks, &mut self.orders);
+        self.claims.advance(device, store, (&self.inbox, &self.intake), (marks, orders), turn)?;
         self.marks.advance(device, store, turn)?;
-        self.orders.advance(device, store, (&self.intake, &mut self.channels), turn)
+        self.orders.advance(device, store, (&self.intake, &self.marks, &mut self.channels), turn)
     }
 
     fn hear(&mut self, device: &Device, channel: GroupId, received: &Received, now_ms: u64) {
@@ -337,7 +402,18 @@ impl Siblings {
             _ if received.author.account != device.account() => {}
             Some(Note::Parcel { to, group, file }) if to == me => {
                 let is_listed = self.inbox.push((channel, received), group, file, now_ms);
-                self.losses += usize::from(!is_listed);
+                if !is_listed {
+                    self.losses += 1;
+                    self.claims.note_partial(from, group);
+                }
+            }
+            Some(Note::Owing { to, is_all }) if to == me => self.claims.handle_owing(from, is_all),
+            Some(Note::Paid { to, number }) if to == me => self.claims.handle_paid(from, number),
+            Some(Note::Receipt { to, number }) if to == me => {
+                self.orders.handle_receipt(from, number);
+            }
+            Some(Note::Unread { to, group, unread }) if to == me => {
+                self.claims.handle_unread(from, group, unread);
             }
             Some(Note::WhatIsDeleted { to }) if to == me => {
                 self.orders.place(from, Scope::Deletions, self.intake.groups(device), now_ms);
@@ -356,11 +432,14 @@ impl Siblings {
 }
 
 /// What one call of [`Siblings::advance`] has come to.
+#[derive(Default)]
 struct Turn {
     now_ms: u64,
     is_changed: bool,
     due_ms: Option<u64>,
     losses: usize,
+    /// The sender and the group of each parcel that has not been taken whole.
+    partial: Vec<(DeviceId, GroupId)>,
 }
 
 impl Turn {

@@ -82,6 +82,8 @@ pub(crate) struct OwnAccount {
     pub(crate) has_sought_seats: bool,
     /// Whether the app may have more to queue before it.
     pub(crate) awaits_app: bool,
+    /// Why the app says that it must not be sent.
+    pub(crate) app_obstacle: Option<String>,
     /// The additions that have been tried on this connection, so that it ends no place.
     pub(crate) heirs_added: BTreeSet<(GroupId, DeviceId)>,
 }
@@ -106,6 +108,7 @@ impl OwnAccount {
             is_own_revocation_held: false,
             has_sought_seats: false,
             awaits_app: false,
+            app_obstacle: None,
             heirs_added: BTreeSet::new(),
         }
     }

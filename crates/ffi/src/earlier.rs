@@ -18,10 +18,13 @@ type Result<T> = std::result::Result<T, HawserError>;
 pub struct Exchange {
     /// Whether this one has some that have yet to reach the relays.
     pub sending: bool,
-    /// Whether it has yet to fetch some.
+    /// Whether it has yet to fetch some, or another has said that more is to come. Revoking that one loses those.
     pub receiving: bool,
     /// Whether some could not be sent or fetched, since this was last asked.
     pub lost: bool,
+    /// Why the relays refuse what this one is sending, if they do. It goes on trying.
+    #[uniffi(default = None)]
+    pub refusal: Option<String>,
 }
 
 /// What became of a backup's messages. Those that the device had already are in neither count.
@@ -62,10 +65,12 @@ impl Client {
         call(sharing).await
     }
 
-    /// How that stands. Earlier messages are in `history`, and are never events or unread.
+    /// How that stands. Earlier messages are in `history`, and are never events. Those that were unread
+    /// on the device that sent them are unread here.
     pub async fn exchange(&self) -> Result<Exchange> {
         let siblings::Exchange { sending, receiving, lost } = call(self.0.exchange()).await?;
-        Ok(Exchange { sending, receiving, lost })
+        let refusal = call(self.0.debt(None)).await?.and_then(siblings::Debt::refusal);
+        Ok(Exchange { sending, receiving, lost, refusal })
     }
 
     /// The user's messages, encrypted under a passphrase of at least 12 characters. It holds no group's

@@ -62,6 +62,7 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
         push: rows::push(device, &phone.notes),
         account: rows::account(device, &phone.notes),
         exchange: phone.siblings.exchange(device),
+        history_refusal: phone.siblings.debt(device, None).and_then(|it| it.refusal()),
         can_restore: phone.siblings.has_room(),
         stored: Stored {
             applied: phone.history.applied(),
@@ -168,7 +169,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing
         removal_failed: group.has_failed_removal(),
         leaving: group.is_leaving(phone.device.id()),
         departed: has_left(&phone.device, group),
-        read: preferences.read.max(phone.history.floor()),
+        read: phone.history.read_mark(preferences.read),
         lifetime_s: preferences.lifetime_s,
     }))
 }

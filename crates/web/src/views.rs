@@ -36,6 +36,8 @@ pub(crate) struct Overview {
     pub(crate) notifying: Option<bool>,
     pub(crate) push: Push,
     pub(crate) exchange: hawser_client::siblings::Exchange,
+    /// Why the relays refuse the history that it is sending, if they do.
+    pub(crate) history_refusal: Option<String>,
     /// Whether it can take a backup in.
     pub(crate) can_restore: bool,
     pub(crate) groups: Vec<Summary>,

@@ -29,11 +29,17 @@ export function Exchange({ me }: { me: Overview }) {
   const { sending, receiving, lost } = me.exchange;
   return (
     <>
-      {(sending || receiving) && (
+      {me.historyRefusal && (
+        <p className="banner" role="status">
+          The relays refuse the earlier messages for your other device. This one keeps trying, so do
+          not erase it. {sentence(me.historyRefusal)}
+        </p>
+      )}
+      {(sending || receiving) && !me.historyRefusal && (
         <p className="banner calm" role="status">
           {sending
             ? "Sending earlier messages to your other device. Keep Hawser open, and do not erase this device until they show there."
-            : "Fetching earlier messages. Do not revoke your other device until this is done."}
+            : "Fetching earlier messages. Keep Hawser open on your other device too, and do not revoke that until this is done."}
         </p>
       )}
       {lost && (
@@ -70,9 +76,11 @@ export function Backups({ me }: { me: Overview }) {
       <button className="item" onClick={() => setOpen("backup")}>
         <HardDriveDownload /> Back up your messages
       </button>
-      <button className="item" onClick={() => setOpen("restore")}>
-        <ArchiveRestore /> Restore a backup
-      </button>
+      {!me.revoked && (
+        <button className="item" onClick={() => setOpen("restore")}>
+          <ArchiveRestore /> Restore a backup
+        </button>
+      )}
       {open === "backup" && (
         <JobSheet title="Back up your messages" verb="Save the backup" run={backUp} onClose={close}>
           <p>

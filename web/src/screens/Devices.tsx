@@ -39,13 +39,15 @@ function Revoked({ me }: { me: Overview }) {
     <>
       <p className="banner alarm">
         <ShieldX size={18} /> {sentence(me.rejection ?? "this device has been revoked")} You can
-        still read what it has. To use Hawser here again, erase it, and then link it from another
+        still read what it has, and back that up. To use Hawser here again, erase it, and then link it from another
         device or use a new invitation.
       </p>
       <div className="card">
         <NotificationSwitch me={me} />
         <StorageLimit me={me} />
       </div>
+      <Outcomes />
+      <Backups me={me} />
       <Erase text="Its keys and messages are deleted for good." />
     </>
   );
@@ -98,7 +100,7 @@ function Valid({ me }: { me: Overview }) {
           </span>
         </div>
         {others.map((it) => (
-          <Other key={it.device} {...it} groups={groups} revoking={it.revoking && !me.rejection} />
+          <Other key={it.device} {...it} groups={groups} awaitsHistory={me.exchange.receiving} revoking={it.revoking && !me.rejection} />
         ))}
         {!me.relay && (
           <p className="hint">Linking needs a connection, and revoking waits for one.</p>
@@ -158,7 +160,8 @@ function DisplayName({ saved }: { saved: string }) {
 }
 
 /** `groups` is how many this device is in. It cannot see any others that its person is in. */
-function Other({ device, groups, revoking, name, enrolledMs }: OwnDevice & { groups: number }) {
+function Other(props: OwnDevice & { groups: number; awaitsHistory: boolean }) {
+  const { device, groups, awaitsHistory, revoking, name, enrolledMs } = props;
   const [naming, setNaming] = useState(false);
   const label = name ? `${name} (${device.slice(0, 8)})` : device.slice(0, 8);
   const lacking = useQuery("lacking", { device });
@@ -189,7 +192,7 @@ function Other({ device, groups, revoking, name, enrolledMs }: OwnDevice & { gro
         className="quiet danger"
         title={`Revoke ${label}?`}
         disabled={revoking}
-        text={`It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. To get back a group that none of your other devices is in, you must be added again or get a new invitation. The one that you are using is in ${count(groups, "group")}.`}
+        text={`${awaitsHistory ? "Your earlier messages have not all reached this device. If they are coming from that one, only a backup made there could bring the rest. " : ""}It joined on ${moment(enrolledMs)}. It can never connect again, and is removed from all its groups. To get back a group that none of your other devices is in, you must be added again or get a new invitation. The one that you are using is in ${count(groups, "group")}.`}
         verb="Revoke for good"
         onConfirm={() => attempt(call("revoke", { device }))}
       >

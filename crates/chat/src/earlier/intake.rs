@@ -113,6 +113,11 @@ impl Intake {
         Ok(true)
     }
 
+    /// Whether all that the device has of a group from before an epoch has been imported.
+    pub(crate) fn has_read_nothing_before(&self, group: GroupId, epoch: u64) -> bool {
+        self.groups.get(&group).and_then(|it| it.first_read).is_none_or(|it| it.1 >= epoch)
+    }
+
     /// Every group of which the store may have anything.
     pub(crate) fn groups(&self, device: &Device) -> BTreeSet<GroupId> {
         device.groups().map(|it| it.id()).chain(self.groups.keys().copied()).collect()

@@ -68,6 +68,24 @@ impl Outstanding {
         self.positions.insert(self.positions.partition_point(|it| it.end < range.start), range);
     }
 
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.ledger_from = self.ledger_from.into_iter().chain(other.ledger_from).min();
+        self.records.extend(other.records);
+        other.positions.into_iter().for_each(|it| self.add_positions(it));
+    }
+
+    /// What a parcel has taken of this, if `rest` was outstanding after [that](Self::next).
+    pub(crate) fn without(&self, rest: &Self) -> Self {
+        let ledger_from = self.ledger_from.filter(|_| rest.ledger_from != self.ledger_from);
+        // A parcel takes from the end of the last range.
+        let taken = self
+            .positions
+            .last()
+            .map(|last| rest.positions.last().map_or(0, |it| it.end).max(last.start)..last.end);
+        let positions = taken.into_iter().filter(|it| !it.is_empty()).collect();
+        Self { ledger_from, records: &self.records - &rest.records, positions }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         !self.has_more_than(&BTreeSet::new())
     }

@@ -8,7 +8,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
 use super::intake::{Seat, Standing};
-use super::{Intake, Obstacle, Outcome, Outstanding, Packing, Parcel, Store};
+use super::{FLOOR, Intake, Obstacle, Outcome, Outstanding, Packing, Parcel, Store, position_of};
 use crate::conversation::{Conversation, Item};
 use crate::samples::{entry, message, text};
 use crate::timeline::{Entry, Kind, Position};
@@ -45,6 +45,7 @@ macro_rules! store_scenes {
             no_older_copy_passes_for_a_message_that_the_limit_took_after_its_edit,
             the_limit_takes_the_oldest_although_a_hole_has_been_filled,
             a_decline_erases_the_request_and_no_earlier_history,
+            a_read_mark_goes_back_only_from_where_it_was_left,
             a_reaction_that_was_read_here_is_listed_once,
             a_reaction_that_outlasts_its_message_is_listed_once,
             an_amendment_is_listed_after_the_one_that_it_replaces,
@@ -226,6 +227,35 @@ pub fn a_reaction_that_was_read_here_is_listed_once<D: Driver>() {
     new.read(later());
     new.take(&old.pack(true));
     assert_eq!(new.lines(), ["new+!"]);
+}
+
+/// Bug XF5.
+pub fn a_read_mark_goes_back_only_from_where_it_was_left<D: Driver>() {
+    let (mut old, mut new) = (Phone::<D>::new(), Phone::<D>::new());
+    old.read([1, 2, 3].map(|it| ("eve", it, Payload::text("earlier"))));
+    old.read([("bo", 4, Payload::reaction(1, "+"))]);
+    new.take(&old.pack(true));
+    new.read([("eve", 9, Payload::text("own"))]);
+    let driver = &mut new.driver;
+    let base = position_of(0, driver.step(|it| it.earlier_position(Some(GROUP))).unwrap());
+    let unread = |driver: &mut D| {
+        let (mut after, mut records) = (driver.step(|it| it.preferences(GROUP)).read, Vec::new());
+        while let lines @ [.., (last, _)] = &driver.step(|it| it.lines(GROUP, after, u64::MAX))[..]
+        {
+            records.extend(lines.iter().filter_map(|(_, line)| line.record()));
+            after = *last;
+        }
+        records
+    };
+    driver.step(|it| it.set_read(GROUP, base + 2));
+    assert_eq!(unread(driver), [9]);
+    assert!(driver.step(|it| it.set_unread(GROUP, FLOOR, base + 1)));
+    assert_eq!(unread(driver), [2, 3, 9]);
+    for (position, left) in [(base + 2, &[3, 9][..]), (base, &[3, 9]), (FLOOR + 1, &[])] {
+        driver.step(|it| it.set_read(GROUP, position));
+        assert!(!driver.step(|it| it.set_unread(GROUP, base + 1, base)));
+        assert_eq!(unread(driver), left);
+    }
 }
 
 /// Bug ZD4.

@@ -86,7 +86,8 @@ pub trait Store {
     fn insert(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Self::Error>;
 
     /// The first few of a group's lines after one position and up to another, oldest first. It gives
-    /// none only if there are none, and leaves out earlier history.
+    /// none only if there are none. It leaves out earlier history unless the first position is among that,
+    /// and even then has no line for an amendment there, which has its message's epoch and not its own.
     fn lines(
         &mut self,
         group: GroupId,
@@ -99,6 +100,15 @@ pub trait Store {
 
     /// Moves a group's read mark on. Nothing has been shown here, so this starts no lifetime.
     fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Self::Error>;
+
+    /// Puts it back to a position in the group's earlier history, if it is still at the `old` one.
+    /// Returns whether it was.
+    fn set_unread(
+        &mut self,
+        group: GroupId,
+        old: Position,
+        new: Position,
+    ) -> Result<bool, Self::Error>;
 
     /// Mutes a group's conversation or not. The user's own choice goes through [`Siblings::set_muted`](crate::siblings::Siblings::set_muted).
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Self::Error>;

@@ -11,7 +11,7 @@ use crate::conversation::{Body, Conversation, Item, amended_record};
 use crate::earlier::{FLOOR, Insertion, Page, Store};
 use crate::history_limit::trimmed_gap;
 use crate::preferences::{GroupPreferences, Line, PreferenceTable};
-use crate::timeline::{Entry, Kind, Message, Position};
+use crate::timeline::{EARLIER, Entry, Kind, Message, Position};
 
 /// A history, with the preferences that its driver keeps.
 pub struct HistoryStore<'a> {
@@ -27,9 +27,31 @@ impl History {
         (self.newest, self.is_queue_dirty) = (FLOOR, true);
     }
 
-    /// The position that its own entries come after. All up to there counts as read.
+    /// The position that its own entries come after.
     pub fn floor(&self) -> Position {
         if self.newest >= FLOOR { FLOOR } else { 0 }
+    }
+
+    /// What a stored read mark comes to. One that has never been set is at the floor.
+    pub fn read_mark(&self, stored: Position) -> Position {
+        if EARLIER.contains(&stored) { stored } else { stored.max(self.floor()) }
+    }
+
+    /// The segments of a group's earlier history that count too much as read, for a mark at a position.
+    fn unmarked(&self, group: GroupId, read: Position) -> Vec<SegmentId> {
+        let later = self.ids(group)[self.place(group, read + 1)..].iter().copied();
+        let earlier = later.take_while(|id| self.summaries[id].first <= self.floor());
+        earlier.filter(|id| self.summaries[id].read > read).collect()
+    }
+
+    /// Corrects those of them that are in memory.
+    fn mark_unread(&mut self, group: GroupId, read: Position) {
+        for id in self.unmarked(group, read) {
+            if self.resident.contains_key(&id) {
+                self.summaries.entry(id).and_modify(|it| it.read = read);
+                self.summarise(id);
+            }
+        }
     }
 
     pub(super) fn advance_ledger(&mut self) -> Result<(), Missing> {
@@ -203,7 +225,10 @@ impl Store for HistoryStore<'_> {
     }
 
     fn insert(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Missing> {
-        self.gather(|history| history.insert_earlier(group, insertion))
+        self.gather(|history| history.insert_earlier(group, insertion))?;
+        let read = self.preferences(group)?.read;
+        self.history.mark_unread(group, read);
+        Ok(())
     }
 
     fn lines(
@@ -212,7 +237,7 @@ impl Store for HistoryStore<'_> {
         after: Position,
         end: Position,
     ) -> Result<Vec<(Position, Line)>, Missing> {
-        let (history, after) = (&*self.history, after.max(self.history.floor()));
+        let (history, after) = (&*self.history, self.history.read_mark(after));
         let ids = history.ids(group).iter().skip(history.place(group, after));
         let summaries = ids.map(|id| (*id, &history.summaries[id]));
         for (id, _) in
@@ -229,13 +254,31 @@ impl Store for HistoryStore<'_> {
     }
 
     fn preferences(&mut self, group: GroupId) -> Result<GroupPreferences, Missing> {
-        Ok(self.preferences.get(group))
+        let preferences = self.preferences.get(group);
+        Ok(GroupPreferences { read: self.history.read_mark(preferences.read), ..preferences })
     }
 
     fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
-        self.history.mark_read(group, position)?;
-        self.preferences.set_read(group, position);
+        if position > self.preferences(group)?.read {
+            self.history.mark_read(group, position)?;
+            self.preferences.set_read(group, position);
+        }
         Ok(())
+    }
+
+    fn set_unread(
+        &mut self,
+        group: GroupId,
+        old: Position,
+        new: Position,
+    ) -> Result<bool, Missing> {
+        let is_unmoved = self.preferences(group)?.read == old;
+        if is_unmoved {
+            self.gather(|history| history.require(history.unmarked(group, new)))?;
+            self.history.mark_unread(group, new);
+            self.preferences.set_read(group, new);
+        }
+        Ok(is_unmoved)
     }
 
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Missing> {

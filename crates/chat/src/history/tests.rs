@@ -16,6 +16,7 @@ const DAY_MS: u64 = 24 * 3_600_000;
 #[derive(Default)]
 struct Driver {
     history: History,
+    preferences: crate::preferences::PreferenceTable,
     head: Option<Vec<u8>>,
     summaries: BTreeMap<SegmentId, Vec<u8>>,
     segments: BTreeMap<SegmentId, Vec<u8>>,

@@ -77,8 +77,7 @@ impl PreferenceTable {
     }
 
     pub(crate) fn set_read(&mut self, group: GroupId, position: Position) {
-        let read = self.read_marks.entry(group.to_string()).or_default();
-        *read = position.max(*read);
+        self.read_marks.insert(group.to_string(), position);
     }
 
     fn conversation(&self, group: GroupId) -> String {

@@ -10,6 +10,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::spans::Spans;
+use super::unread::Unread;
 use super::{RETRY_MS, Turn};
 
 /// New kinds go last. A device passes over one that it does not know.
@@ -28,6 +29,27 @@ pub(super) enum Note {
     /// All the parcels that answer that device's question have been sent.
     Answered {
         to: DeviceId,
+    },
+    /// Parcels of history are to come for that device: all of it, or more.
+    Owing {
+        to: DeviceId,
+        is_all: bool,
+    },
+    /// The log has them all.
+    Paid {
+        to: DeviceId,
+        number: u64,
+    },
+    /// All that came before that device's `Paid` with this number has been taken in, or counted as lost.
+    Receipt {
+        to: DeviceId,
+        number: u64,
+    },
+    /// It follows the group's parcels.
+    Unread {
+        to: DeviceId,
+        group: GroupId,
+        unread: Unread,
     },
 }
 
@@ -156,6 +178,11 @@ pub(super) fn leave_foreign(device: &mut Device, now_ms: u64) {
             false => drop(device.request_change(id, Intent::Leave, now_ms)),
         }
     }
+}
+
+/// Whether a group with a channel's id holds nobody but the device's person.
+pub(super) fn is_own(device: &Device, channel: GroupId) -> bool {
+    device.group(channel).is_some_and(|it| !is_foreign(device, it))
 }
 
 fn is_foreign(device: &Device, channel: GroupView) -> bool {

@@ -4,23 +4,23 @@
 //! the device has read what it can of that group itself, and is dropped if its sender has been revoked by then, as a
 //! thief may have made it up. One that was sent while this device was new is not, as an old phone is revoked just then.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use hawser_device::{Device, FetchError, FetchId, GroupView, Received, Status};
-use hawser_protocol::limits::{DAY_MS, DEFAULT_RETENTION_MS};
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::wire::Attachment;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::Turn;
 use super::orders::Orders;
+use super::{NEW_MS, Turn};
 use crate::earlier::{Intake, Origin, Parcel, Store};
 
 /// How many are fetched at once.
 const FETCHES: usize = 4;
 /// How many may wait. That is over a gigabyte of history.
 const WAITING: usize = 4096;
-/// For how long after its enrolment a device is new.
-const NEW_MS: u64 = 7 * DAY_MS;
 
 /// In the order in which they were sent.
 #[derive(Default, Serialize, Deserialize)]
@@ -78,6 +78,16 @@ impl Inbox {
         self.0.iter().any(|it| it.is_from_listed(device))
     }
 
+    /// The groups of which a sibling's parcels are waiting.
+    pub(super) fn groups_from(&self, from: DeviceId) -> BTreeSet<GroupId> {
+        self.0.iter().filter(|it| it.from == from).map(|it| it.group).collect()
+    }
+
+    /// Whether the device is first to read more of a group itself.
+    pub(super) fn awaits_reading(device: &Device, group: GroupId) -> bool {
+        device.group(group).is_some_and(is_catching_up)
+    }
+
     pub(super) fn advance<S: Store>(
         &mut self,
         device: &mut Device,
@@ -100,6 +110,7 @@ impl Inbox {
         let is_over = |it: &mut Waiting| is_void(it) || it.until_ms < now_ms;
         for it in Vec::from_iter(self.0.extract_if(.., is_over)) {
             turn.losses += 1;
+            turn.partial.push((it.from, it.group));
             turn.note_step();
             if let Stage::Fetching(id) = it.stage {
                 device.cancel_fetch(id);
@@ -117,15 +128,20 @@ impl Inbox {
         let Some(&at) = ready.first() else { return Ok(()) };
         let Stage::Fetched(file) = &self.0[at].stage else { return Ok(()) };
         let opened = file.as_ref().and_then(|it| device.open_from_sibling(it));
-        match opened.and_then(|it| Parcel::from_bytes(&it)) {
+        let is_whole = match opened.and_then(|it| Parcel::from_bytes(&it)) {
             Some(parcel) => {
                 let outcome = intake.import(device, store, (&parcel, Origin::Sibling))?;
                 orders.pass_on(device, (parcel.group, Some(self.0[at].from)), &outcome, now_ms);
                 turn.losses += usize::from(outcome.left_out.keys().any(|it| it.is_loss()));
+                outcome.left_out.is_empty()
             }
-            None => turn.losses += 1,
-        }
-        self.0.remove(at);
+            None => {
+                turn.losses += 1;
+                false
+            }
+        };
+        let Waiting { from, group, .. } = self.0.remove(at);
+        turn.partial.extend((!is_whole).then_some((from, group)));
         turn.note_step();
         Ok(())
     }
@@ -137,7 +153,7 @@ impl Waiting {
     }
 
     fn is_ready(&self, device: &Device) -> bool {
-        self.is_from_listed(device) && !device.group(self.group).is_some_and(is_catching_up)
+        self.is_from_listed(device) && !Inbox::awaits_reading(device, self.group)
     }
 }
 

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::Turn;
 use super::channel::{self, Mark, Mute};
 use super::spans::{Reading, Span, Spans, Step};
-use crate::earlier::Store;
+use super::unread::Unread;
+use crate::earlier::{FLOOR, Store, position_of};
 use crate::preferences::Line;
-use crate::timeline::{Entry, Kind, Position};
+use crate::timeline::{EARLIER, Entry, Kind, Position};
 
 /// How often the store is looked at, unless the driver knows of a change.
 const LOOK_MS: u64 = 1000;
@@ -46,6 +47,9 @@ struct Shared {
     /// What she has read, here or elsewhere.
     spans: Spans,
     reading: Reading,
+    /// Where the read mark was put back to among the earlier history, and the spans that it has yet to
+    /// pass there.
+    inherited: Option<(Position, Spans)>,
     /// A mark that came with no spans, and from whom. It counts from that device's seat.
     bare: Option<(DeviceId, u64)>,
     /// What an earlier format last saw of the store's mute, until it has been compared with that.
@@ -100,7 +104,9 @@ impl Marks {
 
     /// A channel has a new member.
     pub(super) fn tell_all(&mut self) {
-        self.groups.values_mut().for_each(|it| it.is_untold = it.mark != Mark::default());
+        self.groups.values_mut().for_each(|it| {
+            it.is_untold = it.mark != Mark::default() || it.spans.len() > 0;
+        });
         self.hurry(true);
     }
 
@@ -113,7 +119,40 @@ impl Marks {
 
     /// The user has erased a group's messages, read or not.
     pub(super) fn handle_cleared(&mut self, group: GroupId) {
-        self.groups.entry(group).and_modify(|it| it.reading.interrupt());
+        self.groups.entry(group).and_modify(|it| {
+            it.reading.interrupt();
+            it.inherited = None;
+        });
+    }
+
+    /// Makes unread what was so on the sibling that has sent a group's history, unless the user has begun
+    /// to read here. Reading those counts on her other devices only if this one `is_whole`. Returns
+    /// whether it has.
+    pub(super) fn take_over<S: Store>(
+        &mut self,
+        store: &mut S,
+        group: GroupId,
+        unread: &Unread,
+        is_whole: bool,
+    ) -> Result<bool, S::Error> {
+        let Some(other) = store.earlier_position(Some(group))? else { return Ok(false) };
+        let it = self.groups.entry(group).or_default();
+        let old = it.inherited.as_ref().map_or(FLOOR, |it| it.0);
+        let new = position_of(unread.first.saturating_sub(1), other).min(old);
+        if position_of(0, new) != position_of(0, other) || !store.set_unread(group, old, new)? {
+            return Ok(false);
+        }
+        let mut spans = it.inherited.take().map(|it| it.1).unwrap_or_default();
+        let has_more = is_whole && spans.merge(unread.spans.clone());
+        it.inherited = Some((new, spans));
+        it.fall_behind();
+        Ok(new < old || has_more)
+    }
+
+    /// The spans of a group's earlier history that are unread here, at least in part.
+    pub(super) fn inherited(&self, group: GroupId) -> Spans {
+        let inherited = self.groups.get(&group).and_then(|it| it.inherited.as_ref());
+        inherited.map(|(_, spans)| spans.clone()).unwrap_or_default()
     }
 
     /// Dates the user's choice after every other that the device knows of, whatever their clocks said.
@@ -127,6 +166,9 @@ impl Marks {
 
     /// Takes each of the device's own entries. Returns whether a sibling has read it already.
     pub(super) fn note(&mut self, entry: &Entry) -> bool {
+        if let Kind::Declined { .. } = entry.kind {
+            self.groups.entry(entry.group).and_modify(|it| it.inherited = None);
+        }
         let (Kind::Message(_), Some(it)) = (&entry.kind, self.groups.get_mut(&entry.group)) else {
             return false;
         };
@@ -319,7 +361,17 @@ impl Shared {
             (self.was_told, turn.is_changed) = (None, true);
         }
         let read = store.preferences(group.id())?.read;
-        if read <= self.reading.position {
+        if let Some((start, spans)) = self.inherited.as_ref().filter(|it| it.0 < read) {
+            // What the storage limit has taken, the mark has passed unseen.
+            let is_trimmed = store.trimmed_to(group.id())? > *start;
+            let last = if read < FLOOR { read - position_of(0, read) } else { u64::MAX };
+            let passed = if is_trimmed { Spans::default() } else { spans.up_to(last) };
+            self.inherited.take_if(|_| is_trimmed || read >= FLOOR).inspect(|_| turn.note_step());
+            if self.spans.merge(passed) {
+                (self.is_untold, turn.is_changed) = (true, true);
+            }
+        }
+        if read <= self.reading.position || EARLIER.contains(&read) {
             return Ok(false);
         }
         let lines = store.lines(group.id(), self.reading.position, read)?;

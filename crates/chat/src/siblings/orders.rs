@@ -1,63 +1,25 @@
-//! Sending history to a sibling, a parcel at a time.
+//! All that a device is to send its siblings, one [order](super::order) for each sibling and scope.
 //!
-//! A group that goes on is sent once this device has read the sibling's seat there, so each message is
-//! either in a parcel or the sibling's to read. Any other is sent at once. Groups take turns, and what
-//! is outstanding is saved with the file that has been queued. An order then stands for a while, and
-//! passes on whatever this device learns that the sibling cannot read for itself.
+//! An order stands for a while, and passes on whatever this device learns that the sibling cannot read
+//! for itself.
 
-use std::collections::VecDeque;
-
-use hawser_device::{Device, DirectState, GroupView, Status};
+use hawser_device::{Device, Failure, MessageId};
 use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::traits::{Aspect, Target};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::channel::{self, Channels, Note};
-use super::{RETRY_MS, Turn};
+use super::Turn;
+use super::channel::{self, Channels};
+use super::marks::Marks;
+use super::order::{NO_SEAT, Order, Progress, Scope};
+use super::unread::Survey;
 use crate::conversation::amended_record;
-use crate::earlier::{Intake, Outcome, Outstanding, Packing, Store, queued_deletions};
-use crate::timeline::{Entry, Kind, Position};
-
-/// How many parcels may wait in the outbox.
-const QUEUED: usize = 8;
-/// How often an order is begun again after a parcel has failed.
-const ATTEMPTS: u8 = 5;
+use crate::earlier::{Intake, Outcome, Outstanding, Store};
+use crate::timeline::{Entry, Kind};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Orders(pub(super) Vec<Order>);
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Scope {
-    Everything,
-    /// Only which messages have been deleted. Any sibling may ask for this, so it holds no words.
-    Deletions,
-    /// No history, but a request for that. It is repeated whenever it may have expired unanswered.
-    Question,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Order {
-    pub(super) to: DeviceId,
-    pub(super) scope: Scope,
-    pub(super) until_ms: u64,
-    pub(super) attempts: u8,
-    /// Whether the sibling has been in a channel, and asked if it was to be.
-    pub(super) is_reached: bool,
-    /// Whether the sibling has asked for this, and has yet to be told that all is sent.
-    pub(super) is_asked_for: bool,
-    /// In the order of their turns.
-    pub(super) groups: VecDeque<Progress>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Progress {
-    pub(super) group: GroupId,
-    /// Once the first parcel has been made, the epoch of the sibling's seat, or the greatest if it has none.
-    /// What is logged later for an earlier epoch is out of its reach.
-    pub(super) seat: Option<u64>,
-    pub(super) outstanding: Outstanding,
-}
 
 impl Orders {
     /// Replaces any such order.
@@ -69,11 +31,62 @@ impl Orders {
         now_ms: u64,
     ) {
         self.0.retain(|it| (it.to, it.scope) != (to, scope));
-        self.0.push(Order {
-            is_asked_for: scope == Scope::Deletions,
-            groups: groups.into_iter().map(Progress::whole).collect(),
-            ..Order::new(to, scope, now_ms)
-        });
+        let mut order = Order::new(to, scope, now_ms);
+        order.must_close = scope == Scope::Deletions;
+        order.groups = groups.into_iter().map(Progress::new).collect();
+        order.begin();
+        self.0.push(order);
+    }
+
+    /// A message in a channel has been saved, or has failed. Returns whether any order has changed.
+    pub(super) fn handle_ending(
+        &mut self,
+        message: (GroupId, MessageId),
+        failure: Option<&Failure>,
+        now_ms: u64,
+    ) -> bool {
+        self.0.iter_mut().fold(false, |any, it| it.handle_ending(message, failure, now_ms) | any)
+    }
+
+    /// The relays will not make a channel.
+    pub(super) fn handle_no_channel(&mut self, device: &Device, why: &str, now_ms: u64) {
+        let unreached = self.0.iter_mut().filter(|it| channel::with(device, it.to).is_none());
+        unreached.for_each(|it| it.handle_refusal(why, now_ms));
+    }
+
+    pub(super) fn handle_receipt(&mut self, from: DeviceId, number: u64) {
+        let theirs = self.0.iter_mut().filter(|it| (it.to, it.scope) == (from, Scope::Everything));
+        theirs.for_each(|it| it.handle_receipt(number));
+    }
+
+    /// More of a group has turned out to be unread, by the word of a sibling. The others are to hear of it.
+    pub(super) fn survey_again(&mut self, group: GroupId, from: DeviceId) {
+        for order in self.0.iter_mut().filter(|it| it.scope == Scope::Everything && it.to != from) {
+            order.progress(group).survey = Some(Survey::default());
+        }
+    }
+
+    /// The orders for history whose siblings are still there.
+    pub(super) fn of_history(&self, device: &Device) -> impl Iterator<Item = &Order> {
+        let siblings = if self.0.is_empty() { Vec::new() } else { device.siblings() };
+        self.0.iter().filter(move |it| it.scope == Scope::Everything && siblings.contains(&it.to))
+    }
+
+    /// Why revoking this device would cost a sibling its history, if waiting here would not change that.
+    pub(super) fn obstacle(&self, device: &Device) -> Option<String> {
+        self.of_history(device).find_map(|it| match &it.refusal {
+            Some(why) if it.is_owing() => Some(format!(
+                "the relays have refused the earlier messages for your device {}: {why}. Try again \
+                 later, or make a backup and revoke this one from that one",
+                it.to
+            )),
+            _ if it.awaits_receipt() => Some(format!(
+                "your device {} has yet to say that it has the earlier messages from this one, and \
+                 would drop them. Run it until it has, and then try again or revoke this one from there",
+                it.to
+            )),
+            _ => None,
+        })
     }
 
     /// A sibling has sent all its deletions.
@@ -91,12 +104,15 @@ impl Orders {
         let mut is_changed = false;
         for order in self.0.iter_mut().filter(|it| it.scope == Scope::Everything) {
             for it in order.groups.iter_mut().filter(|it| it.group == entry.group) {
-                if it.seat == Some(u64::MAX) {
+                if it.seat == Some(NO_SEAT) {
                     it.seat =
                         device.group(it.group).and_then(|it| it.seated_in(order.to)).or(it.seat);
                 }
                 if message.epoch < it.seat {
                     it.outstanding.add_records(amended_record(entry).or(message.record));
+                    if amended_record(entry).is_none() {
+                        it.survey.get_or_insert_default();
+                    }
                     is_changed = true;
                 }
             }
@@ -140,7 +156,11 @@ impl Orders {
         }
         if !outcome.positions.is_empty() || !outcome.amended.is_empty() {
             let is_meant = |it: &&mut Order| it.scope == Scope::Everything && Some(it.to) != from;
-            for outstanding in self.0.iter_mut().filter(is_meant).map(|it| it.outstanding(group)) {
+            for order in self.0.iter_mut().filter(is_meant) {
+                // This may be much, so a sibling that has been paid is told that more is owed.
+                order.is_opened &= order.must_close;
+                order.must_close = true;
+                let outstanding = &mut order.progress(group).outstanding;
                 outstanding.add_positions(outcome.positions.clone());
                 outstanding.add_records(outcome.amended.iter().copied());
                 is_changed = true;
@@ -149,31 +169,16 @@ impl Orders {
         is_changed
     }
 
-    /// Something in a channel has failed. Returns how many orders are given up.
-    pub(super) fn begin_again(&mut self) -> usize {
-        for order in self.0.iter_mut().filter(|it| it.is_reached) {
-            (order.attempts, order.is_reached) = (order.attempts + 1, false);
-            order.groups.iter_mut().for_each(|it| *it = Progress::whole(it.group));
-        }
-        self.0.extract_if(.., |it| it.attempts >= ATTEMPTS).count()
-    }
-
-    /// Whether any can go on without waiting for a seat.
+    /// Whether any can go on now.
     pub(super) fn has_work(&self, device: &Device) -> bool {
-        self.0.iter().any(|order| {
-            let is_in_channel = || channel::with(device, order.to).is_some();
-            let can_begin = !order.is_reached && (is_in_channel() || channel::is_busy(device));
-            can_begin
-                || ((order.is_asked_for || order.next(device).is_some())
-                    && (is_in_channel() || channel::can_add(device, order.to)))
-        })
+        self.0.iter().any(|it| it.has_work(device))
     }
 
     pub(super) fn advance<S: Store>(
         &mut self,
         device: &mut Device,
         store: &mut S,
-        (intake, channels): (&Intake, &mut Channels),
+        (intake, marks, channels): (&Intake, &Marks, &mut Channels),
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
         if self.0.is_empty() {
@@ -190,25 +195,13 @@ impl Orders {
             it.until_ms < turn.now_ms
                 || (list.device(it.to).is_some() && !siblings.contains(&it.to))
         };
-        turn.is_changed |= self.0.extract_if(.., is_over).count() > 0;
+        for order in self.0.extract_if(.., is_over) {
+            let is_unpaid = order.scope == Scope::Everything && order.is_owing();
+            turn.losses += usize::from(is_unpaid && siblings.contains(&order.to));
+            turn.is_changed = true;
+        }
         for order in self.0.iter_mut().filter(|it| siblings.contains(&it.to)) {
-            let next = order.next(device);
-            if (next.is_some() || !order.is_reached || order.is_asked_for)
-                && let Some(channel) = channels.reach(device, order.to, turn)
-                && device.group(channel).is_some_and(|it| it.pending().count() < QUEUED)
-            {
-                let is_taken = match next {
-                    Some(at) => {
-                        order.send_parcel(device, store, intake, (channel, at), turn.now_ms)?
-                    }
-                    None => order.send_note(device, channel, turn.now_ms),
-                };
-                order.is_reached |= is_taken;
-                match is_taken {
-                    true => turn.note_step(),
-                    false => turn.wake_by(turn.now_ms + RETRY_MS),
-                }
-            }
+            order.advance(device, store, (intake, marks, channels), turn)?;
         }
         Ok(())
     }
@@ -219,92 +212,6 @@ impl Orders {
         let at = found.unwrap_or(self.0.len());
         self.0.extend(found.is_none().then(|| Order::new(to, Scope::Deletions, now_ms)));
         self.0[at].until_ms = now_ms + DEFAULT_RETENTION_MS;
-        self.0[at].outstanding(group)
+        &mut self.0[at].progress(group).outstanding
     }
-}
-
-impl Order {
-    fn new(to: DeviceId, scope: Scope, now_ms: u64) -> Self {
-        let (until_ms, groups) = (now_ms + DEFAULT_RETENTION_MS, VecDeque::new());
-        Self { to, scope, until_ms, attempts: 0, is_reached: false, is_asked_for: false, groups }
-    }
-
-    fn outstanding(&mut self, group: GroupId) -> &mut Outstanding {
-        let found = self.groups.iter().position(|it| it.group == group);
-        let at = found.unwrap_or(self.groups.len());
-        let new = || Progress { group, seat: None, outstanding: Outstanding::default() };
-        self.groups.extend(found.is_none().then(new));
-        &mut self.groups[at].outstanding
-    }
-
-    /// The index of the first group that has something to send now.
-    fn next(&self, device: &Device) -> Option<usize> {
-        self.groups.iter().position(|it| {
-            !it.outstanding.is_empty()
-                && it.outstanding.has_more_than(&self.packing(device, it.group).undecided)
-                && (self.scope != Scope::Everything
-                    || !device.group(it.group).is_some_and(|it| awaits_seat(device, it, self.to)))
-        })
-    }
-
-    fn packing(&self, device: &Device, group: GroupId) -> Packing {
-        let has_messages = self.scope == Scope::Everything;
-        let undecided = queued_deletions(device.group(group).filter(|_| has_messages));
-        Packing { group, has_messages, undecided }
-    }
-
-    /// Queues the question, or the end of an answer. Returns whether the device took it.
-    fn send_note(&mut self, device: &mut Device, channel: GroupId, now_ms: u64) -> bool {
-        let note = match self.scope {
-            Scope::Question => Note::WhatIsDeleted { to: self.to },
-            _ if self.is_asked_for => Note::Answered { to: self.to },
-            _ => return true,
-        };
-        let is_taken = device.send(channel, note.to_payload(), now_ms).is_ok();
-        self.is_asked_for &= !is_taken;
-        is_taken
-    }
-
-    /// The same for the next parcel of the group at an index.
-    fn send_parcel<S: Store>(
-        &mut self,
-        device: &mut Device,
-        store: &mut S,
-        intake: &Intake,
-        (channel, at): (GroupId, usize),
-        now_ms: u64,
-    ) -> Result<bool, S::Error> {
-        let (to, &Progress { group, ref outstanding, .. }) = (self.to, &self.groups[at]);
-        let (mut parcel, outstanding) = outstanding.next(store, &self.packing(device, group))?;
-        let view = device.group(group);
-        let seat = view.filter(|it| it.is_staying(to)).and_then(|it| it.seated_in(to));
-        if seat.is_none() && !parcel.messages.is_empty() {
-            parcel.title = Some(intake.title(device, group));
-        }
-        let seat = seat.or(Some(u64::MAX));
-        let note = |file| Note::Parcel { to, group, file }.to_payload();
-        if !parcel.is_empty()
-            && device.send_to_sibling((channel, to), &parcel.to_bytes(), note, now_ms).is_err()
-        {
-            return Ok(false);
-        }
-        self.groups.remove(at);
-        self.groups.push_back(Progress { group, seat, outstanding });
-        Ok(true)
-    }
-}
-
-impl Progress {
-    fn whole(group: GroupId) -> Self {
-        Self { group, seat: None, outstanding: Outstanding::before(Position::MAX) }
-    }
-}
-
-/// Whether a group is the user's and goes on, so that a sibling is to have a seat there, and has none yet.
-fn awaits_seat(device: &Device, group: GroupView, sibling: DeviceId) -> bool {
-    !group.is_staying(sibling)
-        && group.status() != Status::Removed
-        && group.request().is_none()
-        && !(group.is_leaving(device.id()) || group.is_rolled_back() || group.is_set_aside())
-        && group.direct_state() != Some(DirectState::Ended)
 }

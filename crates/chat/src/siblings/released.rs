@@ -8,7 +8,8 @@ use serde::Deserialize;
 use super::Siblings;
 use super::inbox::Inbox;
 use super::marks::SharedV1;
-use super::orders::{Order, Orders, Progress, Scope};
+use super::order::{Order, Progress, Scope};
+use super::orders::Orders;
 use crate::earlier::{Outstanding, ReleasedIntake};
 use crate::timeline::Position;
 
@@ -36,7 +37,7 @@ struct OrderV1 {
     to: DeviceId,
     scope: Scope,
     until_ms: u64,
-    attempts: u8,
+    _attempts: u8,
     is_reached: bool,
     groups: Vec<ProgressV1>,
 }
@@ -51,14 +52,17 @@ struct ProgressV1 {
 }
 
 impl From<OrderV1> for Order {
-    fn from(OrderV1 { to, scope, until_ms, attempts, is_reached, groups }: OrderV1) -> Self {
+    fn from(OrderV1 { to, scope, until_ms, is_reached, groups, .. }: OrderV1) -> Self {
         let groups = groups.into_iter().map(|ProgressV1 { group, seat, before, stragglers }| {
             let mut outstanding =
                 if before > 0 { Outstanding::before(before) } else { Outstanding::default() };
             outstanding.add_records(stragglers);
-            Progress { group, seat, outstanding }
+            Progress { seat, outstanding, ..Progress::new(group) }
         });
-        let groups = groups.collect();
-        Self { to, scope, until_ms, attempts, is_reached, is_asked_for: false, groups }
+        let mut order = Self::new(to, scope, 0);
+        (order.until_ms, order.groups) = (until_ms, groups.collect());
+        (order.is_opened, order.has_untracked) = (is_reached, is_reached);
+        order.must_close = scope == Scope::Everything && order.is_owing();
+        order
     }
 }

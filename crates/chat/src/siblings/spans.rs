@@ -117,6 +117,14 @@ impl Spans {
         Self(self.0.iter().copied().filter(|it| it.records.1 < record).collect())
     }
 
+    /// What they cover up to a record.
+    pub(super) fn up_to(&self, record: u64) -> Self {
+        let begun = self.0.iter().filter(|it| it.records.0 <= record);
+        let cut =
+            |it: &Span| Span { records: Bounds(it.records.0, it.records.1.min(record)), ..*it };
+        Self(begun.map(cut).collect())
+    }
+
     pub(super) fn covers(&self, line: &Line) -> bool {
         place(line).is_some_and(|place| self.0.iter().any(|it| it.contains(place)))
     }

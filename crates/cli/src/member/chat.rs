@@ -5,7 +5,7 @@
 mod terminal;
 mod waiting;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, stdin, stdout};
 use std::ops::ControlFlow;
 use std::time::Instant;
@@ -81,8 +81,10 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     // It marks all as read, so it leaves out nothing that is unread.
     let recent = read::back(client, group, end, HISTORY).await?;
     let mut groups = BTreeSet::from_iter(pages.groups().await?);
+    let mut marks = BTreeMap::new();
     for &it in &groups {
         let read = client.preferences(it).await?.read;
+        marks.insert(it, read);
         pages.start_after(it, if it == group { read.min(recent) } else { read });
     }
     let mut reader = Follower::new(session, pages);
@@ -98,50 +100,51 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     loop {
         let prompt = chat.prompt(&state.borrow_and_update());
         tokio::select! {
-            biased;
-            typed = terminal.read(prompt) => match chat.take(typed?, &mut terminal).await {
-                Ok(ControlFlow::Continue(())) => {}
-                Ok(ControlFlow::Break(())) => break,
-                Err(error) => alert(&format!("{error:#}"))?,
-            },
-            next = reader.next() => {
-                let (position, entry) = next?;
-                if groups.insert(entry.group) {
-                    chat.move_on().await?;
-                    waiting = Waiting::new(client, chat.group);
-                }
-                chat.hear(&entry)?;
-                showing::note_printed(session, position, &entry).await?;
-                let has_failed = !matches!(entry.kind, Kind::Done { .. });
-                if has_failed && matches!(entry.ends, Some(Operation::Intent(_))) {
-                    client.dismiss_failed_removal(entry.group).await?;
-                }
-                if !reader.has_more() || entry.has_lifetime() {
-                    client.move_read_mark(entry.group, position).await?;
-                }
-            }
-            next = alerts.next() => {
-                let (there, alert) = next?;
-                let is_here = groups.contains(&there)
-                    || (args.which.names_conversation(group) && group.generations().contains(&there));
-                if !is_here {
-                    let name = session.view(there, text::title).await?;
-                    show(format!("      {}", preferences::line(&name, &alert)))?;
-                }
-                if !is_here || alert.mention {
-                    preferences::ring();
-                }
-            }
-            wait = waiting.next() => {
-                show(format!("{DIM}      * Not sent yet: it waits {wait}{DIM:#}"))?;
-            }
-            never = &mut outages => match never {},
-            Ok(()) = state.changed() => {
-                if state.borrow().announcements > 0 {
-                    devices::announce(client, |text| show(format!("{ALERT}! {text}{ALERT:#}"))).await?;
-                }
-            }
-        }
+                   biased;
+                   typed = terminal.read(prompt) => match chat.take(typed?, &mut terminal).await {
+                       Ok(ControlFlow::Continue(())) => {}
+                       Ok(ControlFlow::Break(())) => break,
+                       Err(error) => alert(&format!("{error:#}"))?,
+                   },
+                   next = reader.next() => {
+                       let (position, entry) = next?;
+                       if groups.insert(entry.group) {
+                           chat.move_on().await?;
+                           waiting = Waiting::new(client, chat.group);
+                       }
+                       chat.hear(&entry)?;
+                       showing::note_printed(session, position, &entry).await?;
+                       let has_failed = !matches!(entry.kind, Kind::Done { .. });
+                       if has_failed && matches!(entry.ends, Some(Operation::Intent(_))) {
+                           client.dismiss_failed_removal(entry.group).await?;
+                       }
+                       if !reader.has_more() || entry.has_lifetime() {
+                           let known = marks.get(&entry.group).copied().unwrap_or(end);
+        client.move_read_mark(entry.group, known, position).await?;
+                       }
+                   }
+                   next = alerts.next() => {
+                       let (there, alert) = next?;
+                       let is_here = groups.contains(&there)
+                           || (args.which.names_conversation(group) && group.generations().contains(&there));
+                       if !is_here {
+                           let name = session.view(there, text::title).await?;
+                           show(format!("      {}", preferences::line(&name, &alert)))?;
+                       }
+                       if !is_here || alert.mention {
+                           preferences::ring();
+                       }
+                   }
+                   wait = waiting.next() => {
+                       show(format!("{DIM}      * Not sent yet: it waits {wait}{DIM:#}"))?;
+                   }
+                   never = &mut outages => match never {},
+                   Ok(()) = state.changed() => {
+                       if state.borrow().announcements > 0 {
+                           devices::announce(client, |text| show(format!("{ALERT}! {text}{ALERT:#}"))).await?;
+                       }
+                   }
+               }
     }
     drop(terminal);
     let group = chat.group;

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hawser_client::native::{Client, Error, Ticket};
+use hawser_client::siblings::Debt;
 use hawser_client::{Announcement, Device, GroupView, Peer, Person, Status};
 use hawser_protocol::DeviceId;
 use serde_json::json;
@@ -100,6 +101,12 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 Ok(device) => device,
                 Err(_) => other(&me, &device, listed(&me, session).await?)?,
             };
+            if session.client.debtors().await?.contains(&device) {
+                eprintln!(
+                    "hawser: {} has yet to send all its earlier messages to this one. Once it is revoked, only a backup that you make there can bring them",
+                    short(device)
+                );
+            }
             session.queue_and_finish(session.client.revoke(device)).await?;
             see_out(device, session).await?;
             let text = format!(
@@ -220,7 +227,17 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
     let sharing = async { session.client.share_with(device).await.map(|it| tickets = it) };
     session.queue_and_finish(sharing).await?;
     await_additions(&tickets, session).await?;
+    // What is still coming to this device is owed too.
+    session.finish(session.client.hear_siblings()).await?;
     session.finish(session.client.tell_siblings()).await?;
+    if let Some(debt) = session.client.debt(Some(device)).await? {
+        let why = match debt {
+            Debt::Refused(why) => format!("the relays have refused them: {}", line(&why)),
+            Debt::Unsent => "some have yet to be sent, or to come from another device".into(),
+        };
+        let what = format!("{} does not have all the earlier messages, as {why}", short(device));
+        return Err(anyhow::Error::from(Stop::Queued).context(what));
+    }
     let ids = Vec::from_iter(tickets.iter().map(|ticket| ticket.group.to_string()));
     let text = format!(
         "Added {} to {}. If it is new, its next command fetches their earlier messages: do not revoke this one before that.",

@@ -73,7 +73,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             skipped.inspect(|it| eprintln!("hawser: this leaves out {it}, which --new shows"));
         }
         pages.start_after(it, start);
-        printer.places.insert(it, Place { printed: start, moves_mark: !skips && start <= end });
+        printer
+            .places
+            .insert(it, Place { read, printed: start, moves_mark: !skips && start <= end });
     }
     if args.follow {
         let (mut reader, start) = (Follower::new(session, pages), args.after.unwrap_or(end));
@@ -122,6 +124,8 @@ struct Printer<'a> {
 /// How far it has come in one group.
 #[derive(Clone, Copy)]
 struct Place {
+    /// The read mark when it began.
+    read: Position,
     /// The last entry that has been printed.
     printed: Position,
     /// The read mark must not pass an unread line that was left out.
@@ -133,9 +137,9 @@ impl Printer<'_> {
     async fn meet(&mut self, group: GroupId, start: Position) -> Result<()> {
         if !self.places.contains_key(&group) {
             let client = &self.session.client;
-            let skips =
-                has_lines(client, group, client.preferences(group).await?.read, start).await?;
-            self.places.insert(group, Place { printed: start, moves_mark: !skips });
+            let read = client.preferences(group).await?.read;
+            let skips = has_lines(client, group, read, start).await?;
+            self.places.insert(group, Place { read, printed: start, moves_mark: !skips });
         }
         Ok(())
     }
@@ -144,7 +148,7 @@ impl Printer<'_> {
         let (session, group, place) = (self.session, entry.group, self.places[&entry.group]);
         if showing::withholds(session) && showing::unshown(session, entry).await?.is_some() {
             self.mark(group).await?;
-            self.places.insert(group, Place { printed: position, moves_mark: false });
+            self.places.insert(group, Place { printed: position, moves_mark: false, ..place });
             return session.options.say_aside(showing::WITHHELD);
         }
         session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())?;
@@ -155,8 +159,8 @@ impl Printer<'_> {
 
     async fn mark(&self, group: GroupId) -> Result<(), Error> {
         match self.places[&group] {
-            Place { moves_mark: true, printed, .. } => {
-                self.session.client.move_read_mark(group, printed).await
+            Place { moves_mark: true, read, printed } => {
+                self.session.client.move_read_mark(group, read, printed).await
             }
             Place { moves_mark: false, .. } => Ok(()),
         }

@@ -44,8 +44,14 @@ impl Client {
     }
 
     /// Only moves a group's read mark, for a caller that says itself what it has [shown](Self::mark_shown).
-    pub async fn move_read_mark(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        self.handle.read(move |store| preferences::set_read(store, group, position)).await
+    /// It gives the mark that it went by. If unread history has since come in before that, the mark stays.
+    pub async fn move_read_mark(
+        &self,
+        group: GroupId,
+        known: Position,
+        position: Position,
+    ) -> Result<(), Error> {
+        self.handle.read(move |store| preferences::read_on(store, group, known, position)).await
     }
 
     /// Whether messages hold all these [keys](Self::send_once) in this group's conversation, so that

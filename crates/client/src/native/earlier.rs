@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hawser_chat::backup::{Backup, Restore};
 use hawser_chat::earlier::{Imported, Title};
-use hawser_chat::siblings::{Exchange, Siblings};
+use hawser_chat::siblings::{Debt, Exchange, Siblings};
 use hawser_chat::transcript::Transcript;
 use hawser_device::{CommandError, Device};
 use hawser_protocol::wire::Invitation;
@@ -57,6 +57,16 @@ impl Client {
             Ok(exchange)
         });
         looking.await
+    }
+
+    /// See [`Siblings::debt`].
+    pub async fn debt(&self, to: Option<DeviceId>) -> Result<Option<Debt>, Error> {
+        self.handle.command(move |it, _| Ok(it.siblings.debt(&it.device, to))).await
+    }
+
+    /// See [`Siblings::debtors`].
+    pub async fn debtors(&self) -> Result<Vec<DeviceId>, Error> {
+        self.handle.command(|session, _| Ok(session.siblings.debtors().collect())).await
     }
 
     /// Waits until the relays have all the history, read marks and mutes that this device can send now.

@@ -4,8 +4,10 @@ mod app;
 mod apps;
 mod backups;
 mod carrying;
+mod debts;
 mod deletions;
 mod marks;
+mod unread;
 
 use hawser_chat::conversation::Item;
 use hawser_chat::earlier::{FLOOR, Store};
@@ -42,7 +44,7 @@ fn link_sleeper(apps: &mut Apps) -> usize {
 }
 
 #[test]
-fn a_linked_phone_gets_what_lasts_as_it_now_reads_and_none_of_it_is_unread() {
+fn a_linked_phone_gets_what_lasts_as_it_now_reads_and_none_that_was_read_is_unread() {
     let (mut apps, group) = pair(1);
     let first = apps.say(1, group, Payload::text("Berth 4"));
     apps.say(1, group, Payload::edit(first, "Berth 5, @p0"));
@@ -51,6 +53,7 @@ fn a_linked_phone_gets_what_lasts_as_it_now_reads_and_none_of_it_is_unread() {
     apps.say(1, group, Payload::deletion(regretted));
     apps.say(1, group, fleeting("gate code"));
     apps.say(0, group, Payload::text("Aye"));
+    apps.read(0, group, usize::MAX);
     let new = apps.link(0, true);
     apps.run(10_000);
     assert_eq!(apps.reads(new, group), ["Berth 5, @p0+", "-", "Aye"]);
@@ -123,12 +126,12 @@ fn a_phone_that_is_no_longer_new_takes_nothing_from_one_that_has_been_revoked() 
     assert!(apps.apps[new].siblings.exchange(apps.device(new)).lost);
 }
 
-/// Bug EH2. A thief who had made the history up could revoke the phone in the same way.
+/// Bug EH2.
 #[test]
-#[should_panic(expected = "the history is lost")]
 fn history_that_is_shared_late_outlasts_its_senders_revocation_of_itself() {
     let (mut apps, group, new) = shared_late_and_revoked(|old, _| old);
     assert_eq!(apps.reads(new, group), ["Berth 4"], "the history is lost");
+    assert_eq!(apps.device(new).siblings().len(), 1, "the revocation follows");
 }
 
 /// Phone 0 sends its history to one that is eight days old, and is revoked before that one connects.
@@ -314,14 +317,14 @@ fn under_faults(seed: u64) {
         found.dedup_by_key(|it| it.0);
         assert_eq!(found.len(), count, "seed {seed}");
         let items = apps.items(phone, group);
-        let (earlier, own): (Vec<_>, Vec<_>) = items.iter().partition(|it| it.position <= FLOOR);
+        let earlier = Vec::from_iter(items.iter().filter(|it| it.position <= FLOOR));
         assert!(earlier.iter().all(|it| it.said().unwrap().expires_ms.is_none()));
-        let is_unread = |it: &&&Item| {
+        let is_unread = |it: &&Item| {
             it.said().is_some_and(|it| it.sender.person == "p1" && it.text().is_some())
         };
         assert_eq!(
             apps.apps[phone].history.unread(group).count,
-            own.iter().filter(is_unread).count()
+            items.iter().filter(is_unread).count()
         );
     }
 }

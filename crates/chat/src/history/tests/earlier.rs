@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::earlier::scenes;
-use crate::preferences::PreferenceTable;
 
 impl scenes::Driver for Driver {
     type Error = Missing;
@@ -31,7 +30,7 @@ impl scenes::Driver for Driver {
     fn step<T>(&mut self, mut run: impl FnMut(&mut HistoryStore) -> Result<T, Missing>) -> T {
         self.finish();
         loop {
-            let (history, preferences) = (&mut self.history, &mut PreferenceTable::default());
+            let (history, preferences) = (&mut self.history, &mut self.preferences);
             match run(&mut HistoryStore { history, preferences }) {
                 Ok(value) => return (self.finish(), value).1,
                 Err(missing) => (self.supply(missing), self.save()).1,

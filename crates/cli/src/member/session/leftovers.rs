@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_client::native::{CatchUp, Error, Ticket};
-use hawser_client::siblings::Exchange;
+use hawser_client::siblings::{Debt, Exchange};
 use hawser_client::{Device, Status};
 use hawser_protocol::GroupId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{POLL, SHORT_TIMEOUT, SPIN, Session, TIMEOUT, able_groups, queued};
-use crate::member::text::{count, names, title};
+use crate::member::text::{count, line, names, title};
 
 /// How long a command stays for other groups' queued work.
 const OTHER_GROUPS: Duration = Duration::from_secs(2);
@@ -67,9 +67,14 @@ impl Session {
             timeout(limit, self.client.tell_siblings()).await.ok().transpose()?;
         }
         let Exchange { sending, receiving, lost } = self.client.exchange().await?;
-        if sending || receiving {
+        if let Some(Debt::Refused(why)) = self.client.debt(None).await? {
             eprintln!(
-                "hawser: earlier messages are still on their way between your devices: run `hawser status`"
+                "hawser: the relays have refused earlier messages for your other device, and each command tries again: {}",
+                line(&why)
+            );
+        } else if sending || receiving {
+            eprintln!(
+                "hawser: earlier messages are still on their way between your devices: run `hawser status` on both"
             );
         }
         if lost {

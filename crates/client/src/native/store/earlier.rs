@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use hawser_chat::Storage;
-use hawser_chat::conversation::{Clock, Item};
-use hawser_chat::earlier::{self, Insertion, Page};
+use hawser_chat::conversation::{BLANK, Clock, Item, amended_record};
+use hawser_chat::earlier::{self, Insertion, Page, position_of};
 use hawser_chat::preferences::{GroupPreferences, Line};
-use hawser_chat::timeline::Position;
+use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 use rusqlite::params;
 
@@ -93,9 +93,15 @@ impl earlier::Store for EarlierStore<'_> {
         after: Position,
         end: Position,
     ) -> Result<Vec<(Position, Line)>, Error> {
-        let range = after.max(self.store.floor()?) + 1..end.saturating_add(1);
+        let floor = self.store.floor()?;
+        let after = if position_of(0, after) > 0 { after } else { after.max(floor) };
+        let range = after + 1..end.saturating_add(1);
         let entries = self.store.entries(Some(group), range, End::Oldest, PAGE)?;
-        Ok(entries.iter().map(|(position, entry)| (*position, Line::of_entry(entry))).collect())
+        let line = |(position, entry): &(Position, Entry)| match amended_record(entry) {
+            Some(_) if *position <= floor => (*position, Line::Notice(BLANK)),
+            _ => (*position, Line::of_entry(entry)),
+        };
+        Ok(entries.iter().map(line).collect())
     }
 
     fn preferences(&mut self, group: GroupId) -> Result<GroupPreferences, Error> {
@@ -104,6 +110,10 @@ impl earlier::Store for EarlierStore<'_> {
 
     fn set_read(&mut self, group: GroupId, position: Position) -> Result<(), Error> {
         preferences::set_read(self.store, group, position)
+    }
+
+    fn set_unread(&mut self, group: GroupId, old: Position, new: Position) -> Result<bool, Error> {
+        preferences::set_unread(self.store, group, old, new)
     }
 
     fn set_muted(&mut self, group: GroupId, is_muted: bool) -> Result<(), Error> {

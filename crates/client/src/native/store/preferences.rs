@@ -12,6 +12,8 @@ use super::Store;
 use crate::native::Error;
 
 const READ: &str = "bookmark";
+/// The read mark from when it has been put back among the earlier history, until the other is beyond that.
+const READ_EARLIER: &str = "earlier bookmark";
 /// The last position that a program on this device has [marked as read](Preference::Read).
 const SHOWN: &str = "shown";
 const MUTED: &str = "muted";
@@ -21,7 +23,7 @@ const LIFETIME: &str = "lifetime";
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Preference {
     /// The entry here, and all that was unread before it, has been [shown](super::Client::mark_shown)
-    /// and read. The mark never moves back, nor beyond the newest entry.
+    /// and read. This never moves the mark back, nor beyond the newest entry.
     Read(Position),
     /// See [`GroupPreferences::muted`].
     Muted(bool),
@@ -64,7 +66,7 @@ pub(in crate::native) fn load(store: &Store, group: GroupId) -> Result<GroupPref
     let setting =
         |name| store.note(&format!("{name}/{conversation}")).map(Option::unwrap_or_default);
     Ok(GroupPreferences {
-        read: store.note(&format!("{READ}/{group}"))?.unwrap_or(0).max(store.floor()?),
+        read: read_mark(store, group)?,
         muted: setting(MUTED)? != 0,
         lifetime_s: setting(LIFETIME)? as u32,
     })
@@ -76,7 +78,47 @@ pub(in crate::native) fn set_read(
     group: GroupId,
     position: Position,
 ) -> Result<(), Error> {
-    raise(store, &format!("{READ}/{group}"), position.min(store.newest()?))
+    let floor = store.floor()?;
+    if position > floor {
+        return raise(store, &format!("{READ}/{group}"), position.min(store.newest()?));
+    }
+    let raise = "UPDATE notes SET number = max(number, ?) WHERE name = ?";
+    let terms = params![position, format!("{READ_EARLIER}/{group}")];
+    Ok(store.db.prepare_cached(raise)?.execute(terms).map(drop)?)
+}
+
+/// The same for a caller that has shown all since the mark was `known`. If unread history has come in
+/// before that, the mark stays.
+pub(in crate::native) fn read_on(
+    store: &Store,
+    group: GroupId,
+    known: Position,
+    position: Position,
+) -> Result<(), Error> {
+    let is_put_back = read_mark(store, group)? < known.min(store.floor()?);
+    if is_put_back { Ok(()) } else { set_read(store, group, position) }
+}
+
+/// See [`Store::set_unread`](hawser_chat::earlier::Store::set_unread).
+pub(super) fn set_unread(
+    store: &Store,
+    group: GroupId,
+    old: Position,
+    new: Position,
+) -> Result<bool, Error> {
+    let is_unmoved = read_mark(store, group)? == old;
+    if is_unmoved {
+        store.set_note(&format!("{READ_EARLIER}/{group}"), new)?;
+    }
+    Ok(is_unmoved)
+}
+
+fn read_mark(store: &Store, group: GroupId) -> Result<Position, Error> {
+    let floor = store.floor()?;
+    match store.note(&format!("{READ}/{group}"))?.filter(|it| *it > floor) {
+        Some(read) => Ok(read),
+        None => Ok(store.note(&format!("{READ_EARLIER}/{group}"))?.unwrap_or(floor)),
+    }
 }
 
 /// See [`Preference::Read`]. What a sibling's mark has passed may never have been on this screen.

@@ -8,6 +8,7 @@ use hawser_protocol::wire::{Attachment, LabelDigests, Policy, Reason};
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::base::error::CommandError;
+use crate::base::event::MessageId;
 use crate::base::label::Label;
 use crate::device::Device;
 use crate::group::{GroupView, founding_texts};
@@ -49,12 +50,12 @@ impl Device {
         file: &[u8],
         payload: impl FnOnce(Attachment) -> Bytes,
         now_ms: u64,
-    ) -> Result<(), CommandError> {
+    ) -> Result<MessageId, CommandError> {
         let listed = self.device_list().device(to).filter(|_| self.siblings().contains(&to));
         let key = listed.and_then(|it| SignaturePublicKey::from_slice(&it.certificate.device_key));
         let sealed = key.and_then(|it| it.seal(LABEL, file, self.cx.rng.rng()));
         let sealed = sealed.ok_or(Reason::Invalid.because("that is not one of your devices"))?;
-        self.queue_file(channel, Attachment::default(), &sealed, payload, now_ms).map(drop)
+        self.queue_file(channel, Attachment::default(), &sealed, payload, now_ms).map(|(id, _)| id)
     }
 
     /// The content of a file that was sent to this device so.

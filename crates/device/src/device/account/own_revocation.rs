@@ -22,12 +22,14 @@ impl Device {
             name => format!("\"{name}\""),
         });
         let names = Vec::from_iter(names).join(", ");
-        (!names.is_empty()).then(|| {
-            Reason::Forbidden.because(format!(
+        let loses_places = (!names.is_empty()).then(|| {
+            format!(
                 "revoking this device would end your place in {names}, where you have no other. \
                  First add another of your devices there, or leave; or revoke this one from another"
-            ))
-        })
+            )
+        });
+        let of_app = || self.account.app_obstacle.clone().filter(|_| !self.account.awaits_app);
+        loses_places.or_else(of_app).map(|why| Reason::Forbidden.because(why))
     }
 
     /// If there is such an obstacle, takes the revocation back and returns the obstacle.
@@ -45,6 +47,17 @@ impl Device {
         let is_busy = |has_queued| has_queued || !self.cx.connected || self.has_work();
         let awaits_app = has_queued.is_some_and(|it| self.is_revoking(self.id()) && is_busy(it));
         if std::mem::replace(&mut self.account.awaits_app, awaits_app) && !awaits_app {
+            self.set_time(now_ms);
+            self.settle();
+        }
+    }
+
+    /// For an app that would lose something by the device's revocation of itself, and cannot help that by
+    /// waiting. It holds until it is set to `None`, and is not saved.
+    pub fn set_own_revocation_obstacle(&mut self, why: Option<String>, now_ms: u64) {
+        let is_lifted = why.is_none() && self.account.app_obstacle.is_some();
+        self.account.app_obstacle = why;
+        if is_lifted {
             self.set_time(now_ms);
             self.settle();
         }
@@ -71,7 +84,10 @@ impl Device {
                 }
             }
         }
-        self.account.awaits_app || self.has_work() || self.places_at_stake().next().is_some()
+        self.account.awaits_app
+            || self.account.app_obstacle.is_some()
+            || self.has_work()
+            || self.places_at_stake().next().is_some()
     }
 
     /// Ends all that is queued in its groups, as a device that has ended can do none of it.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use hawser_chat::backup::BackupError;
 use hawser_chat::conversation::Item;
-use hawser_chat::earlier::Imported;
+use hawser_chat::earlier::{Imported, Store};
 use hawser_chat::transcript::Transcript;
 use hawser_device::Device;
 use hawser_protocol::GroupId;
@@ -92,6 +92,18 @@ impl Apps {
         self.queue(phone, group, payload);
         self.run(2000);
         self.items(phone, group).iter().rev().find_map(|it| it.said()?.record).unwrap_or(0)
+    }
+
+    /// The user reads so many of a group's unread messages. Returns their words.
+    pub(super) fn read(&mut self, phone: usize, group: GroupId, count: usize) -> Vec<String> {
+        let read = self.apps[phone].with(|_, store| store.preferences(group)).read;
+        let items = self.items(phone, group).into_iter();
+        let items = Vec::from_iter(items.filter(|it| it.position > read).take(count));
+        for item in &items {
+            self.apps[phone].with(|_, store| store.set_read(group, item.position));
+        }
+        self.run(15_000);
+        items.iter().filter_map(|it| Some(it.said()?.text()?.into())).collect()
     }
 
     /// A group's messages.

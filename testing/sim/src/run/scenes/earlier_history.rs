@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use hawser_chat::conversation::{Item, MessageView, Words};
-use hawser_chat::earlier::FLOOR;
 use hawser_chat::siblings::Exchange;
 use hawser_device::Device;
 use hawser_protocol::wire::{Invitation, Payload, Text};
@@ -236,8 +235,9 @@ impl Scene {
         let (mut app, me) =
             (self.apps[phone].borrow_mut(), self.world.phones[phone].device.person());
         let items = app.items(group);
-        let later = items.iter().filter(|it| it.position > FLOOR).filter_map(Item::said);
-        let unread = later.filter(|it| it.sender.person != me && it.text().is_some()).count();
+        // Nobody has read anything, on any phone.
+        let said = items.iter().filter_map(Item::said);
+        let unread = said.filter(|it| it.sender.person != me && it.text().is_some()).count();
         assert_eq!(app.history.unread(group).count, unread, "{place}: unread messages");
         shown.len()
     }

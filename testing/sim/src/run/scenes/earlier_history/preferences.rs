@@ -39,7 +39,7 @@ impl Scene {
     /// She reads so many of a group's unread messages.
     fn read(&mut self, deeds: &mut Deeds, phone: usize, group: GroupId, count: usize) {
         self.act(phone, |app, _, _| {
-            let read = app.preferences.get(group).read.max(app.history.floor());
+            let read = app.history.read_mark(app.preferences.get(group).read);
             for item in app.items(group).iter().filter(|it| it.position > read).take(count) {
                 deeds.shown.extend(item.said().and_then(|it| Some((phone, group, it.record?))));
                 app.with(|_, store| store.history.mark_shown(group, item.position));
@@ -77,7 +77,8 @@ impl Scene {
             let (mut app, me) = (app.borrow_mut(), self.person(phone));
             let hers = Vec::from_iter((0..self.apps.len()).filter(|it| self.person(*it) == me));
             for group in self.groups_of(phone) {
-                let (preferences, floor) = (app.preferences.get(group), app.history.floor());
+                let preferences = app.preferences.get(group);
+                let (read, floor) = (app.history.read_mark(preferences.read), app.history.floor());
                 let lifetime_s = deeds.lifetimes.get(&(phone, ConversationId::of(group)));
                 let place = format!("seed {seed}, phone {phone}, {group}");
                 assert_eq!(
@@ -97,7 +98,7 @@ impl Scene {
                         !is_running || has_shown(&phone),
                         "{place}: {record} disappears unshown"
                     );
-                    if item.position <= preferences.read {
+                    if item.position <= read {
                         assert!(hers.iter().any(has_shown), "{place}: {record} is read unseen");
                         followed += usize::from(!has_shown(&phone));
                     }
