@@ -39,8 +39,8 @@ function Revoked({ me }: { me: Overview }) {
     <>
       <p className="banner alarm">
         <ShieldX size={18} /> {sentence(me.rejection ?? "this device has been revoked")} You can
-        still read what it has, and back that up. To use Hawser here again, erase it, and then link it from another
-        device or use a new invitation.
+        still read what it has, and back that up. To use Hawser here again, erase it, and then link
+        it from another device or use a new invitation.
       </p>
       <div className="card">
         <NotificationSwitch me={me} />
@@ -100,7 +100,13 @@ function Valid({ me }: { me: Overview }) {
           </span>
         </div>
         {others.map((it) => (
-          <Other key={it.device} {...it} groups={groups} awaitsHistory={me.exchange.receiving} revoking={it.revoking && !me.rejection} />
+          <Other
+            key={it.device}
+            {...it}
+            groups={groups}
+            awaitsHistory={me.exchange.receiving}
+            revoking={it.revoking && !me.rejection}
+          />
         ))}
         {!me.relay && (
           <p className="hint">Linking needs a connection, and revoking waits for one.</p>
