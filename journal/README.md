@@ -229,10 +229,12 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A succession is committed in order](decisions/succession-is-committed-in-order.md)
 - [A conversation outlives its groups](decisions/a-conversation-outlives-its-groups.md)
 - [Shown is not read](decisions/shown-is-not-read.md)
+- [Unread messages follow a link](decisions/unread-messages-follow-a-link.md)
 - [One routine writes a whole file](decisions/one-routine-writes-a-whole-file.md)
 - [Only declining stops reading, and only what is saved accepts](decisions/only-declining-stops-reading.md)
 - [Every device keeps every deletion that it learns of](decisions/every-deletion-is-kept.md)
 - [History carries all that is shown, and a device takes all that it lacks](decisions/history-carries-all-that-is-shown.md)
+- [An order to send history is a debt](decisions/an-order-is-a-debt.md)
 - [Only an answer shows that a link works](decisions/only-an-answer-shows-that-a-link-works.md)
 
 ### Attack and overload
@@ -526,10 +528,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
 - [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)
 - [ZD8: A stranger's paused request reaches a linked device as history, and `decline` does not erase it](bugs/zd8-a-strangers-paused-request-reaches-a-linked-device-as.md)
+- [ZD9: A later phone gets back from a backup what was declined or blocked](bugs/zd9-a-later-phone-gets-back-what-was-declined-or-blocked.md)
 - [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
 - [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
 - [ZE2: Until an upgrade is finished, a new device in many groups may never settle on a thin uplink](bugs/ze2-until-an-upgrade-is-finished-a-new-device-in.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
+- [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
 
 ### Fixed
 
@@ -1412,6 +1416,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RP2: A group that was once declined never took a backup](bugs/rp2-a-declined-group-never-takes-a-backup.md)
 - [RP3: The storage limit dropped a deletion](bugs/rp3-the-limit-drops-a-deletion.md)
 - [RP5: A large history could not be backed up](bugs/rp5-a-large-history-cannot-be-backed-up.md)
+- [RP6: One failed parcel has all the history sent again](bugs/rp6-one-failed-parcel-has-all-history-sent-again.md)
 - [RR1, KA3: A lost direct conversation began again under its id](bugs/rr1-a-lost-conversation-began-again-under-its-id.md)
 - [XD10, XR13: A device that shares before its own history has come passes on only a part](bugs/xd10-a-device-that-shares-before-its-own-history-has.md)
 - [XD11: A restore skipped messages in silence](bugs/xd11-a-restore-skips-messages-in-silence.md)

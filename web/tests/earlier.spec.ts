@@ -72,6 +72,38 @@ test("a linked phone gets the history with what is unread, and shares marks and 
   await expect(ada.page.locator(".badge")).toHaveText("2 unread");
 });
 
+// Bugs XF3 and XD9.
+test("an unfinished link shows on both phones, and a revoked one can make a backup", async ({
+  harbor,
+  phone,
+}) => {
+  await harbor.configure("files", "total_gib = 0");
+  const permissions = ["clipboard-read", "clipboard-write"];
+  const { ada, eve } = await begin(harbor, await phone({ permissions }));
+  await eve(["send", GROUP, "Berth 4"]);
+  await ada.reads(["Berth 4"]);
+  await ada.visit("You and your devices");
+  await ada.tap("Link a device");
+  await ada.tap("Copy the link instead");
+  await ada.sees("Copied");
+  const link = await ada.page.evaluate(() => navigator.clipboard.readText());
+  const tablet = await (await phone()).join(await ada.readPasscode(link));
+  await ada.sees(/The relays refuse the earlier messages/);
+  await tablet.visit("You and your devices");
+  await tablet.sees(/Fetching earlier messages/);
+
+  await tablet.tap("Revoke");
+  await tablet.sees(/Your earlier messages have not all reached this device/);
+  await tablet.tap("Revoke for good");
+  await tablet.sees(/Some earlier messages did not reach your new device/);
+  await ada.sees(/You can still read what it has, and back that up/);
+  await ada.tap("Back up your messages");
+  await ada.page.getByLabel("Passphrase, of").fill(PASSPHRASE);
+  await ada.page.getByLabel("The same again").fill(PASSPHRASE);
+  await downloaded(ada, "Save the backup");
+  await ada.sees("Saved 1 message.");
+});
+
 test("a backup brings the history to a recovered phone", async ({ harbor, phone }) => {
   const { ada, eve, said } = await begin(harbor, await phone());
   const code = await harbor.invite("ada", undefined, "--recovery");

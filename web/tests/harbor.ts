@@ -88,10 +88,15 @@ export class Harbor {
   }
 
   /** Restarts each relay in turn, with this much of its disk kept from messages. */
-  async reserve(mib: number) {
+  reserve(mib: number) {
+    return this.configure("disk", `reserve_mib = ${Math.round(mib)}`);
+  }
+
+  /** Restarts each relay in turn, with this as the last section of its settings. */
+  async configure(section: string, settings: string) {
     for (const name of RELAYS) {
-      const rest = readFileSync(this.config(name), "utf8").split("\n[disk]")[0];
-      writeFileSync(this.config(name), `${rest}\n[disk]\nreserve_mib = ${Math.round(mib)}\n`);
+      const rest = readFileSync(this.config(name), "utf8").split(`\n[${section}]`)[0];
+      writeFileSync(this.config(name), `${rest}\n[${section}]\n${settings}\n`);
       await this.kill(name);
       this.launch(name);
       await this.ready(name);

@@ -102,9 +102,7 @@ impl Claims {
                 let is_whole = !claim.has_gap
                     && !claim.partial.contains(&group)
                     && intake.has_read_nothing_before(group, claim.unread[&group].seat);
-                if device.group(group).is_some()
-                    && marks.take_over(store, group, &claim.unread[&group], is_whole)?
-                {
+                if marks.take_over(store, group, &claim.unread[&group], is_whole)? {
                     orders.survey_again(group, from);
                 }
                 claim.unread.remove(&group);
