@@ -13,4 +13,4 @@ Open: A sender is not told when a confirmed message passes a new phone by.
 
 **Fix.** None has been tried.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone`, expected to fail. It shows the case of a suspended sender.

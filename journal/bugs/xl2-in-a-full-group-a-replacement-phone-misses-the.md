@@ -4,7 +4,7 @@ Bug: XL2
 
 Found by: the independent test of limits at `598afa08`. What follows is of that commit.
 
-Open: In a full group, a replacement phone misses the first message.
+**How it showed.** In a full group, a replacement phone misses the first message.
 
 `xl2_a_new_phone_misses_messages_in_a_full_group.py`. **Loss. Plain use.**
 
@@ -17,6 +17,6 @@ Open: In a full group, a replacement phone misses the first message.
   A released offer lets its messages in at any later epoch (`scheduler/seat_offers.rs:175`), although the removal has by then made room.
 - **Rule.** Release no offer for want of room while a removal is waiting. Count room as it will be after the departures.
 
-**Fix.** None has been tried.
+**Fix.** No offer is released for want of room while a removal is waiting. The next epoch decides again.
 
-**Test.** `audit/bugs/signal/xl2_a_new_phone_misses_messages_in_a_full_group.py`, expected to fail.
+**Test.** `a_full_group_keeps_a_seat_for_each_place_and_a_message_waits_for_the_room_that_a_removal_makes`, and `audit/bugs/signal/xl2_a_new_phone_misses_messages_in_a_full_group.py`.

@@ -4,7 +4,7 @@ Bug: XR15
 
 Found by: the independent check of a record of requests at `598afa08`. What follows is of that commit.
 
-Open: A phone that enrols while the disks are full misses messages that are written later.
+**How it showed.** A phone that enrols while the disks are full misses messages that are written later.
 
 - **Harm:** loss, with no gap. After a recovery, none of her devices gets those messages. **Takes:** an ordinary fault: full disks.
 - **Steps:** with the relays' disks full, Ana enrols with her recovery code. It exits with 0, and warns that the phone "can join groups only once there is room". Room is made. Ben sends.
@@ -15,6 +15,7 @@ Open: A phone that enrols while the disks are full misses messages that are writ
 - **Cause:** crates/relay/src/node/space.rs:146 holds back the first Stock, and a device with no last resort is not due. JA4's entry takes that to be safe, since full disks take no message either. But when room returns, messages go before the Stock does.
 - **Rule:** log a device's first last resort with its enrolment, so that a listed device can always be seated. That would end XR16 too.
 
-**Fix.** None has been tried.
+**Fix.** Full disks take a device's first Stock with a last resort, as they took its enrolment. That is one for each device. It is then due like any other, so messages wait for it once there is room. Until then it holds other members' commands as any unseated phone does ([XC3](xc3-on-full-disks-one-new-phone-holds-each-command.md)).
+Logging the key package with the enrolment was not built, as it needs a new form of Hello and of log entry.
 
-**Test.** `audit/bugs/record/xr15_a_phone_enrolled_on_full_disks_misses_later_messages.py`, expected to fail.
+**Test.** `a_phone_that_enrols_while_the_disks_are_full_gets_what_is_written_once_there_is_room`, and `audit/bugs/record/xr15_a_phone_enrolled_on_full_disks_misses_later_messages.py`.

@@ -115,6 +115,13 @@ impl<'a> Roll<'a> {
         GROUP_MEMBERS.checked_sub(self.0.member_count() + entries.div_ceil(ROLL_ENTRIES_PER_LEAF))
     }
 
+    /// Whether the group can take so many more devices, and then still one for each vacant place. Members
+    /// do not judge commits by this. It takes O(n) only in a group that is nearly full.
+    pub fn has_spare_seats(self, count: usize) -> bool {
+        let spare = self.room().and_then(|it| it.checked_sub(count));
+        spare.is_some_and(|it| self.0.app_data().len() <= it || self.vacancies().nth(it).is_none())
+    }
+
     /// The note for a commit that ends this epoch, and reserves these places.
     pub fn note(self, reservations: Vec<Reservation>) -> RollNote {
         RollNote { roll_hash: self.0.app_data().hash().to_vec().into(), reservations }

@@ -14,7 +14,7 @@ use hawser_mls::{
 };
 
 pub use self::askers::{adders, removers};
-pub use self::places::RollChange;
+pub use self::places::{RollChange, no_room};
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::roll::Roll;

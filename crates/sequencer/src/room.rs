@@ -27,26 +27,35 @@ const _: () =
 
 /// What is left of a group's limit while additions are chosen for one commit.
 pub(crate) struct Room<'a> {
-    left: usize,
+    roll: Roll<'a>,
+    /// How many have been chosen.
+    taken: usize,
     committer: DeviceId,
     state: &'a State,
 }
 
 impl<'a> Room<'a> {
-    pub(crate) fn new(group: &PublicGroup, committer: DeviceId, state: &'a State) -> Self {
-        Self { left: Roll::of(group).room().unwrap_or(0), committer, state }
+    pub(crate) fn new(group: &'a PublicGroup, committer: DeviceId, state: &'a State) -> Self {
+        Self { roll: Roll::of(group), taken: 0, committer, state }
     }
 
     /// Reserves room for all of these and returns true, or for none.
     ///
     /// A newcomer takes the committer for its adder. So an addition is left to its author if the
-    /// newcomer has blocked either of them. A device that the roll makes due is its own author.
+    /// newcomer has blocked either of them. A device that the roll makes due is its own author,
+    /// and only such a one may take a seat that is kept for a vacant place.
     pub(crate) fn reserve(&mut self, adds: &[ForeignAdd]) -> bool {
         let would_mislead = |add: &ForeignAdd| {
             let has_blocked = |device| self.state.has_blocked(add.certificate.account(), device);
             add.author != add.device && (has_blocked(add.author) || has_blocked(self.committer))
         };
-        let left = self.left.checked_sub(adds.len()).filter(|_| !adds.iter().any(would_mislead));
-        left.map(|left| self.left = left).is_some()
+        let taken = self.taken + adds.len();
+        let fits = match adds.iter().all(|it| it.author == it.device) {
+            true => taken <= self.roll.room().unwrap_or(0),
+            false => self.roll.has_spare_seats(taken),
+        };
+        let is_reserved = fits && !adds.iter().any(would_mislead);
+        self.taken = if is_reserved { taken } else { self.taken };
+        is_reserved
     }
 }

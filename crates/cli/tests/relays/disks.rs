@@ -254,6 +254,26 @@ fn every_disk_that_something_else_fills_delays_messages_and_loses_none() {
     bram.expect("Quay", &["ada: before", "ada: during", "ada: after"]);
 }
 
+/// Bug XR15.
+#[test]
+fn a_phone_that_enrols_while_the_disks_are_full_gets_what_is_written_once_there_is_room() {
+    let fleet = Fleet::init(3, FORGETFUL);
+    let Some(volumes) = volumes(&fleet, 64) else { return };
+    let fleet = fleet.launched();
+    let (ada, code) = (Member::enrol(&fleet, "ada", 0), fleet.invite(&["bram"]).to_code());
+    ada.ok(&["create", "Quay", "bram"]);
+
+    // The fleet's reserve is 6 MiB.
+    volumes.iter().for_each(|volume| volume.leave_free(5 * MIB));
+    (0..3).for_each(|node| await_metric(&fleet, node, "refusing_messages", 1));
+    let bram = Member::at(&fleet, "bram");
+    bram.ok(&["enrol", &code]);
+    volumes.iter().for_each(Volume::clear);
+    (0..3).for_each(|node| await_metric(&fleet, node, "refusing_messages", 0));
+    ada.ok(&["send", "Quay", "after"]);
+    bram.expect(&ada.id("Quay"), &["ada: after"]);
+}
+
 #[test]
 fn a_new_relay_waits_for_room_to_start() {
     let mut fleet = Fleet::init(1, "[disk]");

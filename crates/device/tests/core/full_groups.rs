@@ -10,7 +10,7 @@ use hawser_protocol::wire::{Policy, Reason, notice, request::Kind};
 use hawser_protocol::{DeviceId, GroupId, Identity};
 use hawser_sequencer::Origin;
 
-use crate::roll::{add, is_in, replace};
+use crate::roll::{add, invite, is_in, lose, replace, switch_on};
 use crate::world::World;
 
 /// Phones 0 and 1 at the two ends of a group that has one seat left. Returns the members between
@@ -99,6 +99,35 @@ fn a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once() {
     world.verify_agreement(group);
     let mut events = world.phones.iter().flat_map(|it| it.events(group));
     assert!(!events.any(|it| matches!(it, GroupEvent::Alarm { .. })));
+}
+
+/// Bugs XL3 and XL2.
+#[test]
+fn a_full_group_keeps_a_seat_for_each_place_and_a_message_waits_for_the_room_that_a_removal_makes()
+{
+    let (mut world, group, _) = nearly_full();
+    let [invitation, _] = ["dana", "emeka"].map(|person| invite(&mut world, person, 1));
+    world.enrol("extra");
+    world.settle();
+    assert!(matches!(world.grant(0, group, add("dana")), Outcome::Done { .. }));
+    for person in ["emeka", "extra"] {
+        let intent = world.request_change(0, group, add(person));
+        world.run(60_000);
+        let outcome = world.phones[0].outcome(group, intent);
+        let is_refused =
+            matches!(&outcome, Some(Outcome::Refused(it)) if it.reason == Reason::TooLarge);
+        assert!(is_refused, "{person}: {outcome:?}");
+    }
+    let dana = switch_on(&mut world, invitation);
+    assert_eq!(world.view(dana, group).member_count(), GROUP_MEMBERS);
+
+    [0, dana].into_iter().for_each(|it| world.go_offline(it));
+    lose(&mut world, 1);
+    let new = replace(&mut world, "p1", 1);
+    world.send(0, group, "first");
+    world.go_online(0);
+    world.run(30_000);
+    assert_eq!(world.phones[new].heard(group), ["first"]);
 }
 
 /// A gateway does this while a request of over 8 MiB waits, such as the tree of 20,000 members.

@@ -230,3 +230,20 @@ fn a_removed_device_is_not_handed_a_suspended_persons_additions() {
     let is_told = outputs.any(|it| matches!(it, Output::Notify { to, .. } if to == removed));
     assert!(!is_told, "the removed device was given a turn");
 }
+
+/// Bug KA4.
+#[test]
+#[should_panic(expected = "the new phone is passed by")]
+fn a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone() {
+    let (mut world, group) = World::with_group(3);
+    let (device, host) = (world.id(0), &mut world.relay.host);
+    host.sequencer.suspend(host.now, group, device, host.now.wall_ms + 600_000).unwrap();
+    [1, 2].into_iter().for_each(|it| world.go_offline(it));
+    let new = crate::roll::replace(&mut world, "p1", 1);
+    world.send(0, group, "gate 4");
+    world.run(10_000);
+    world.go_online(2);
+    world.run(30_000);
+    assert!(crate::roll::is_in(&world, new, group));
+    assert_eq!(world.phones[new].heard(group), ["gate 4"], "the new phone is passed by");
+}

@@ -142,7 +142,8 @@ pub(super) fn verify_reservations(trust: &Trust, data: &[u8]) -> Result<(), Deni
     Ok(())
 }
 
-pub(super) fn no_room() -> Denial {
+/// The refusal of a commit that would overfill a group.
+pub fn no_room() -> Denial {
     Reason::TooLarge
         .because(format!("the group has no room: it can hold {GROUP_MEMBERS} devices in all"))
 }

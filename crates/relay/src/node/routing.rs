@@ -227,7 +227,9 @@ impl Node {
     /// Returns whether the request was refused, as the disks have no room for it.
     fn refuse_for_space(&mut self, shard: u16, origin: Origin, request: &Request) -> bool {
         let leading = self.shards[usize::from(shard)].role.is_leading();
-        let Some(refusal) = self.refusal_for_space(request, leading) else { return false };
+        let Some(refusal) = self.refusal_for_space(origin.device, request, leading) else {
+            return false;
+        };
         self.stats.full_refusals += 1;
         self.notify(origin, refusal.into());
         true

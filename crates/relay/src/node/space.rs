@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hawser_archive::{DiskSpace, ShardId, SpaceLevel};
 use hawser_cluster::{NodeId, NodeState};
+use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Need, Reason, Refusal, Request, request::Kind};
 
 use super::datagram::Datagram;
@@ -137,13 +138,20 @@ impl Node {
     ///
     /// At [`SpaceLevel::NoFiles`] a file is refused for good instead, when its upload begins:
     /// while it waited, it would hold up the messages behind it.
-    pub(super) fn refusal_for_space(&self, request: &Request, leading: bool) -> Option<Refusal> {
+    pub(super) fn refusal_for_space(
+        &self,
+        from: DeviceId,
+        request: &Request,
+        leading: bool,
+    ) -> Option<Refusal> {
         if self.space.level < SpaceLevel::NoMessages {
             return None;
         }
         let must_wait = match request.kind.as_ref()? {
             Kind::Post(_) | Kind::DatedPost(_) | Kind::Upload(_) => true,
-            Kind::Stock(_) | Kind::Claim(_) => true,
+            // Until a device's first, messages would pass it by once there is room for them.
+            Kind::Stock(stock) => stock.last_resort.is_empty() || self.sequencer.has_stocked(from),
+            Kind::Claim(_) => true,
             // For a group that exists, it brings back a lost tree, which a removal needs.
             Kind::Create(create) => leading && self.sequencer.head(create.group).is_none(),
             Kind::Propose(propose) => !propose.proposals.is_empty(),

@@ -68,8 +68,14 @@ impl CommitScheduler {
         state: &State,
         now: Now,
     ) -> Vec<Origin> {
+        let is_removing = self.is_removing();
         self.seat_offers.release(|offer| {
-            self.seatings.can_seat_any(|at, ground| offer.awaits(at, ground), (tree, state), now)
+            self.seatings.can_seat_any(
+                |at, ground| offer.awaits(at, ground),
+                is_removing,
+                (tree, state),
+                now,
+            )
         })
     }
 

@@ -126,10 +126,12 @@ impl Seatings {
     }
 
     /// Whether a commit that is made soon can seat any whose ticket and ground pass this test. Those
-    /// that turn out not to be due, or not to fit, are set aside.
+    /// that turn out not to be due, or not to fit, are set aside. If the group `is_removing` somebody,
+    /// there is about to be room.
     pub(super) fn can_seat_any(
         &mut self,
         is_wanted: impl Fn(Ticket, Ground) -> bool,
+        is_removing: bool,
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> bool {
@@ -144,7 +146,7 @@ impl Seatings {
         for (key, is_due) in useless {
             self.unfit.extend(self.due.remove_entry(&key).filter(|_| is_due));
         }
-        is_found && Roll::of(&tree.public).room().is_some_and(|room| room > 0)
+        is_found && (is_removing || Roll::of(&tree.public).room().is_some_and(|room| room > 0))
     }
 
     pub(crate) fn note_present(&mut self, present: &[Origin]) {
@@ -161,7 +163,7 @@ impl Seatings {
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> Move {
-        if !self.can_seat_any(|_, _| true, (tree, state), now) {
+        if !self.can_seat_any(|_, _| true, false, (tree, state), now) {
             self.present = Found::default();
             return Move::Wait(None);
         }

@@ -39,6 +39,11 @@ impl Sequencer {
         self.state.group(group).map(|group| group.next_record)
     }
 
+    /// Whether a device has a last-resort key package, without which no group waits for it.
+    pub fn has_stocked(&self, device: DeviceId) -> bool {
+        self.state.device(device).is_some_and(|it| !it.last_resort.is_empty())
+    }
+
     /// A group's current epoch, if this node knows of the group.
     pub fn epoch(&self, group: GroupId) -> Option<u64> {
         self.state.group(group).map(|group| group.epoch())

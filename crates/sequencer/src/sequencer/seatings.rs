@@ -99,7 +99,7 @@ impl Sequencer {
     /// those that have yet to remove a device that has ended.
     pub(super) fn visit_for_latecomer(&mut self, account: AccountId, id: DeviceId, is_first: bool) {
         let list = self.state.account(account);
-        let is_late = |it| (is_first && list.is_passed_over(it)) || self.may_have_lapsed(it);
+        let is_late = |it| (is_first && self.is_passed_over(&list, it)) || self.may_have_lapsed(it);
         if list.device(id).is_some_and(is_late) {
             let others = list.valid_devices().map(|it| it.id).filter(|it| *it != id);
             self.visit_groups_of(account, &Vec::from_iter(others));
@@ -107,6 +107,18 @@ impl Sequencer {
         let ended = list.devices().iter().filter(|it| is_first && it.ended.is_some());
         let ended = ended.map(|it| it.id).filter(|it| self.state.spans(*it).next().is_some());
         self.visit_groups_of(account, &Vec::from_iter(ended));
+    }
+
+    /// Whether a later invitation's device enrolled before this one did, or before it had stocked. No
+    /// group can seat a device until then, however early it was listed.
+    fn is_passed_over(&self, account: &Account, device: &ListedDevice) -> bool {
+        let stocked_ms = self.state.device(device.id).map_or(0, |it| it.last_resort_ms);
+        let has_overtaken = |it: &ListedDevice| {
+            it.certificate.grant.serial > device.certificate.grant.serial
+                && it.enrolled_ms < stocked_ms
+        };
+        account.is_passed_over(device)
+            || (device.sponsor.is_none() && account.devices().iter().any(has_overtaken))
     }
 
     /// Whether a device can have had only expired key packages before it last stocked.
@@ -276,7 +288,7 @@ impl Sequencer {
             None
         } else if place.is_some_and(|it| it.devices.is_empty() && it.adder.is_reserver()) {
             Some(Ground::Reserved)
-        } else if is_fresh && account.is_passed_over(device) {
+        } else if is_fresh && self.is_passed_over(account, device) {
             (!has_sat()).then_some(Ground::PassedOver)
         } else {
             // Only the roll itself shows whether a filled place was reserved for it.

@@ -1,7 +1,7 @@
 //! Each of a person's devices gets the seats that it is owed, and nobody's leaving costs it one.
 
 use hawser_device::{Intent, Outcome, Status};
-use hawser_protocol::wire::{Policy, notice, request};
+use hawser_protocol::wire::{Policy, Request, notice, request};
 
 use super::changing_phones::{is_revoked, link, revoke, share};
 use crate::doubts::absence;
@@ -170,6 +170,24 @@ fn an_earlier_invitations_device_joins_although_the_later_ones_is_lost() {
     [1, first].into_iter().for_each(|it| lose(&mut world, it));
     let second = switch_on(&mut world, earlier);
     assert!(is_in(&world, second, group), "the earlier invitation's device is left out");
+}
+
+/// Bug XR16.
+#[test]
+fn a_device_that_was_listed_first_joins_although_a_later_one_is_seated_before_it_has_stocked() {
+    let (mut world, group) = closed_group();
+    let [earlier, later] = [1, 2].map(|serial| invite(&mut world, "p1", serial));
+    let is_stock = |it: &Request| matches!(it.kind, Some(request::Kind::Stock(_)));
+    let dropping = Box::new(move |it: &mut Request| is_stock(it).then(Vec::new));
+    let passing = std::mem::replace(&mut world.intercept, dropping);
+    let tablet = switch_on(&mut world, earlier);
+    world.go_offline(tablet);
+    world.intercept = passing;
+    let laptop = switch_on(&mut world, later);
+    assert!(is_in(&world, laptop, group));
+    world.go_online(tablet);
+    world.run(20_000);
+    assert!(is_in(&world, tablet, group), "the device that stocked late is left out");
 }
 
 /// Bug GD2.
