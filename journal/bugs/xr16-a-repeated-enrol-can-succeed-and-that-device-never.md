@@ -13,6 +13,6 @@ Found by: the independent check of a record of requests at `598afa08`. What foll
 - **Cause:** with no key packages it was not due when the later serial was seated. `is_passed_over` goes by the order of the list (crates/protocol/src/account/serials.rs:73), so the remedy for a passed-over device does not start.
 - **Rule:** as for XR15.
 
-**Fix.** A leader counts a device as passed over if a later invitation's device enrolled before it had stocked, whichever was listed first. A member who may add people then seats it, and it lists the group as awaited meanwhile.
+**Fix.** A leader counts a device as passed over if a later invitation's device enrolled before it had stocked, whichever was listed first. A member who may add people then seats it, if she knows that it has never been removed there. It lists the group as awaited meanwhile.
 
 **Test.** `a_device_that_was_listed_first_joins_although_a_later_one_is_seated_before_it_has_stocked`, and `audit/bugs/record/xr16_a_repeated_enrol_succeeds_and_joins_no_group.py`.

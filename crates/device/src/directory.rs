@@ -311,7 +311,7 @@ fn weigh(list: &Account, prefix: bool, cx: &mut Context) -> (bool, BTreeSet<Devi
             false => cx.verdicts.withdraw(device.id, list.handle()),
         }
         let (enrolled_ms, is_linked) = (device.enrolled_ms, device.sponsor.is_some());
-        if device.ended.is_none() && (is_linked || list.is_passed_over(device)) {
+        if device.ended.is_none() && (is_linked || list.outranking(device).next().is_some()) {
             cx.verdicts.never_due.insert(device.id, NeverDue { enrolled_ms, is_linked });
         }
     }

@@ -159,11 +159,11 @@ pub(crate) struct Verdicts {
     pruned_ms: u64,
 }
 
-/// A valid device whose serial earns it no seat.
+/// A valid device whose serial may earn it no seat.
 #[derive(Debug)]
 pub(crate) struct NeverDue {
     pub(crate) enrolled_ms: u64,
-    /// It shares another's invitation. Otherwise it was [passed over](hawser_protocol::Account::is_passed_over).
+    /// It shares another's invitation. Otherwise another [outranks](hawser_protocol::Account::outranking) it.
     pub(crate) is_linked: bool,
 }
 

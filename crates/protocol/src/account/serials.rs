@@ -71,12 +71,14 @@ impl Account {
     /// Whether a device's invitation is earlier than one that another device has used. No group
     /// that has seen the later one seats it unasked.
     pub fn is_passed_over(&self, device: &ListedDevice) -> bool {
-        let serial = |it: &ListedDevice| it.certificate.grant.serial;
-        device.sponsor.is_none()
-            && self
-                .devices
-                .iter()
-                .any(|it| it.position < device.position && serial(it) > serial(device))
+        self.outranking(device).any(|it| it.position < device.position)
+    }
+
+    /// The devices with later invitations than one that was not linked. Seating any of them spends that
+    /// one's, which passes it over too if it has no key packages by then.
+    pub fn outranking(&self, device: &ListedDevice) -> impl Iterator<Item = &ListedDevice> {
+        let (serial, is_linked) = (device.certificate.grant.serial, device.sponsor.is_some());
+        self.devices.iter().filter(move |it| !is_linked && it.certificate.grant.serial > serial)
     }
 
     /// The valid devices that enrolled before a recovery code was used. [`Self::admit`] leaves

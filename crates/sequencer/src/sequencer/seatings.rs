@@ -113,12 +113,8 @@ impl Sequencer {
     /// group can seat a device until then, however early it was listed.
     fn is_passed_over(&self, account: &Account, device: &ListedDevice) -> bool {
         let stocked_ms = self.state.device(device.id).map_or(0, |it| it.last_resort_ms);
-        let has_overtaken = |it: &ListedDevice| {
-            it.certificate.grant.serial > device.certificate.grant.serial
-                && it.enrolled_ms < stocked_ms
-        };
         account.is_passed_over(device)
-            || (device.sponsor.is_none() && account.devices().iter().any(has_overtaken))
+            || account.outranking(device).any(|it| it.enrolled_ms < stocked_ms)
     }
 
     /// Whether a device can have had only expired key packages before it last stocked.
