@@ -60,6 +60,8 @@ pub struct Siblings {
     #[serde(skip)]
     channels: Channels,
     #[serde(skip)]
+    erasures: Vec<Entry>,
+    #[serde(skip)]
     is_changed: bool,
     /// When it has more to do, even if nothing happens.
     #[serde(skip)]
@@ -159,16 +161,20 @@ impl Siblings {
     }
 
     /// The user declines a [request](Title::request) of which the device has only earlier history. Returns
-    /// the entry that erases that, which the driver must save with this change. `None` if it is no such one.
-    pub fn decline_seatless(
-        &mut self,
-        device: &Device,
-        group: GroupId,
-        time_ms: u64,
-    ) -> Option<Entry> {
-        self.seatless(device).get(&group)?.request.as_ref()?;
-        self.handle_cleared(device, group);
-        Some(Entry { group, time_ms, ends: None, kind: Kind::Declined { kept: KEEP_NOTHING } })
+    /// whether it is such a one. If so, [an entry](Self::take_erasures) erases that.
+    pub fn decline_seatless(&mut self, device: &Device, group: GroupId, time_ms: u64) -> bool {
+        let is_request = self.seatless(device).get(&group).is_some_and(|it| it.request.is_some());
+        if is_request {
+            self.handle_cleared(device, group);
+            let kind = Kind::Declined { kept: KEEP_NOTHING };
+            self.erasures.push(Entry { group, time_ms, ends: None, kind });
+        }
+        is_request
+    }
+
+    /// The entries to append in the transaction that saves its next [change](Self::take_change).
+    pub fn take_erasures(&mut self) -> Vec<Entry> {
+        std::mem::take(&mut self.erasures)
     }
 
     /// The user mutes a group's conversation or not, on all her devices. It counts from now even if

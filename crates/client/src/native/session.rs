@@ -12,7 +12,7 @@ use hawser_chat::conversation::Clock;
 use hawser_chat::earlier;
 use hawser_chat::recorder::{Recorded, Recorder};
 use hawser_chat::siblings::Siblings;
-use hawser_chat::timeline::{Entry, Operations, TimelineWriter};
+use hawser_chat::timeline::{Operations, TimelineWriter};
 use hawser_device::internal::{decode, encode};
 use hawser_device::{
     Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId, Task, Transfer,
@@ -83,8 +83,6 @@ pub(super) struct DeviceSession {
     horizon_ms: Option<u64>,
     /// What goes into the next transaction, and who is told once it is durable.
     notes: Notes,
-    /// The entries that come of no event. They are saved with the change to `siblings`.
-    erasures: Vec<Entry>,
     replies: Replies,
     rejected: Option<Denial>,
 }
@@ -149,7 +147,6 @@ impl DeviceSession {
             horizon_ms: store.note(HORIZON)?,
             questions: Vec::new(),
             notes: Notes::new(),
-            erasures: Vec::new(),
             replies: Replies::default(),
             rejected: None,
         };
@@ -202,9 +199,8 @@ impl DeviceSession {
     }
 
     pub(super) fn decline(&mut self, group: GroupId) -> Result<(), Error> {
-        match self.siblings.decline_seatless(&self.device, group, wall_ms()) {
-            Some(erasure) => self.erasures.push(erasure),
-            None => self.device.decline(group, self.now_ms())?,
+        if !self.siblings.decline_seatless(&self.device, group, wall_ms()) {
+            self.device.decline(group, self.now_ms())?;
         }
         Ok(())
     }
@@ -244,7 +240,7 @@ impl DeviceSession {
             self.save_batches(store, state, false)?;
             if let Some(change) = self.siblings.take_change() {
                 let (me, notes) = (self.device.person(), Notes::new());
-                let erasures = std::mem::take(&mut self.erasures);
+                let erasures = self.siblings.take_erasures();
                 store.save(vec![change], erasures, me, &notes, Clock::default())?;
             }
         }
@@ -296,7 +292,7 @@ impl DeviceSession {
             self.notes.extend(moves.into_iter().map(|(from, to)| Store::move_note(from, to)));
             self.note_ended_removals(store, &entries)?;
             batch.changes.extend(self.siblings.take_change());
-            entries.append(&mut self.erasures);
+            entries.extend(self.siblings.take_erasures());
             if self.operations != self.saved_operations {
                 self.saved_operations.clone_from(&self.operations);
                 batch.changes.push((OPERATIONS.into(), Some(encode(&self.operations))));

@@ -247,8 +247,9 @@ fn a_request_of_which_a_phone_has_only_the_history_stays_one_and_can_be_declined
     let titles = app.siblings.seatless(device);
     let adder = |id| titles[&id].request.as_ref().map(|it| &*it.adder.person);
     assert_eq!([request, direct].map(adder), [Some("stranger"), None]);
-    assert!(app.siblings.decline_seatless(device, direct, now_ms).is_none());
-    app.history.push(app.siblings.decline_seatless(device, request, now_ms).unwrap());
+    let declined = [request, direct].map(|it| app.siblings.decline_seatless(device, it, now_ms));
+    assert_eq!(declined, [true, false]);
+    app.siblings.take_erasures().into_iter().for_each(|it| _ = app.history.push(it));
     apps.run(1000);
     assert_eq!(apps.restore(new, &file).unwrap().added, 0);
     assert!(!apps.apps[new].siblings.seatless(apps.device(new)).contains_key(&request));
