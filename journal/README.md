@@ -116,6 +116,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Each region keeps the last 16 hours, across restarts](decisions/a-region-keeps-the-night.md)
 - [The group that the user has opened is served first](decisions/an-open-group-goes-first.md)
 - [A region's relays share out backlogs, and a crowd reads one page at a time](decisions/backlogs-are-shared-out.md)
+- [History crosses once: each relay keeps its region's shards, and a group's readers share an edge](decisions/history-crosses-once.md)
 - [The worst morning is played by crews, who share a night](decisions/the-worst-morning-is-played-by-crews.md)
 - [A file's parts overlap, and QUIC ignores a radio's losses](decisions/files-fill-the-link.md)
 - [Sealed history has its own threads and connections](decisions/history-has-its-own-threads.md)
@@ -136,6 +137,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 ### Speed
 
 - [Messages are packed, and history is not](decisions/messages-are-packed.md)
+- [Every hop is packed, and the log stays as it is](decisions/every-hop-is-packed.md)
 - [Native devices use one QUIC stream, and busy ones acknowledge once a second](decisions/quic.md)
 - [The write limit follows the mean queueing delay](decisions/the-write-limit.md)
 - [Devices acknowledge less often, so that records wait less](decisions/fewer-acknowledgements-and-a-higher-floor.md)
@@ -492,7 +494,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
 - [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
 - [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
-- [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
 - [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
 - [XR15: A phone that enrols while the disks are full misses messages that are written later](bugs/xr15-a-phone-that-enrols-while-the-disks-are-full.md)
 - [XR16: A repeated `enrol` can succeed, and that device never gets a group](bugs/xr16-a-repeated-enrol-can-succeed-and-that-device-never.md)
@@ -530,11 +531,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
 - [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)
 - [ZD8: A stranger's paused request reaches a linked device as history, and `decline` does not erase it](bugs/zd8-a-strangers-paused-request-reaches-a-linked-device-as.md)
+- [ZE2: Until an upgrade is finished, a new device in many groups may never settle on a thin uplink](bugs/ze2-until-an-upgrade-is-finished-a-new-device-in.md)
 - [ZD9: A later phone gets back from a backup what was declined or blocked](bugs/zd9-a-later-phone-gets-back-what-was-declined-or-blocked.md)
 - [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
 - [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
-- [ZE2: Until an upgrade is finished, a new device in many groups may never settle on a thin uplink](bugs/ze2-until-an-upgrade-is-finished-a-new-device-in.md)
-- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
 
 ### Fixed
@@ -1377,6 +1377,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO9: Groups never froze if the restored cluster's clock was behind](bugs/xo9-groups-never-froze-under-a-slow-clock.md)
 - [XP4: One missed message waits behind every backlog](bugs/xp4-one-missed-message-waits-behind-every-backlog.md)
 - [XP5: The merge said that balanced books did not balance, and could hide a loss](bugs/xp5-the-merge-blamed-balanced-books.md)
+- [XP20: Busy edges gave their devices to the relays, and took none back](bugs/xp20-busy-edges-gave-their-devices-to-the-relays.md)
 - [XP6: Parts counted a reader's absence as a wait](bugs/xp6-parts-counted-a-readers-absence-as-a-wait.md)
 - [XS9: An invitation was still held just after the operator had ended the hold](bugs/xs9-a-hold-outlasted-the-operators-word.md)
 - [XT3: Words that failed in an ended conversation could only be discarded](bugs/xt3-failed-words-could-only-be-discarded.md)
@@ -1440,6 +1441,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XL5: A command ends before its many groups are offered](bugs/xl5-a-command-ends-before-its-groups-are-offered.md)
 - [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
+- [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
+- [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
+- [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
+- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s (only a lead)](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
+- [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
+- [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
+- [XP10: A leader with a full link gave up each hand-over](bugs/xp10-a-slow-leader-gave-up-each-hand-over.md)
 - [XS10: A stranger who had once waited kept the wider quota](bugs/xs10-a-stranger-who-had-once-waited-kept-the-wider-quota.md)
 - [YA3: A burst of files that filled a link was never stored](bugs/ya3-a-burst-of-files-was-never-stored.md)
 - [YA4: A dozen downloads filled a link with repeats](bugs/ya4-a-few-downloads-collapsed-a-link.md)

@@ -128,14 +128,37 @@ impl Gateway {
     }
 
     /// Advises an open session to move, if the node wants one like it to. One whose user is waiting
-    /// for a backlog has precedence here, and would only lose time by a handshake.
+    /// for a backlog has precedence here, and would at first only lose time by a handshake.
     pub(super) fn consider_referring(&mut self, now: Now, id: SessionId) {
-        let Some(session) = self.sessions.get(id).filter(|it| !it.opened.is_awaited()) else {
+        let Some(session) = self.sessions.get(id) else { return };
+        if session.opened.is_awaited() && !self.referrer.is_overdue(now.instant, &session.candidate)
+        {
             return;
-        };
+        }
         let (is_settled, device) = (session.is_settled(), &mut session.candidate);
         if let Some(referral) = self.referrer.refer(now.instant, device, is_settled) {
             self.refer(now, id, referral);
+        }
+    }
+
+    /// Refers the newcomers that want history. On an edge, tells the uplink how many [readers](super::readers) are left.
+    pub(super) fn review_readers(&mut self, now: Now) {
+        for id in self.referrer.take_newcomers() {
+            self.consider_referring(now, id);
+            self.sessions.get(id).into_iter().for_each(|it| it.schedule(&mut self.lanes));
+        }
+        let had_any = !self.referrer.readers.is_empty();
+        self.referrer.readers.retain(|id| {
+            let Some(session) = self.sessions.get(*id) else { return false };
+            let has_caught_up = session.is_settled();
+            if has_caught_up {
+                session.candidate.note_caught_up();
+            }
+            !has_caught_up
+        });
+        if had_any && self.is_on_edge {
+            let (gateway, count) = (self.settings.index, self.referrer.readers.len() as u32);
+            self.commands.push_back((Command::Readers { gateway, count }, None));
         }
     }
 

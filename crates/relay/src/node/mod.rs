@@ -158,7 +158,8 @@ pub struct Node {
 
 impl Node {
     /// A node around a cluster whose events have not been polled.
-    pub fn new(now: Now, settings: Settings, cluster: Handle, seed: u64) -> Self {
+    pub fn new(now: Now, mut settings: Settings, cluster: Handle, seed: u64) -> Self {
+        settings.archive.shards_per_region = settings.layout.shards_per_region;
         let (me, shards) = (archive_id(cluster.id()), settings.layout.shards());
         let mut node = Self {
             sequencer: Sequencer::new(
@@ -295,7 +296,7 @@ impl Node {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
             }
             Command::Crowded(wait_ms) => self.backlogs.observe(wait_ms),
-            Command::Closed(_) | Command::Tagged(..) => {}
+            Command::Closed(_) | Command::Tagged(..) | Command::Readers { .. } => {}
         }
     }
 
