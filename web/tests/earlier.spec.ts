@@ -14,7 +14,8 @@ async function downloaded(who: Phone, button: string) {
   return readFileSync(await (await download).path());
 }
 
-test("a linked phone gets the history, shares mutes, and marks no earlier message as read", async ({
+// Bug XF5.
+test("a linked phone gets the history with what is unread, and shares marks and mutes", async ({
   harbor,
   phone,
 }) => {
@@ -33,8 +34,15 @@ test("a linked phone gets the history, shares mutes, and marks no earlier messag
   const link = await ada.page.evaluate(() => navigator.clipboard.readText());
   const tablet = await (await phone()).join(await ada.readPasscode(link));
 
+  await expect(tablet.page.locator(".badge")).toHaveText("999+ unread");
+  await ada.visit();
+  await expect(ada.page.locator(".badge")).toHaveText("999+ unread");
   await tablet.visit(GROUP);
+  await expect(tablet.saved().first()).toHaveText(lines[0]);
+  await tablet.tap("Go to the latest, 999+ unread");
   await expect(tablet.saved().last()).toHaveText("Berth 4");
+  // Only the old phone has the gate code.
+  await expect(ada.page.locator(".badge")).toHaveText("1 unread");
   await tablet.page.reload();
   await expect(tablet.saved().last()).toHaveText("Berth 4");
   await expect(tablet.page.locator(".fresh")).toHaveCount(0);
@@ -60,8 +68,40 @@ test("a linked phone gets the history, shares mutes, and marks no earlier messag
   await expect(ada.page.getByLabel("Muted")).toBeVisible();
   await tablet.page.getByRole("switch", { name: /Mute/ }).click();
   await expect(ada.page.getByLabel("Muted")).toHaveCount(0);
-  // No phone has shown the earlier ones, and only this one has the gate code.
-  await expect(ada.page.locator(".badge")).toHaveText("999+ unread");
+  // No mark passes the gate code, which no phone has shown.
+  await expect(ada.page.locator(".badge")).toHaveText("2 unread");
+});
+
+// Bugs XF3 and XD9.
+test("an unfinished link shows on both phones, and a revoked one can make a backup", async ({
+  harbor,
+  phone,
+}) => {
+  await harbor.configure("files", "total_gib = 0");
+  const permissions = ["clipboard-read", "clipboard-write"];
+  const { ada, eve } = await begin(harbor, await phone({ permissions }));
+  await eve(["send", GROUP, "Berth 4"]);
+  await ada.reads(["Berth 4"]);
+  await ada.visit("You and your devices");
+  await ada.tap("Link a device");
+  await ada.tap("Copy the link instead");
+  await ada.sees("Copied");
+  const link = await ada.page.evaluate(() => navigator.clipboard.readText());
+  const tablet = await (await phone()).join(await ada.readPasscode(link));
+  await ada.sees(/The relays refuse the earlier messages/);
+  await tablet.visit("You and your devices");
+  await tablet.sees(/Fetching earlier messages/);
+
+  await tablet.tap("Revoke");
+  await tablet.sees(/Your earlier messages have not all reached this device/);
+  await tablet.tap("Revoke for good");
+  await tablet.sees(/Some earlier messages did not reach your new device/);
+  await ada.sees(/You can still read what it has, and back that up/);
+  await ada.tap("Back up your messages");
+  await ada.page.getByLabel("Passphrase, of").fill(PASSPHRASE);
+  await ada.page.getByLabel("The same again").fill(PASSPHRASE);
+  await downloaded(ada, "Save the backup");
+  await ada.sees("Saved 1 message.");
 });
 
 test("a backup brings the history to a recovered phone", async ({ harbor, phone }) => {
