@@ -8,6 +8,7 @@ One machine cannot hold the phones of even one relay's morning beside its share 
    After the changes, does that collapse still come, with edges of the size that `hawser size` asks for? Nine relays show that for a fifth of the cost of forty.
 2. **Forty relays with edges.** After the changes that this leads to, does `worst-morning.toml` meet its aims, and does every promise hold?
 3. **Forty relays.** What are the peak's excess p99 and its wait for a quorum over WebSocket, after the same changes?
+4. **Nine relays, once more.** With the fixes that the forty led to, and a generator that keeps live phones on time, does the morning end with every promise held?
 
 ## The method
 
