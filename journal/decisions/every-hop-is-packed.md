@@ -73,10 +73,13 @@ The last four rows are of the build with short names, which reading does not use
 So storing packed costs the node's thread about 0.15 µs a record, and the history thread 0.25 µs for each that it reads, of which half comes back elsewhere.
 The processor's cost of the feed and of the Post was not timed apart from noise.
 
+**Then packing left the node's thread.** On forty relays that thread, and not the link, was the limit, in a build that also had short names. The table is of the first design, which packed each batch as it was applied, and so also unpacked recent pages there.
+Now the tail shares the gateways' buffer as it used to, and the worker that builds a segment packs it.
+
 ## How they stay compatible
 
 - **The kind of a log entry says how its messages are stored.** A restart derives history again and compares it, so the version in force at that time cannot decide. Relays write kind 5, and forward packed Posts, only once version 7 is in force.
-- **A stored item says by its first byte whether it is packed,** so a stream mixes both forms and nothing is migrated. The archive is unchanged, and gateways are given Records as before.
+- **A stored item says by its first byte whether it is packed,** so a stream mixes both forms and nothing is migrated. The archive knows nothing of the form, and gateways are given Records as before.
 - **An edge is sent the packed feed if its release is version 7 or later.**
 - [`mixed_history.py`](../../audit/bugs/upgrade/mixed_history.py) takes a cluster of `598afa08` through the upgrade, a roll back, restarts and a lost disk, with devices of both releases.
 
