@@ -73,13 +73,16 @@ The last four rows are of the build with short names, which reading does not use
 So storing packed costs the node's thread about 0.15 µs a record, and the history thread 0.25 µs for each that it reads, of which half comes back elsewhere.
 The processor's cost of the feed and of the Post was not timed apart from noise.
 
-**Then packing left the node's thread.** On forty relays that thread, and not the link, was the limit, in a build that also had short names. The table is of the first design, which packed each batch as it was applied, and so also unpacked recent pages there.
-Now the tail shares the gateways' buffer as it used to, and the worker that builds a segment packs it.
+### Packing off the node's thread, which is not merged
+
+On forty relays the node's thread, and not the link, was the limit, in a build that also had short names. That thread packs each batch as it applies it, and unpacks any page that is not sealed yet.
+[A patch](../tried/pack-as-segments-are-built.patch) has the tail share the gateways' buffer as it used to, and the job that builds a segment pack it. That should give back the 0.15 µs a record, which is 2% of the thread at the peak, and about 0.25 µs for each recent record that is read.
+It was not timed, and ran neither under load nor through an upgrade. A tail would hold whole Records again, so it would reach its fixed limit of 256 MiB at another record. That limit is a replicated rule, so after a release the patch needs a new kind of entry.
 
 ## How they stay compatible
 
 - **The kind of a log entry says how its messages are stored.** A restart derives history again and compares it, so the version in force at that time cannot decide. Relays write kind 5, and forward packed Posts, only once version 7 is in force.
-- **A stored item says by its first byte whether it is packed,** so a stream mixes both forms and nothing is migrated. The archive knows nothing of the form, and gateways are given Records as before.
+- **A stored item says by its first byte whether it is packed,** so a stream mixes both forms and nothing is migrated. The archive is unchanged, and gateways are given Records as before.
 - **An edge is sent the packed feed if its release is version 7 or later.**
 - [`mixed_history.py`](../../audit/bugs/upgrade/mixed_history.py) takes a cluster of `598afa08` through the upgrade, a roll back, restarts and a lost disk, with devices of both releases.
 
@@ -104,5 +107,7 @@ At the peak that is a tenth of that thread for a thirteenth of the log, and a lo
 | An alias for each group on an edge's link | 13 of the feed | State at both ends that must follow the grants |
 | A device's page as a series | About 16 of 295 | A new notice in every client, and flow control that depends on the record before |
 | Padding to 16 bytes | 8 | SECURITY.md promises 32 |
+
+The simulator's trial of overload reckons its links' capacity from the log's bytes alone. Short names raised goodput against it, so that N330's test seemed to pass.
 
 `hawser size` still allows 378 bytes a message, which history from before an upgrade takes. `hawser-load catch-up` posts messages with no tag or mark, which are never packed, so it shows none of this.

@@ -66,7 +66,7 @@ pub use model::node_list::{Node, Role};
 pub use model::page::{Page, Read, Record, Ticket, Unavailable};
 pub use model::snapshot::{Snapshot, VERSION as SNAPSHOT_VERSION};
 pub use model::stats::{Health, Readability, Stats};
-pub use model::tail::{NewRecord, Packer};
+pub use model::tail::NewRecord;
 pub use output::{Fault, Output};
 pub use pace::LogDelay;
 pub use planning::budget::{Inventory, space_to_fit};

@@ -22,7 +22,7 @@ use crate::{
     model::segment::{Build, Built, Segment},
     model::snapshot::{Annex, IndexSlot, Segments, Snapshot},
     model::stats::Stats,
-    model::tail::{NewRecord, Packer, Tail},
+    model::tail::{NewRecord, Tail},
     output::{Fault, Outbox, Output},
 };
 
@@ -109,15 +109,9 @@ impl Shard {
         self.sealed.front().map_or(self.catalog.retained().end, |sealed| sealed.number)
     }
 
-    pub(crate) fn append(
-        &mut self,
-        data: &Bytes,
-        mut records: &[NewRecord],
-        packer: Option<Packer>,
-        outbox: &mut Outbox,
-    ) {
+    pub(crate) fn append(&mut self, data: &Bytes, mut records: &[NewRecord], outbox: &mut Outbox) {
         loop {
-            records = self.tail.extend(data, records, packer);
+            records = self.tail.extend(data, records);
             if records.is_empty() {
                 return;
             }

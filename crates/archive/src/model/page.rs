@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-/// One record of a stream, exactly as it was appended or [packed](crate::Packer).
+/// One record of a stream, exactly as it was appended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     /// Its place in the stream.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_archive::{Archive, Fault, NewRecord, Packer};
+use hawser_archive::{Archive, Fault, NewRecord};
 use hawser_cluster::{NodeId, ShardId};
 use hawser_protocol::wire::{Reason, notice::Kind};
 use hawser_protocol::{DeviceId, V7};
@@ -117,14 +117,17 @@ impl Node {
             return;
         }
         self.stats.records += run.messages.len() as u64;
-        let records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
+        let mut records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
             stream: archived(Stream::Records(message.group)),
             number: message.number,
             time_ms: message.time_ms,
             range: message.range(),
         }));
-        let packer = (kind == SEQUENCER).then_some(stored_messages::pack as Packer);
-        self.archive.append_to_pack(hawser_archive::ShardId(shard), &run.records, &records, packer);
+        let data = match kind {
+            SEQUENCER => stored_messages::pack(&run, &mut records),
+            _ => run.records.clone(),
+        };
+        self.archive.append_all(hawser_archive::ShardId(shard), &data, &records);
         if self.service == Service::Closed {
             if let Some(unpublished) = &mut self.unpublished {
                 unpublished.extend(run.messages.iter().map(|it| Publication::of_message(&run, it)));
