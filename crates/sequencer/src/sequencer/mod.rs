@@ -77,7 +77,7 @@ use crate::output::{Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
 use crate::stamp_key::StampKey;
-use crate::state::{Applied, State, stranger};
+use crate::state::{Applied, SkippedTime, State, stranger};
 use crate::trees::Trees;
 
 /// How many devices each node should name in answer to an [`Output::PresenceQuery`].
@@ -117,6 +117,8 @@ pub struct Sequencer {
     /// Since when no majority of clocks have been near the time, if none are.
     clocks_disagree_since: Option<Now>,
     clock_lag_ms: u64,
+    /// What this node itself has skipped, which its leaderships log.
+    skipped_time: SkippedTime,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
@@ -155,6 +157,7 @@ impl Sequencer {
             time_in_doubt: false,
             clocks_disagree_since: None,
             clock_lag_ms: 0,
+            skipped_time: SkippedTime::default(),
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             marks: vec![0; layout.shards().into()],

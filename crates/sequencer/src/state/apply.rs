@@ -261,6 +261,7 @@ impl StateMachine {
             }
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),
+            Action::SkipTime(span) => state.skipped_time.insert(span),
             Action::Lead(key) => {
                 state.continuity.note_leader(key, previous_ms, time_ms);
                 state.holds.note_leader(version, previous_ms);

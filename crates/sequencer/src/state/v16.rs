@@ -6,7 +6,7 @@
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use super::Snapshot;
+use super::{SkippedTime, Snapshot};
 use crate::continuity::Branches;
 use crate::paged_map::PagedMap;
 
@@ -15,6 +15,7 @@ use crate::paged_map::PagedMap;
 pub(super) struct Added {
     reported: PagedMap<DeviceId, u64>,
     branches: Branches,
+    skipped_time: SkippedTime,
 }
 
 impl Added {
@@ -22,11 +23,14 @@ impl Added {
     pub(super) fn of(snapshot: &Snapshot) -> Option<Self> {
         let reported = snapshot.restoration.reported.clone();
         let branches = snapshot.shard.continuity.branches.clone();
-        (!reported.is_empty() || !branches.is_empty()).then_some(Self { reported, branches })
+        let skipped_time = snapshot.shard.skipped_time.clone();
+        let is_empty = reported.is_empty() && branches.is_empty() && skipped_time.is_empty();
+        (!is_empty).then_some(Self { reported, branches, skipped_time })
     }
 
     pub(super) fn complete(self, mut snapshot: Snapshot) -> Snapshot {
-        let Self { reported, branches } = self;
+        let Self { reported, branches, skipped_time } = self;
+        snapshot.shard.skipped_time = skipped_time;
         snapshot.shard.continuity.branches = branches;
         snapshot.restoration.reported = reported;
         snapshot
