@@ -35,7 +35,7 @@ fn enrol(fleet: &Fleet, folder: &str, code: &str) -> (Member, String) {
     (member, device)
 }
 
-fn people(member: &Member, group: &str) -> String {
+pub(crate) fn people(member: &Member, group: &str) -> String {
     let shown = member.ok(&["show", group]).remove(0);
     let all = ["members", "awaited"].iter().flat_map(|it| shown[it].as_array().unwrap());
     Vec::from_iter(BTreeSet::from_iter(all.map(|it| text(&it["person"])))).join(" ")
