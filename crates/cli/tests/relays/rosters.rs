@@ -360,30 +360,34 @@ fn a_failed_formula_makes_no_group() {
 fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_out_of() {
     let fleet = Fleet::start(1, "");
     let [hr, ana, mal] = ["hr", "ana", "mal"].map(|it| Member::enrol(&fleet, it, 0));
-    hr.ok(&["create", "Gate", "ana", "mal"]);
     let file = |name| write(&fleet, "crew.csv", &format!("handle,group\nana,{name}\nmal,{name}\n"));
+    let has_seat = || {
+        mal.ok(&["status"]);
+        mal.ok(&["groups"]).iter().any(|it| it["status"] == "member")
+    };
     for (name, actor, change) in [
         ("Quay", &hr, &["leave", "Quay"][..]),
         ("Yard", &ana, &["remove", "Yard", "hr"]),
         ("Dock", &ana, &["rename", "Dock", "Dock in winter"]),
         ("Gate", &hr, &["leave", "Gate"]),
     ] {
-        if name != "Gate" {
-            hr.ok(&["roster", "apply", &file(name)]);
-        }
+        match name {
+            "Gate" => hr.ok(&["create", name, "ana", "mal"]),
+            _ => hr.ok(&["roster", "apply", &file(name)]),
+        };
         hr.ok(&["policy", name, "--promote", "ana"]);
-        let old = hr.id(name);
+        let old = text(&hr.ok(&["show", name])[0]["group"]).to_owned();
         ana.ok(&["accept", &old]);
         ana.ok(&["remove", name, "mal"]);
         actor.ok(change);
         // A leave waits for a member to commit it.
         ana.ok(&["rotate", &old]);
         hr.fails(&["roster", "apply", &file(name)], 3, "a problem in 2 rows");
-        assert!(mal.ok(&["groups"]).iter().all(|it| it["status"] != "member"), "{name}");
+        assert!(!has_seat(), "{name}");
     }
     hr.ok(&["create", "Dock"]);
     hr.ok(&["roster", "apply", &file("Dock")]);
-    assert!(mal.ok(&["groups"]).iter().any(|it| it["status"] == "member"));
+    assert!(has_seat());
 }
 
 /// Bug XO1. Gil and Hal are invited after the backup, so the restore loses their accounts.
