@@ -36,12 +36,14 @@ use changes::pending_removals::PendingRemovals;
 use checks::MemberChecks;
 use checks::blame::Blame;
 use checks::senders::Senders;
+use checks::suspects::Suspects;
 use checks::unverified_rejoin::TreeDoubt;
 use log::breaker::Breaker;
 use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
+pub(crate) use membership::restart::Named;
 use membership::seats::Seats;
 use membership::{Membership, Standing};
 use recovery::EpochRecovery;
@@ -68,6 +70,7 @@ pub(crate) struct Group {
     senders: Senders,
     checks: MemberChecks,
     doubt: TreeDoubt,
+    suspects: Suspects,
     recovery: EpochRecovery,
     outbox: Outbox,
     intents: Intents,
@@ -132,7 +135,8 @@ impl Group {
     pub(crate) fn advance(&mut self, cx: &mut Scope) {
         self.absorb_sent_ahead(cx);
         self.feed.report(cx);
-        if self.roster().is_some() {
+        if let Some(roster) = self.standing.roster() {
+            self.suspects.review(roster, cx);
             self.checks.follow_log(cx);
         }
         self.fail_held(cx);
@@ -224,7 +228,7 @@ impl Group {
             return !self.awaits_direct_seat() && !self.intents.is_empty();
         }
         let queued = self.outbox.first().is_some() || !self.intents.is_empty();
-        let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
+        let can_go = !self.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
             || matches!(self.standing.membership(), Membership::Member(member) if member.metadata.creating)
     }
@@ -407,9 +411,19 @@ impl Group {
         GroupView::new(id, self, device)
     }
 
+    /// Whether nothing is sent until the user has answered a question.
+    fn is_unconfirmed(&self) -> bool {
+        self.doubt.is_unconfirmed() || self.has_suspects()
+    }
+
+    /// A removal that is under way holds messages by itself, and may settle the matter.
+    fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty() && self.intents.first_removal().is_none()
+    }
+
     fn status(&self) -> Status {
         match self.standing.membership() {
-            _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
+            _ if self.is_unconfirmed() => Status::Unconfirmed,
             Membership::Member(member) if member.metadata.creating => Status::Creating,
             Membership::Member(_) => Status::Member,
             Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,

@@ -153,6 +153,12 @@ pub(crate) enum Action {
     StampShown(Stamp),
     /// Only a wall clock says that this span of the log's time has passed, so it ages no history.
     SkipTime(Range<u64>),
+    /// A frozen group's restart from this epoch is to wait for these devices of its admins too.
+    AwaitDevices {
+        group: GroupId,
+        epoch: u64,
+        devices: Vec<DeviceId>,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

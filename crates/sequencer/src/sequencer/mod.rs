@@ -41,6 +41,7 @@ mod seat_gate;
 mod seat_queries;
 mod seatings;
 mod upkeep;
+mod witnesses;
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeSet, VecDeque};
@@ -135,6 +136,8 @@ pub struct Sequencer {
     revokers: Revokers,
     rewinds: restores::Rewinds,
     restart_rates: restart_rates::RestartRates,
+    /// The witnesses that have been asked about frozen groups, and may have been offline.
+    prompts: std::collections::BTreeSet<(DeviceId, GroupId)>,
     /// The count of the device that wants the most attestations, if that is more than others do.
     highest_count: Option<hawser_protocol::wire::NodeCount>,
     shut_out: ShutOutChecks,
@@ -170,6 +173,7 @@ impl Sequencer {
             revokers: Revokers::default(),
             rewinds: Default::default(),
             restart_rates: Default::default(),
+            prompts: <_>::default(),
             highest_count: None,
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout, now.instant),

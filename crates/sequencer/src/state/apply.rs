@@ -248,6 +248,9 @@ impl StateMachine {
                 let ends_wait = self.restoration.take_report(version, origin.device, &known);
                 return Ok(Applied::LastKnown(origin, Box::new(known), ends_wait));
             }
+            Action::AwaitDevices { group, epoch, devices } => {
+                self.restoration.await_devices(group, epoch, &devices);
+            }
             Action::PermitRestart { to, group, epoch, replaces, successor } => {
                 self.restoration.permit(group, replaces, (to.device, successor));
                 let successor = Some(successor);

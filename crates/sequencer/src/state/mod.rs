@@ -14,6 +14,7 @@ pub(crate) mod frozen;
 mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
+mod held_reports;
 mod holds;
 mod memberships;
 mod messages;

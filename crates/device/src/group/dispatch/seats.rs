@@ -2,27 +2,21 @@
 
 use std::sync::Arc;
 
+use hawser_protocol::Denial;
 use hawser_protocol::limits::CURRENT_EPOCH;
-use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::{
-    Ask, CommitBody, Enter, Entry, Head, LabelTexts, LastKnown, Reason, Record, Seat, Stamp,
+    Ask, CommitBody, Enter, Entry, Head, LabelTexts, Reason, Record, Seat, Stamp,
 };
-use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 use super::consent::marked_request;
-use crate::base::error::CommandError;
 use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Via};
-use crate::base::intent::Intent;
 use crate::base::peer::Peer;
-use crate::base::restart::RestartState;
 use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
 use crate::group::changes::claims::Claims;
-use crate::group::changes::legacy::Legacy;
 use crate::group::changes::name::Name;
 use crate::group::membership::Standing;
 use crate::group::membership::member::Member;
-use crate::group::membership::restart::Restart;
 use crate::group::membership::unseating::Unseating;
 use crate::group::membership::welcome::{lacks_leaf, open_welcome, unopened};
 use crate::group::recovery::EpochRecovery;
@@ -292,6 +286,8 @@ impl Group {
 
     /// Ends everything that was waiting, and wipes the keys.
     pub(in crate::group) fn close(&mut self, epoch: u64, sent: &Failure, cx: &mut Scope) {
+        self.keep_last_roll(None, cx);
+        self.suspects.set(Vec::new(), cx);
         self.outbox.fail_all(sent, &Failure::Moot, cx);
 
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
@@ -332,6 +328,8 @@ impl Group {
             self.senders.clear(cx);
             self.checks.leave_log(cx);
             self.prefetch.clear(cx);
+        } else {
+            self.forget_last_roll(cx);
         }
         self.claims = Claims::default();
         self.turns.next_epoch();
@@ -411,124 +409,5 @@ impl Group {
         } else {
             self.stand(Membership::Member(Box::new(member)), cx);
         }
-    }
-}
-
-// A group that the relays have lost, until the device has a seat in the one that continues it.
-impl Group {
-    /// Whether the last relay to answer had lost the group, and the device still has its roster.
-    pub(crate) fn is_frozen(&self) -> bool {
-        self.feed.is_rolled_back() && self.roster().is_some()
-    }
-
-    pub(crate) fn may_restart(&self, person: AccountId) -> bool {
-        self.is_frozen()
-            && !self.doubt.is_open()
-            && self.roster().is_some_and(|it| it.policy().may_restart(person))
-    }
-
-    pub(crate) fn want_restart(&mut self, cx: &mut Scope) -> Result<(), CommandError> {
-        let (me, epoch) = (cx.device.identity.account(), self.roster().map_or(0, Roster::epoch));
-        if !self.is_frozen() {
-            return Err(Reason::Invalid.because("only a frozen group can be restarted").into());
-        } else if !self.may_restart(me) {
-            return Err(Reason::Forbidden.because("only admins may restart the group").into());
-        }
-        let restart = self.restart();
-        restart.wanted.get_or_insert_with(|| cx.group.successor(me, epoch, cx.device.rng.rng()));
-        restart.note_answer(None);
-        restart.ask(false);
-        cx.touch(Part::Restart);
-        Ok(())
-    }
-
-    /// Has the device say what it last knew.
-    pub(crate) fn report_last_known(&mut self, has_roll: bool) {
-        self.restart().ask(has_roll);
-    }
-
-    pub(in crate::group) fn advance_restart(&mut self, cx: &mut Scope) {
-        let answer = self.seats.restart.as_ref().and_then(|it| it.answer.as_ref());
-        if answer == Some(&RestartState::WithoutSeat) && self.feed.is_rolled_back() {
-            self.fail_frozen_messages(cx);
-        }
-        let Some(restart) = &mut self.seats.restart else { return };
-        // A device that leaves gives up its roster, so it cannot wait to be asked for that.
-        let is_leaving = self.feed.is_refused() && self.intents.has_leave();
-        if is_leaving && self.standing.roster().is_some() {
-            restart.ask(true);
-        } else if self.feed.is_rolled_back()
-            && self.intents.going().any(|it| !restart.told.contains(&it))
-            && restart.report.is_none_or(|it| it.is_sent)
-        {
-            // The user has asked for a removal since.
-            restart.ask(restart.report.is_some_and(|it| it.has_roll));
-        }
-        let due = restart.report.as_mut().filter(|it| cx.device.connected && !it.is_sent);
-        let Some(report) = due else { return };
-        report.is_sent = true;
-        restart.told = self.intents.going().collect();
-        let (has_roll, successor) = (report.has_roll, restart.wanted.filter(|_| !is_leaving));
-        let roll = has_roll
-            .then(|| Box::new(self.legacy().map(|it| it.roll(cx.device)).unwrap_or_default()));
-        let epoch = match *self.standing.membership() {
-            Membership::Lost { epoch } => epoch,
-            _ => self.open_epochs().0 * u64::from(!self.is_blank()),
-        };
-        let own = (is_leaving || self.is_over()).then_some(Fact::Seat(cx.device.id).code());
-        let going = self.intents.going().chain(own).collect();
-        let known = LastKnown { group: cx.group, epoch, roll, going, successor };
-        cx.device.request(known, &mut self.restart().repeat);
-    }
-
-    /// Nobody waits for this removal, so if it fails, nothing is sent until the user has been told.
-    pub(crate) fn cast_out(&mut self, devices: Vec<DeviceId>, cx: &mut Scope) {
-        if let Ok(id) = self.request_change(Intent::Remove(devices), cx) {
-            self.intents.leave_unawaited(id);
-        }
-    }
-
-    /// The device is in the group that continues this one, which keeps only its history.
-    pub(crate) fn give_way(&mut self, successor: GroupId, left_out: Vec<String>, cx: &mut Scope) {
-        let epoch = self.roster().map_or(0, Roster::epoch).saturating_add(1);
-        self.fail_frozen_messages(cx);
-        self.recovering().end(cx);
-        self.note_removal(epoch, Unseating::Uncommitted, cx);
-        self.close(epoch, &Failure::Unknown, cx);
-        self.breaker.reset();
-        *self.restart() = Restart { done: Some((successor, left_out)), ..Restart::default() };
-        cx.device.conversations.predecessors.link(cx.group, successor);
-        cx.event(GroupEvent::RestartChanged(Some(successor)));
-        cx.touch(Part::Restart);
-    }
-
-    fn fail_frozen_messages(&mut self, cx: &mut Scope) {
-        if self.outbox.first().is_some() {
-            let why = "the group was frozen and has been restarted; send it again in the new one";
-            self.outbox.fail_all(
-                &Failure::Unknown,
-                &Failure::Refused(Reason::RolledBack.because(why)),
-                cx,
-            );
-        }
-    }
-
-    pub(crate) fn legacy(&self) -> Option<Legacy<'_>> {
-        Some(Legacy { roster: self.roster()?, removals: &self.removals, intents: &self.intents })
-    }
-
-    /// Whether the user has asked for a restart, and may.
-    pub(crate) fn wants_restart(&self, person: AccountId) -> bool {
-        self.may_restart(person)
-            && self.seats.restart.as_ref().is_some_and(|it| it.wanted.is_some())
-    }
-
-    pub(crate) fn handle_successor(&mut self, cx: &mut Scope) {
-        let is_frozen = self.feed.is_rolled_back();
-        self.restart().handle_successor(is_frozen, cx);
-    }
-
-    pub(crate) fn restart(&mut self) -> &mut Restart {
-        self.seats.restart.get_or_insert_default()
     }
 }
