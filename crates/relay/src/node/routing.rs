@@ -16,6 +16,7 @@ use self::in_transit::InTransit;
 use super::admission::{PostQueue, QueueLimits, Verdict, Window};
 use super::datagram::Datagram;
 use super::{Node, Shard};
+use crate::latency::Stage;
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
 
@@ -115,6 +116,15 @@ impl Node {
         outcome.inspect_err(|_| self.stats.unsent_datagrams += 1)
     }
 
+    /// Times a message's way to its leader. Other requests, such as lookups, also go to distant nodes.
+    pub(super) fn time_forwarding(&mut self, sent_ms: u16, request: &Request) {
+        if is_post(request) {
+            let took_ms = self.clock.latency_stamp().wrapping_sub(sent_ms).cast_signed().max(0);
+            let took = Duration::from_millis(took_ms.unsigned_abs().into());
+            self.record_latency(Stage::Forward, took);
+        }
+    }
+
     /// Whether a device is connected to this node.
     pub(super) fn is_local(&self, origin: Origin) -> bool {
         origin.node == u32::from(self.cluster.id().0)
@@ -172,6 +182,7 @@ impl Node {
             self.tell_queued(shard);
         }
         self.stats.queued_posts = queued as u64;
+        self.cluster.set_throttled(queued > 0);
         let peers = self.cluster.members().map(|it| it.id).filter(|it| *it != self.cluster.id());
         let round_trip = |it| self.cluster.round_trip_to(it).filter(|_| self.cluster.is_live(it));
         self.base_delay.review(peers.map(|it| (it, round_trip(it))));
