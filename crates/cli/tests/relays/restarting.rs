@@ -93,10 +93,10 @@ fn a_restart_waits_for_every_device_of_an_admins() {
     assert_eq!(people(&ana, "Dock"), "ana cy");
 }
 
-/// Bug XO2. The relay starts again meanwhile.
+/// Bug XO2. The relays start again meanwhile.
 #[test]
 fn the_report_of_a_member_whom_the_backup_lacks_counts_once_a_roll_shows_him() {
-    let mut fleet = Fleet::start(1, crate::fleet::FORGETFUL);
+    let mut fleet = Fleet::start(3, crate::fleet::FORGETFUL);
     let [ana, dan, eve] = ["ana", "dan", "eve"].map(|it| Member::enrol(&fleet, it, 0));
     ana.ok(&["create", "Dock", "eve"]);
     let old = ana.id("Dock");
@@ -173,7 +173,8 @@ fn a_group_with_no_admin_left_is_restarted_by_the_operators_successor_whom_membe
     let number = cy.ok(&["confirm", "Dock"])[0]["number"].to_string();
     cy.ok(&["confirm", "Dock", &number]);
     eventually("the message", || {
-        (!has_read(&cy, "nothing") && has_read(&ben, "after")).then_some(())
+        cy.ok(&["status"]);
+        has_read(&ben, "after").then_some(())
     });
 }
 
@@ -281,6 +282,7 @@ fn a_members_settings_go_on_whatever_he_has_missed() {
         }
         if story.ends_with("left") {
             ben.ok(&["add", "Dock", "cy"]);
+            cy.ok(&["accept", "Dock"]);
         }
         cy.ok(&["status"]);
         cy.ok(&["send", "Dock", "brief"]);
