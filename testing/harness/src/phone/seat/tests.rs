@@ -42,6 +42,7 @@ fn scene() -> (Device, Surroundings) {
         stand_in: false,
         brisk: Pool::start("brisk", 0, 0).unwrap(),
         slow: Pool::start("slow", 0, 0).unwrap(),
+        deep: Pool::start("deep", 0, 0).unwrap(),
         capture: tempfile::tempfile().unwrap().into(),
         poison: None,
         siege: None,
