@@ -295,3 +295,26 @@ fn a_members_settings_go_on_whatever_he_has_missed() {
         assert!(cy.ok(&["groups"]).iter().all(|it| it["muted"] == true), "{story}");
     }
 }
+
+/// Open bug KA10. Only Ana has read the revocation, and the relay offers the phone to Cy.
+#[test]
+#[cfg(feature = "planted-bugs")]
+#[should_panic(expected = "the stolen phone is back")]
+fn members_seat_no_phone_that_a_restart_has_left_out_whatever_the_relay_offers() {
+    let mut fleet = Fleet::init(1, "");
+    fleet.environment.push(("HAWSER_PLANT", "seats_after_restart".into()));
+    let mut fleet = fleet.launched();
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    let (_, stolen) = enrol(&fleet, "ben-2", &fleet.invite(&["ben"]).to_code());
+    ana.ok(&["create", "Dock", "ben", "cy"]);
+    cy.ok(&["accept", &ana.id("Dock")]);
+    fleet.admin(&["backup", "people"]);
+    ben.ok(&["devices", "revoke", &stolen]);
+    ana.ok(&["send", "Dock", "before"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    cy.ok(&["status"]);
+    cy.ok(&["send", "Dock", "after"]);
+    let members = cy.ok(&["show", "Dock"])[0]["members"].to_string();
+    assert!(!members.contains(&stolen), "the stolen phone is back");
+}
