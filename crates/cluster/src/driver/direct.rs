@@ -3,15 +3,17 @@
 //! The network dials and authenticates them like any others, and then hands them over. From there
 //! on each frame is one of the application's datagrams, and an empty one shows that the link is alive.
 
-use std::collections::{BTreeMap, VecDeque};
+mod pacing;
+
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker};
 
+use self::pacing::{Allowance, Pace, Pacer, Queue};
 use super::connection::Connection;
 use crate::ids::NodeId;
 
@@ -20,17 +22,19 @@ const TEND_INTERVAL: Duration = Duration::from_millis(250);
 /// These count tendings, so that a stall of this process is not taken for its peers' silence.
 const PING_AFTER: u32 = 8;
 const CLOSE_AFTER: u32 = 40;
-/// Datagrams are dropped while this much waits for their peer.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// About the most that is encrypted for one write.
-const WRITE_BYTES: usize = 256 << 10;
-/// The pace of all the links together while the node's way out is [crowded](crate::CROWDED). The
-/// peak's steady catching up takes 50 MiB a second, and with less than that its backlog would grow.
-const PACED_BYTES_PER_S: u32 = 64 << 20;
 
 enum Command {
     Open(NodeId, Box<Link>),
-    Send(Vec<(NodeId, Bytes)>),
+    Send(Datagrams),
+}
+
+/// What to send on the direct lane. Each list keeps its order.
+#[derive(Default)]
+pub struct Datagrams {
+    /// Small ones, which pass any of the others that are waiting.
+    pub requests: Vec<(NodeId, Bytes)>,
+    /// The others.
+    pub answers: Vec<(NodeId, Bytes)>,
 }
 
 /// Sends datagrams on the direct lane, from any thread.
@@ -48,31 +52,26 @@ pub struct DirectLinks {
     commands: mpsc::Receiver<Command>,
     links: BTreeMap<NodeId, Box<Link>>,
     pacer: Pacer,
-    /// The peer whose link was written to last. The next in order has the next turn.
-    last_written: NodeId,
+    /// How many writes there have been.
+    writes: u64,
     next_tend: Instant,
     buffer: Box<[u8]>,
 }
 
 /// The network's hold on the links that it has handed over.
 pub(super) struct Handover {
-    is_paced: Arc<AtomicBool>,
+    pace: Pace,
     sender: DirectSender,
     /// Each is shared with a link, which lasts only while both sides keep theirs.
     claims: BTreeMap<NodeId, Arc<()>>,
 }
 
-#[derive(Default)]
-struct Pacer {
-    is_on: Arc<AtomicBool>,
-    next_write: Option<Instant>,
-}
-
 struct Link {
     connection: Connection,
     claim: Arc<()>,
-    queue: VecDeque<Bytes>,
-    queued_bytes: usize,
+    queue: Queue,
+    /// The numbers of its last write, and of the last that could have answers. The oldest has the next turn.
+    written: [u64; 2],
     /// The socket may have more to read.
     is_unread: bool,
     is_closing: bool,
@@ -83,8 +82,8 @@ struct Link {
 
 impl DirectSender {
     /// Each datagram must fit in a frame, and is lost if its peer is not connected or is far behind.
-    pub fn send(&self, datagrams: Vec<(NodeId, Bytes)>) {
-        if !datagrams.is_empty() {
+    pub fn send(&self, datagrams: Datagrams) {
+        if !(datagrams.requests.is_empty() && datagrams.answers.is_empty()) {
             self.command(Command::Send(datagrams));
         }
     }
@@ -98,15 +97,12 @@ impl DirectSender {
 
 impl Handover {
     pub(super) fn new(links: &DirectLinks) -> Self {
-        Self {
-            is_paced: links.pacer.is_on.clone(),
-            sender: links.sender(),
-            claims: BTreeMap::new(),
-        }
+        Self { pace: Pace::new(&links.pacer), sender: links.sender(), claims: BTreeMap::new() }
     }
 
-    pub(super) fn set_paced(&self, is_paced: bool) {
-        self.is_paced.store(is_paced, Relaxed);
+    /// Takes the delay on the node's way out, and whether that has lately been crowded.
+    pub(super) fn review_pace(&mut self, delay: Duration, is_paced: bool, now: Instant) {
+        self.pace.review(delay, is_paced, now);
     }
 
     pub(super) fn is_open(&self, peer: NodeId) -> bool {
@@ -118,8 +114,8 @@ impl Handover {
         let link = Link {
             connection,
             claim: Arc::default(),
-            queue: VecDeque::new(),
-            queued_bytes: 0,
+            queue: Queue::default(),
+            written: [0; 2],
             is_unread: true,
             is_closing: false,
             silent: 0,
@@ -146,7 +142,7 @@ impl DirectLinks {
             commands,
             links: BTreeMap::new(),
             pacer: Pacer::default(),
-            last_written: NodeId(0),
+            writes: 0,
             next_tend: Instant::now(),
             buffer: vec![0; 128 << 10].into(),
         })
@@ -162,8 +158,10 @@ impl DirectLinks {
         let has_unread = self.links.values().any(|link| link.is_unread);
         let wait = if has_unread {
             Duration::ZERO
+        } else if self.links.values().any(|link| link.can_write(Allowance::ALL)) {
+            self.pacer.wait(Instant::now())
         } else {
-            self.pacer.wait(Instant::now()).unwrap_or(TEND_INTERVAL)
+            TEND_INTERVAL
         };
         match self.poll.poll(&mut self.events, Some(wait)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
@@ -191,12 +189,14 @@ impl DirectLinks {
     }
 
     fn write(&mut self) {
-        while self.pacer.allows(Instant::now()) {
-            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write());
-            let next = ready.min_by_key(|(peer, _)| (**peer <= self.last_written, **peer));
-            let Some((&peer, link)) = next else { return };
-            self.last_written = peer;
-            match link.write() {
+        loop {
+            let allowed = self.pacer.allowance(Instant::now());
+            let kind = usize::from(allowed.answers);
+            let ready = self.links.iter_mut().filter(|(_, link)| link.can_write(allowed));
+            let Some((&peer, link)) = ready.min_by_key(|(_, it)| it.written[kind]) else { return };
+            self.writes += 1;
+            link.written[..=kind].fill(self.writes);
+            match link.write(allowed) {
                 Ok(bytes) => self.pacer.spend(bytes, Instant::now()),
                 Err(_) => drop(self.links.remove(&peer)),
             }
@@ -213,10 +213,12 @@ impl DirectLinks {
                         self.links.insert(peer, link);
                     }
                 }
-                Command::Send(datagrams) => {
-                    for (peer, datagram) in datagrams {
-                        if let Some(link) = self.links.get_mut(&peer) {
-                            link.push(datagram);
+                Command::Send(Datagrams { requests, answers }) => {
+                    for (datagrams, is_request) in [(requests, true), (answers, false)] {
+                        for (peer, datagram) in datagrams {
+                            if let Some(link) = self.links.get_mut(&peer) {
+                                link.queue.push(datagram, is_request);
+                            }
                         }
                     }
                 }
@@ -225,40 +227,13 @@ impl DirectLinks {
     }
 }
 
-impl Pacer {
-    /// Timers are coarser than a small write's share of the pace, so writes may be this far ahead.
-    const SLACK: Duration = Duration::from_millis(2);
-
-    fn allows(&mut self, now: Instant) -> bool {
-        self.next_write.take_if(|at| *at <= now);
-        self.next_write.is_none_or(|at| at <= now + Self::SLACK)
-    }
-
-    fn wait(&self, now: Instant) -> Option<Duration> {
-        let left = self.next_write?.saturating_duration_since(now + Self::SLACK);
-        Some(left.max(Duration::from_millis(1)))
-    }
-
-    fn spend(&mut self, bytes: usize, now: Instant) {
-        let time = Duration::from_secs(bytes as u64) / PACED_BYTES_PER_S;
-        self.next_write = self.is_on.load(Relaxed).then(|| self.next_write.unwrap_or(now) + time);
-    }
-}
-
 impl Link {
-    fn push(&mut self, datagram: Bytes) {
-        if self.queued_bytes < MAX_QUEUED_BYTES {
-            self.queued_bytes += datagram.len();
-            self.queue.push_back(datagram);
-        }
-    }
-
     /// Returns whether the link should stay open.
     fn tend(&mut self) -> bool {
         self.silent = if self.connection.take_news() { 0 } else { self.silent + 1 };
         self.idle += 1;
-        if self.idle >= PING_AFTER && self.queue.is_empty() {
-            self.push(Bytes::new());
+        if self.idle >= PING_AFTER && !self.queue.has_write(Allowance::ALL) {
+            self.queue.push(Bytes::new(), true);
         }
         self.silent < CLOSE_AFTER && Arc::strong_count(&self.claim) > 1
     }
@@ -276,38 +251,14 @@ impl Link {
         Ok(())
     }
 
-    fn can_write(&self) -> bool {
-        !self.queue.is_empty() && !self.connection.is_busy()
+    fn can_write(&self, allowed: Allowance) -> bool {
+        self.queue.has_write(allowed) && !self.connection.is_busy()
     }
 
     /// Sends some of what is queued, and returns how much.
-    fn write(&mut self) -> io::Result<usize> {
-        let (mut frames, mut bytes) = (Vec::new(), 0);
-        while let Some(frame) = self.queue.pop_front_if(|_| bytes < WRITE_BYTES) {
-            bytes += frame.len();
-            frames.push(frame);
-        }
-        (self.queued_bytes, self.idle) = (self.queued_bytes - bytes, 0);
+    fn write(&mut self, allowed: Allowance) -> io::Result<usize> {
+        let (frames, bytes) = self.queue.take_write(allowed);
+        self.idle = 0;
         self.connection.send_all(&frames).map(|()| bytes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_crowded_node_sends_at_the_pace_however_small_its_writes() {
-        for bytes in [1000, WRITE_BYTES] {
-            let (mut pacer, began, mut sent) = (Pacer::default(), Instant::now(), 0);
-            pacer.is_on.store(true, Relaxed);
-            for now in (0..1000).map(|ms| began + Duration::from_millis(ms)) {
-                while pacer.allows(now) {
-                    pacer.spend(bytes, now);
-                    sent += bytes;
-                }
-            }
-            assert_eq!(sent >> 20, 64);
-        }
     }
 }

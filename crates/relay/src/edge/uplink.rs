@@ -145,7 +145,9 @@ impl Uplink {
 
     /// Gives the gateways' load. An edge that is never told of it is sent no devices.
     pub fn handle_load(&mut self, load: Load) {
-        self.steering.observe(load);
+        let behind =
+            if let Phase::Linked(link) = &self.phase { link.lag() } else { Duration::ZERO };
+        self.steering.observe(Load { delay: load.delay.max(behind), ..load });
     }
 
     /// Begins to send every device elsewhere. An operator can also ask for that, through the relay.
@@ -165,7 +167,9 @@ impl Uplink {
 
     /// Takes a gateway's next command. With no relay it is dropped: devices repeat all for the next.
     pub fn handle_command(&mut self, command: Command, charge: Option<Charge>) {
-        if let Phase::Linked(link) = &mut self.phase {
+        if let Command::Readers { gateway, count } = command {
+            self.steering.count_readers(gateway, count);
+        } else if let Phase::Linked(link) = &mut self.phase {
             link.outbound.push(charge, |out| put_command(command, out));
         }
     }
@@ -346,6 +350,13 @@ impl Uplink {
 }
 
 impl Link {
+    /// How long the oldest unanswered ping had waited when a frame last came, as Pongs queue with the
+    /// live records. Silence is left out: it is cured by another relay, and the devices should stay.
+    fn lag(&self) -> Duration {
+        let unanswered = self.pings.saturating_sub(self.answered) as u32;
+        PING * unanswered.saturating_sub(self.silent_pings + 1)
+    }
+
     fn ping(&mut self, now: Instant) -> Result<(), Fault> {
         (self.next_ping, self.pings) = (now + PING, self.pings + 1);
         self.silent_pings += 1;

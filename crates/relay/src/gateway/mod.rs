@@ -13,6 +13,7 @@ mod opened;
 mod outbox;
 mod pages;
 mod pins;
+mod readers;
 mod reads;
 mod referrer;
 mod requests;
@@ -193,6 +194,13 @@ impl Gateway {
         }
     }
 
+    /// Has all the new gateways of one node or edge share one cache of history.
+    pub fn share_pages<'a>(all: impl IntoIterator<Item = &'a mut Self>) {
+        let mut all = all.into_iter();
+        let Some(first) = all.next() else { return };
+        all.for_each(|other| other.feed.pages.join(&first.feed.pages));
+    }
+
     /// Has it stand for another release than this program's, in a simulator.
     pub fn set_versions(&mut self, versions: Versions) {
         self.versions = versions;
@@ -343,8 +351,8 @@ impl Gateway {
                 && !self.service.is_stalled()
                 && !session.device.is_some_and(|device| self.stale.holds(device))
                 && !session.candidate.is_paused()
+                && self.referrer.note_turn(session.id, &session.candidate, session.is_awaited())
             {
-                self.referrer.note_reader(session.id, &session.candidate);
                 self.feed.refill(session, &mut self.stats);
             }
             if !(is_own_lane || session.has_history()) {
@@ -396,7 +404,7 @@ impl Gateway {
         self.feed.handle_timeout(now.instant);
         self.refer_stranded(now);
         self.review_backlogs(now);
-        self.referrer.take_readers().into_iter().for_each(|id| self.consider_referring(now, id));
+        self.review_readers(now);
         self.file_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.hello_limiters.retain(|_, limiter| !limiter.is_rested(now.instant));
         self.queue_quota.forget_idle();
