@@ -36,7 +36,6 @@ use changes::pending_removals::PendingRemovals;
 use checks::MemberChecks;
 use checks::blame::Blame;
 use checks::senders::Senders;
-use checks::suspects::Suspects;
 use checks::unverified_rejoin::TreeDoubt;
 use log::breaker::Breaker;
 use log::feed::Feed;
@@ -70,7 +69,6 @@ pub(crate) struct Group {
     senders: Senders,
     checks: MemberChecks,
     doubt: TreeDoubt,
-    suspects: Suspects,
     recovery: EpochRecovery,
     outbox: Outbox,
     intents: Intents,
@@ -136,7 +134,7 @@ impl Group {
         self.absorb_sent_ahead(cx);
         self.feed.report(cx);
         if let Some(roster) = self.standing.roster() {
-            self.suspects.review(roster, cx);
+            self.seats.suspects.review(roster, cx);
             self.checks.follow_log(cx);
         }
         self.fail_held(cx);
@@ -418,7 +416,7 @@ impl Group {
 
     /// A removal that is under way holds messages by itself, and may settle the matter.
     fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty() && self.intents.first_removal().is_none()
+        !self.seats.suspects.is_empty() && self.intents.first_removal().is_none()
     }
 
     fn status(&self) -> Status {

@@ -10,7 +10,6 @@ pub(super) mod revoked;
 pub(super) mod senders;
 pub(super) mod seniority;
 pub(super) mod skips;
-pub(super) mod suspects;
 pub(super) mod unlisted;
 pub(super) mod unverified_rejoin;
 

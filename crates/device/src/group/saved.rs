@@ -78,7 +78,7 @@ impl Group {
             Part::Intent(_) | Part::Succession => self.intents.save(part),
             Part::Restart => self.seats.restart.as_ref().map(encode),
             Part::LastRoll => self.seats.last_roll.as_ref().map(encode),
-            Part::Suspects => self.suspects.save(),
+            Part::Suspects => self.seats.suspects.save(),
             Part::Striking => self.removals.save_striking(),
             Part::Sender(device) => self.senders.save(*device),
         }
@@ -224,7 +224,7 @@ impl Group {
                 Part::Intent(_) | Part::Succession => group.intents.load(part, value)?,
                 Part::Restart => group.seats.restart = Some(decode(value)?),
                 Part::LastRoll => group.seats.last_roll = Some(decode(value)?),
-                Part::Suspects => group.suspects = decode(value)?,
+                Part::Suspects => group.seats.suspects = decode(value)?,
                 Part::Striking => group.removals.load_striking(value)?,
                 Part::Sender(device) => group.senders.load(*device, value)?,
             }

@@ -164,7 +164,7 @@ impl<'a> GroupView<'a> {
 
     /// What the user is to judge, while the status is [`Status::Unconfirmed`].
     pub fn unverified_rejoin(&self) -> Option<UnverifiedRejoin> {
-        let Group { doubt, suspects, .. } = self.group;
+        let (doubt, suspects) = (&self.group.doubt, &self.group.seats.suspects);
         let of_restart = || self.group.has_suspects().then(|| suspects.question());
         doubt.question(self.group.roster()).or_else(of_restart)
     }
@@ -172,7 +172,7 @@ impl<'a> GroupView<'a> {
     /// If that question comes from the group's restart: who may not belong there, and why.
     pub fn restart_warning(&self) -> Option<String> {
         let is_asked = self.group.has_suspects() && !self.group.doubt.is_unconfirmed();
-        is_asked.then(|| restart::describe(self.group.suspects.members()))
+        is_asked.then(|| restart::describe(self.group.seats.suspects.members()))
     }
 
     /// Who added the device, if that was a stranger and the user has yet to answer.

@@ -341,7 +341,7 @@ impl Group {
         match self.seats.restart.as_mut().filter(|it| it.wanted.is_some()) {
             _ if self.doubt.is_open() => self.doubt.confirm(number, cx),
             Some(restart) => restart.confirm(number),
-            None => self.suspects.confirm(number, cx),
+            None => self.seats.suspects.confirm(number, cx),
         }
     }
 
