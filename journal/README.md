@@ -232,10 +232,12 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [A succession is committed in order](decisions/succession-is-committed-in-order.md)
 - [A conversation outlives its groups](decisions/a-conversation-outlives-its-groups.md)
 - [Shown is not read](decisions/shown-is-not-read.md)
+- [Unread messages follow a link](decisions/unread-messages-follow-a-link.md)
 - [One routine writes a whole file](decisions/one-routine-writes-a-whole-file.md)
 - [Only declining stops reading, and only what is saved accepts](decisions/only-declining-stops-reading.md)
 - [Every device keeps every deletion that it learns of](decisions/every-deletion-is-kept.md)
 - [History carries all that is shown, and a device takes all that it lacks](decisions/history-carries-all-that-is-shown.md)
+- [An order to send history is a debt](decisions/an-order-is-a-debt.md)
 - [Only an answer shows that a link works](decisions/only-an-answer-shows-that-a-link-works.md)
 
 ### Attack and overload
@@ -517,7 +519,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
-- [KA19: On full links, a send has waited for 51 s. That run has not been repeated since reads were paced](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
+- [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
 - [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
 - [ZC2: `block` of a stranger whose flood has paused his request waits 30 s and exits with 4, though the block holds](bugs/zc2-block-of-a-stranger-whose-flood-has-paused-his.md)
 - [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
@@ -530,6 +532,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)
 - [ZD8: A stranger's paused request reaches a linked device as history, and `decline` does not erase it](bugs/zd8-a-strangers-paused-request-reaches-a-linked-device-as.md)
 - [ZE2: Until an upgrade is finished, a new device in many groups may never settle on a thin uplink](bugs/ze2-until-an-upgrade-is-finished-a-new-device-in.md)
+- [ZD9: A later phone gets back from a backup what was declined or blocked](bugs/zd9-a-later-phone-gets-back-what-was-declined-or-blocked.md)
+- [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
+- [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
+- [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
 
 ### Fixed
 
@@ -1371,6 +1377,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO9: Groups never froze if the restored cluster's clock was behind](bugs/xo9-groups-never-froze-under-a-slow-clock.md)
 - [XP4: One missed message waits behind every backlog](bugs/xp4-one-missed-message-waits-behind-every-backlog.md)
 - [XP5: The merge said that balanced books did not balance, and could hide a loss](bugs/xp5-the-merge-blamed-balanced-books.md)
+- [XP31: Late relays kept their devices beside idle edges](bugs/xp31-late-relays-kept-their-devices-beside-idle-edges.md)
 - [XP20: Busy edges gave their devices to the relays, and took none back](bugs/xp20-busy-edges-gave-their-devices-to-the-relays.md)
 - [XP6: Parts counted a reader's absence as a wait](bugs/xp6-parts-counted-a-readers-absence-as-a-wait.md)
 - [XS9: An invitation was still held just after the operator had ended the hold](bugs/xs9-a-hold-outlasted-the-operators-word.md)
@@ -1414,6 +1421,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RP2: A group that was once declined never took a backup](bugs/rp2-a-declined-group-never-takes-a-backup.md)
 - [RP3: The storage limit dropped a deletion](bugs/rp3-the-limit-drops-a-deletion.md)
 - [RP5: A large history could not be backed up](bugs/rp5-a-large-history-cannot-be-backed-up.md)
+- [RP6: One failed parcel has all the history sent again](bugs/rp6-one-failed-parcel-has-all-history-sent-again.md)
 - [RR1, KA3: A lost direct conversation began again under its id](bugs/rr1-a-lost-conversation-began-again-under-its-id.md)
 - [XD10, XR13: A device that shares before its own history has come passes on only a part](bugs/xd10-a-device-that-shares-before-its-own-history-has.md)
 - [XD11: A restore skipped messages in silence](bugs/xd11-a-restore-skips-messages-in-silence.md)
@@ -1441,6 +1449,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
 - [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
 - [XP10: A leader with a full link gave up each hand-over](bugs/xp10-a-slow-leader-gave-up-each-hand-over.md)
+- [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
 - [XS10: A stranger who had once waited kept the wider quota](bugs/xs10-a-stranger-who-had-once-waited-kept-the-wider-quota.md)
 - [YA3: A burst of files that filled a link was never stored](bugs/ya3-a-burst-of-files-was-never-stored.md)
 - [YA4: A dozen downloads filled a link with repeats](bugs/ya4-a-few-downloads-collapsed-a-link.md)
