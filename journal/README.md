@@ -1458,3 +1458,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD1: A `decline` erases the restored history of a group in which the device has no seat, if somebody adds it again](bugs/zd1-a-decline-erases-the-restored-history-of-a-group.md)
 - [ZD2: Once earlier history has filled a hole, the storage limit deletes newer messages before older ones](bugs/zd2-once-earlier-history-has-filled-a-hole-the-storage.md)
 - [ZD5: A device that is linked while a request is paused never gets some of that group's messages](bugs/zd5-a-device-that-is-linked-while-a-request-is.md)
+- [ZH1: A queued removal released messages that were held from a suspect](bugs/zh1-a-queued-removal-released-held-messages.md)
+- [ZH2: A roster can still undo a removal after a restart](bugs/zh2-a-roster-still-undoes-removals-after-a-restart.md)
+- [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
+- [ZH4: A moment of a wrong clock under `hawser start` ended all invitations](bugs/zh4-a-moment-of-wrong-clock-under-start.md)
+- [ZH5: `hawser start` on a folder of 0.2.0 dates messages early](bugs/zh5-start-on-a-folder-of-0-2-0-dates-messages-early.md)
+- [ZH6: A roster still makes twins on another device](bugs/zh6-a-roster-still-makes-twins-on-another-device.md)

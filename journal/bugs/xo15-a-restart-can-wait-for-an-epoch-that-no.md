@@ -10,8 +10,8 @@ Found by: the independent test of the operator's tools at `598afa08`. What follo
 - **Cause.** frozen.rs:102 and :168. `wanted_epoch` never falls, and is tied to no device.
 - **Rule.** A device keeps its last roll when it loses its seat. That would mend XO3's first two cases too.
 
-**Fix.** A witness keeps its last roll when its seat ends, and answers with that. One that has none, such as a device of 0.2.0, leaves a wait that the restarter can end by confirming.
+**Fix.** An admin's device keeps its last roll when its seat ends, and answers with that. A witness that has none, such as an ordinary member or a device of 0.2.0, leaves a wait that the restarter can end by confirming.
 
-**Cost.** Eight bytes for each member, and 16 for each witness, in each group that a witness is out of.
+**Cost.** Eight bytes for each member, and 16 for each witness, in each group that an admin is out of.
 
 **Tests.** `a_witness_who_has_declined_still_says_whom_he_removed`, and `audit/bugs/restores/xo15_a_restart_waits_for_an_epoch_that_nobody_has.py`.

@@ -19,4 +19,4 @@ A native Linux sleep is counted by `CLOCK_BOOTTIME`, and could not be imitated. 
 
 **Fix.** The relay of `hawser start` offers its own clock for as long as it runs, so messages have the right time. Vouching for it, as the rule above had it, would have made [XK2](xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md) permanent: nothing expires by an offer. One that is declined is logged as an error, which `start` shows.
 
-**Tests.** `it_keeps_to_its_machines_clock_unless_that_would_end_a_devices_term`, and `audit/bugs/durability/xu8_start_dates_messages_early_after_a_sleep.py`.
+**Tests.** `it_keeps_to_its_machines_clock_unless_that_leaps_by_days`, and `audit/bugs/durability/xu8_start_dates_messages_early_after_a_sleep.py`.

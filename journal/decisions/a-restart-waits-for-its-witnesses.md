@@ -21,7 +21,7 @@ None of the rejected ones was built. Each fails on a case that can be written do
 | Continue the same MLS group from a member's tree | Members are at different epochs, and record numbers would be used twice |
 | **Wait for every device that could have removed anybody, and let all words only subtract** | Chosen |
 
-Every removal is known to the device that asked for it, as a commit that it has read or an intent that it still holds. So those devices are enough, and under the default rules they are only the admins'. A promotion that the restarter missed is known to the admin who made it, whose report names the next witness. A witness that has itself lost its seat keeps its last roll.
+Every removal is known to the device that asked for it, as a commit that it has read or an intent that it still holds. So those devices are enough, and under the default rules they are only the admins'. A promotion that the restarter missed is known to the admin who made it, whose report names the next witness. An admin's device that has lost its seat keeps its last roll. Any other says how far it had read, and the restart waits for a roll as late.
 
 Reports are merged as "the latest epoch at which somebody lacked this fact". That is one sorted list for a group however many report, and does not depend on their order. A false report can therefore keep people out, or stop a restart, and its remedy is the old one: a new group by hand. A report cannot excuse a witness, or a removed member could strike out the admin who removed her and so end the wait.
 

@@ -430,7 +430,8 @@ impl Group {
         self.doubt.is_unconfirmed() || self.has_suspects()
     }
 
-    /// A removal that is under way holds messages by itself, and may settle the matter.
+    /// Whether the user is asked about them. A removal that is under way may settle the matter, and
+    /// messages wait either way.
     fn has_suspects(&self) -> bool {
         !self.seats.suspects.is_empty() && self.intents.first_removal().is_none()
     }

@@ -178,7 +178,7 @@ fn a_group_with_no_admin_left_is_restarted_by_the_operators_successor_whom_membe
     });
 }
 
-/// Bug XO8.
+/// Bugs XO8 and ZH1.
 #[test]
 fn a_member_who_saw_somebody_go_is_told_who_is_back_and_sends_nothing_until_she_has_gone() {
     let mut fleet = Fleet::start(1, "");
@@ -196,7 +196,9 @@ fn a_member_who_saw_somebody_go_is_told_who_is_back_and_sends_nothing_until_she_
     for words in ["the code", "the code again"] {
         cy.fails(&["send", "Dock", words, "--timeout=4s"], 4, "eve was no longer in this group");
     }
-    ana.ok(&["remove", "Dock", "eve"]);
+    ana.ok(&["policy", "Dock", "--promote=cy"]);
+    cy.ok(&["status"]);
+    cy.ok(&["remove", "Dock", "eve"]);
     cy.ok(&["status"]);
     ana.expect("Dock", &["cy: the code", "cy: the code again"]);
     assert!(!has_read(&eve, "the code"));

@@ -390,19 +390,24 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
     assert!(has_seat());
 }
 
-/// Bug XO1. Gil and Hal are invited after the backup, so the restore loses their accounts.
+/// Bugs XO1 and ZH2. Gil, Hal and Ida are invited after the backup, so the restore loses their accounts.
 #[test]
 fn after_a_restart_a_roster_brings_back_only_those_whom_the_restore_lost() {
     let mut fleet = Fleet::start(1, "");
     let [hr, _, fay] = ["hr", "eve", "fay"].map(|it| Member::enrol(&fleet, it, 0));
     let key = appoint(&fleet, "all", &["--prefix="]);
     fleet.admin(&["backup", "people"]);
-    let file = write(&fleet, "crew.csv", "handle,group\neve,Quay\nfay,Quay\ngil,Quay\nhal,Quay\n");
+    let file = write(
+        &fleet,
+        "crew.csv",
+        "handle,group\neve,Quay\nfay,Quay\ngil,Quay\nhal,Quay\nida,Quay\n",
+    );
     hr.ok(&["roster", "apply", &file, &key]);
     fay.ok(&["leave", "Quay"]);
     hr.ok(&["remove", "Quay", "eve", "hal"]);
     lose_and_restore(&mut fleet, "people");
+    hr.fails(&["remove", "Quay", "ida", "--timeout=4s"], 4, "");
     drop(hr.command(&["restart", "Quay"]).output());
-    hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 3 rows");
+    hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 4 rows");
     assert_eq!(crate::backups::people(&hr, "Quay"), "gil hr");
 }

@@ -162,9 +162,9 @@ fn after_a_night_or_a_month_it_dates_messages_truly_and_links_devices() {
     }
 }
 
-/// Bug XU8. The wall clock leaps while it runs, as when its virtual machine has slept.
+/// Bugs XU8 and ZH4. The wall clock leaps while it runs, as when its virtual machine has slept.
 #[test]
-fn it_keeps_to_its_machines_clock_unless_that_would_end_a_devices_term() {
+fn it_keeps_to_its_machines_clock_unless_that_leaps_by_days() {
     let (clock, mut hawser) = (Fleet::init(1, "").with_wrong_clock(), Installation::new(7660));
     hawser.environment.clone_from(&clock.environment);
     let started = hawser.start();
@@ -179,7 +179,12 @@ fn it_keeps_to_its_machines_clock_unless_that_would_end_a_devices_term() {
         clock.skip_to(hours as f64 / 24.0);
         eventually("the time", || shows("time_ms", began_ms + hours * 3_600_000));
     }
+    clock.skip_to(100.0);
+    eventually("the doubt", || shows("unconfirmed_leap_ms", 99 * 86_400_000));
+    // A longer stop is believed, but not one that would end the device's term.
+    drop(started);
     clock.skip_to(800.0);
+    let _started = hawser.start();
     eventually("the doubt", || shows("unconfirmed_leap_ms", 799 * 86_400_000));
     clock.skip_to(0.5);
     hawser.ok(&["create", "Notes"]);

@@ -6,6 +6,10 @@ use hawser_sequencer::Now;
 
 use super::Node;
 
+/// The longest leap of its own clock that a node takes for a sleep, once it has served. It is a long
+/// weekend, and if the clock was wrong, an invitation of the usual week still works.
+const SLEEP_MAX_MS: u64 = 3 * 86_400_000;
+
 /// The wall clocks that are offered as evidence of a leap, with no person's word.
 #[derive(Default)]
 pub(super) struct OfferedClocks {
@@ -14,6 +18,7 @@ pub(super) struct OfferedClocks {
     /// Whether this machine's own clock is always on offer, and whether it has been found too far ahead.
     has_own: bool,
     is_own_declined: bool,
+    has_served: bool,
 }
 
 impl Node {
@@ -56,7 +61,10 @@ impl Node {
         let offered_ms = self.offered_clocks.time_ms.take().max(own_ms);
         let (from_ms, leap_ms) = (self.now.wall_ms, self.trusted_time.leap_ms());
         let span = from_ms..offered_ms.unwrap_or(0).min(from_ms + leap_ms);
-        let is_declined = !span.is_empty() && !self.sequencer.may_skip(&span);
+        self.offered_clocks.has_served |= self.is_serving();
+        let OfferedClocks { has_own, has_served, .. } = self.offered_clocks;
+        let is_long = has_own && has_served && leap_ms > SLEEP_MAX_MS;
+        let is_declined = !span.is_empty() && (is_long || !self.sequencer.may_skip(&span));
         if !is_declined {
             self.skip_to(span.end);
         } else if self.offered_clocks.has_own && !self.offered_clocks.is_own_declined {

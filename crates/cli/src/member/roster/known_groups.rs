@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::native::{Client, Error};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Device, GroupView, HandleSet, NAME_BYTES, Status};
+use hawser_client::{Device, GroupView, HandleSet, NAME_BYTES, RestartState, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, AccountId, GroupId};
 
@@ -36,6 +36,8 @@ pub(super) struct KnownGroup {
     seen: HandleSet,
     /// Those of them who were last shown going.
     gone: HandleSet,
+    /// Those whom this device left out in restarting it. It may know of removals that its timeline lacks.
+    left_out: HandleSet,
     /// The timeline lacks some of what happened up to this time: before a seat, in a gap, or by trimming.
     forgotten_ms: u64,
 }
@@ -120,8 +122,13 @@ impl KnownGroup {
             let (id, roll) = (group.id(), group.handles());
             let awaited = group.awaited().into_iter().map(|it| it.person).collect();
             let chain = device.groups_of(device.conversation(id));
+            let restarts = chain.iter().filter_map(|it| device.group(*it)?.restart());
+            let left_out = HandleSet::from_iter(restarts.flat_map(|it| match it {
+                RestartState::Done { left_out, .. } => left_out,
+                _ => Vec::new(),
+            }));
             let (seen, gone, forgotten_ms) = Default::default();
-            Ok(Self { id, roll, awaited, since, chain, seen, gone, forgotten_ms })
+            Ok(Self { id, roll, awaited, since, chain, seen, gone, left_out, forgotten_ms })
         }
     }
 
@@ -177,7 +184,8 @@ impl KnownGroup {
         person: &str,
         account: Option<&Account>,
     ) -> Result<(), &'static str> {
-        if account.map_or(&self.gone, |_| &self.seen).contains(person) {
+        let shown = account.map_or(&self.gone, |_| &self.seen);
+        if shown.contains(person) || self.left_out.contains(person) {
             Err("this person has been removed, or has left; only `hawser add` undoes that")
         } else if account.is_some_and(|it| it.opened_ms() <= self.forgotten_ms) {
             Err(

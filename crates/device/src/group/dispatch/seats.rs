@@ -7,7 +7,7 @@ use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{
     Ask, CommitBody, Enter, Entry, Head, LabelTexts, LastKnown, Message, Reason, Record, Seat,
-    Stamp, Who,
+    Stamp,
 };
 use hawser_protocol::{AccountId, Denial, GroupId};
 
@@ -493,14 +493,12 @@ impl Group {
         cx.device.request(known, &mut self.restart().repeat);
     }
 
-    /// The seat is ending. If the device was a witness, it keeps the roll that it read last: that of the
+    /// The seat is ending. If the device was an admin's, it keeps the roll that it read last: that of the
     /// commit which has removed it, if there is one.
     pub(in crate::group) fn keep_last_roll(&mut self, next: Option<&Roster>, cx: &mut Scope) {
         let Some(legacy) = self.legacy().filter(|_| self.seats.last_roll.is_none()) else { return };
-        let policy = legacy.roster.policy();
-        let is_witness =
-            policy.may_restart(cx.device.identity.account()) || policy.remove() != Who::Admins;
-        if is_witness && !cx.group.is_direct() && !self.doubt.is_open() {
+        let is_admin = legacy.roster.policy().is_admin(cx.device.identity.account());
+        if is_admin && !cx.group.is_direct() && !self.doubt.is_open() {
             let legacy = Legacy { roster: next.unwrap_or(legacy.roster), ..legacy };
             let (epoch, roll) = (legacy.roster.epoch(), legacy.roll(cx.device).encode_to_vec());
             self.seats.last_roll = Some(Box::new(LastRoll { epoch, roll }));

@@ -305,7 +305,7 @@ impl Group {
             is_offline: !device.connected || device.link.is_relay_silent,
             is_paused: self.is_paused(),
             is_rolled_back: self.feed.is_refused(),
-            is_unconfirmed: self.is_unconfirmed(),
+            is_unconfirmed: self.doubt.is_unconfirmed() || !self.seats.suspects.is_empty(),
             is_creating: member.is_some_and(|it| it.metadata.creating),
             lacks_keys: member.is_none() || self.doubt.is_open(),
             has_backlog: !self.is_caught_up(),

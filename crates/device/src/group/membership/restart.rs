@@ -50,7 +50,7 @@ pub(crate) struct Named {
     pub(crate) is_by_heir: bool,
 }
 
-/// The roll of the last epoch that a witness read before its seat ended. It may be all that shows a
+/// The roll of the last epoch that an admin's device read before its seat ended. It may be all that shows a
 /// removal or a promotion, if the relays lose the log.
 #[derive(Serialize, Deserialize)]
 pub(in crate::group) struct LastRoll {
