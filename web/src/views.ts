@@ -45,6 +45,10 @@ relaysFull: boolean,
  */
 notifying: boolean | null, push: Push, exchange: Exchange,
 /**
+ * Why the relays refuse the history that it is sending, if they do.
+ */
+historyRefusal: string | null,
+/**
  * Whether it can take a backup in.
  */
 canRestore: boolean, groups: Array<Summary>, displayName: string,
@@ -160,6 +164,18 @@ trouble: string | null,
  */
 mayRestart: boolean,
 /**
+ * Whether it is frozen at all. Any member may restart it once no admin is left.
+ */
+frozen: boolean,
+/**
+ * If its restart lacks a witness: the number that confirms it, and who would be in the new group.
+ */
+restartPlan: [number, string] | null,
+/**
+ * If a restart has made it unconfirmed: who may not belong there, and why.
+ */
+restartWarning: string | null,
+/**
  * How its restart stands.
  */
 restart: string | null,
@@ -254,6 +270,18 @@ trouble: string | null,
  * Whether it is frozen, and the user may restart it.
  */
 mayRestart: boolean,
+/**
+ * Whether it is frozen at all. Any member may restart it once no admin is left.
+ */
+frozen: boolean,
+/**
+ * If its restart lacks a witness: the number that confirms it, and who would be in the new group.
+ */
+restartPlan: [number, string] | null,
+/**
+ * If a restart has made it unconfirmed: who may not belong there, and why.
+ */
+restartWarning: string | null,
 /**
  * How its restart stands.
  */
@@ -648,7 +676,7 @@ export type Exchange = {
  */
 sending: boolean,
 /**
- * Whether it has yet to fetch some that they hold for it.
+ * Whether it has yet to fetch some, or a sibling has said that more is to come.
  */
 receiving: boolean,
 /**

@@ -97,7 +97,7 @@ pub struct Device {
     directory: Directory,
     downloads: Downloads,
     inbox: Inbox,
-    next_offers: Option<cursors::NextOffers>,
+    offers_part: Option<cursors::OffersPart>,
     isolation: Isolation,
     push: PushReporter,
     work: Worklist,
@@ -192,7 +192,7 @@ impl Device {
             directory: Directory::default(),
             downloads: Downloads::default(),
             inbox: Inbox::default(),
-            next_offers: None,
+            offers_part: None,
             isolation: Isolation::default(),
             push: PushReporter::default(),
             work: Worklist::default(),
@@ -507,7 +507,11 @@ impl Device {
 
     fn wait(&self) -> Wait {
         let is_asking = self.directory.is_waiting() || self.account.has_operations();
-        if self.presence.is_expectant() || !self.work.operations().is_empty() || is_asking {
+        // A leave that the log has waits only for another member, who may be away for days.
+        let is_awaited =
+            |id: &GroupId| self.group(*id).is_some_and(|it| !it.is_departing(self.id()));
+        let has_operations = self.work.operations().iter().any(is_awaited);
+        if self.presence.is_expectant() || has_operations || is_asking {
             Wait::Operation
         } else if self.cx.connected
             && !(self.work.unsettled().is_empty()

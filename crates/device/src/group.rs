@@ -42,6 +42,7 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
+pub(crate) use membership::restart::Named;
 use membership::seats::Seats;
 use membership::{Membership, Standing};
 use recovery::EpochRecovery;
@@ -99,6 +100,11 @@ impl Group {
 
     /// Forgets which requests have been sent, so that the unanswered ones are sent again.
     pub(crate) fn rewind(&mut self) {
+        self.rewind_all_but_intents();
+        self.intents.rewind();
+    }
+
+    fn rewind_all_but_intents(&mut self) {
         if !self.feed.has_head() {
             self.feed.restart();
         }
@@ -110,7 +116,12 @@ impl Group {
         self.claims.rewind();
         self.turns.rewind();
         self.seating.rewind();
-        self.intents.rewind();
+    }
+
+    /// Whether it is a paused request that the user is leaving. It reads up to the leave only much later,
+    /// so it goes by the relay's word for that.
+    pub(in crate::group) fn is_leaving_unread(&self) -> bool {
+        self.consent.blocks() && self.intents.has_leave()
     }
 
     /// Whether the relay has taken the device's cursor, and so has not lost the group.
@@ -132,7 +143,8 @@ impl Group {
     pub(crate) fn advance(&mut self, cx: &mut Scope) {
         self.absorb_sent_ahead(cx);
         self.feed.report(cx);
-        if self.roster().is_some() {
+        if let Some(roster) = self.standing.roster() {
+            self.seats.suspects.review(roster, cx);
             self.checks.follow_log(cx);
         }
         self.fail_held(cx);
@@ -140,6 +152,9 @@ impl Group {
         self.advance_restart(cx);
         if self.is_paused() {
             self.pause(cx);
+            if self.is_leaving_unread() && cx.device.connected {
+                self.send_removals_early(cx);
+            }
         } else if cx.device.connected {
             self.make_requests(cx);
         }
@@ -224,15 +239,15 @@ impl Group {
             return !self.awaits_direct_seat() && !self.intents.is_empty();
         }
         let queued = self.outbox.first().is_some() || !self.intents.is_empty();
-        let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
+        let can_go = !self.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
             || matches!(self.standing.membership(), Membership::Member(member) if member.metadata.creating)
     }
 
     /// Whether there is nothing to wait for: the group is idle, or has been set aside.
     pub(crate) fn is_settled(&self) -> bool {
-        let is_set_aside =
-            self.consent.blocks() || (self.breaker.is_open() && self.breaker.is_persistent());
+        let is_set_aside = (self.consent.blocks() && !self.awaits_leave())
+            || (self.breaker.is_open() && self.breaker.is_persistent());
         (self.is_idle() || is_set_aside) && self.recovery.wanted_page().is_none()
     }
 
@@ -340,7 +355,10 @@ impl Group {
     fn pause(&mut self, cx: &mut Scope) {
         self.feed.unfollow(cx);
         let restart = self.seats.restart.take();
-        self.rewind();
+        match self.is_leaving_unread() {
+            true => self.rewind_all_but_intents(),
+            false => self.rewind(),
+        }
         self.seats.restart = restart;
         self.repeats().into_iter().for_each(RetryTimer::reset);
     }
@@ -407,9 +425,20 @@ impl Group {
         GroupView::new(id, self, device)
     }
 
+    /// Whether nothing is sent until the user has answered a question.
+    fn is_unconfirmed(&self) -> bool {
+        self.doubt.is_unconfirmed() || self.has_suspects()
+    }
+
+    /// Whether the user is asked about them. A removal that is under way may settle the matter, and
+    /// messages wait either way.
+    fn has_suspects(&self) -> bool {
+        !self.seats.suspects.is_empty() && self.intents.first_removal().is_none()
+    }
+
     fn status(&self) -> Status {
         match self.standing.membership() {
-            _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
+            _ if self.is_unconfirmed() => Status::Unconfirmed,
             Membership::Member(member) if member.metadata.creating => Status::Creating,
             Membership::Member(_) => Status::Member,
             Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,

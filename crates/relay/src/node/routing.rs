@@ -63,7 +63,9 @@ impl Node {
                 .or_else(|| self.sequencer.greet(self.now, caller.device, hello))
         {
             let refuse = |denial| About::subject(Subject::Hello).refuse(denial);
-            return self.tell(caller, answer.map_or_else(refuse, Notice::from));
+            let prompts = answer.is_ok().then(|| self.sequencer.missed_prompts(caller.device));
+            self.tell(caller, answer.map_or_else(refuse, Notice::from));
+            return prompts.into_iter().flatten().for_each(|it| self.tell(caller, it));
         }
         self.route(self.origin(self.cluster.id(), caller), request);
     }
@@ -237,7 +239,9 @@ impl Node {
     /// Returns whether the request was refused, as the disks have no room for it.
     fn refuse_for_space(&mut self, shard: u16, origin: Origin, request: &Request) -> bool {
         let leading = self.shards[usize::from(shard)].role.is_leading();
-        let Some(refusal) = self.refusal_for_space(request, leading) else { return false };
+        let Some(refusal) = self.refusal_for_space(origin.device, request, leading) else {
+            return false;
+        };
         self.stats.full_refusals += 1;
         self.notify(origin, refusal.into());
         true
