@@ -500,6 +500,15 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
 - [ZH5: `hawser start` on a folder of 0.2.0 dates messages early](bugs/zh5-start-on-a-folder-of-0-2-0-dates-messages-early.md)
 - [ZH6: A roster still makes twins on another device](bugs/zh6-a-roster-still-makes-twins-on-another-device.md)
+- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
+- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
+- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
+- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
+- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
+- [XP32: A send waited 74 s on an edge, after a region had returned](bugs/xp32-a-send-waited-74-s-on-an-edge.md)
+- [XP33: A crowd that reads home copies delays the log](bugs/xp33-home-copies-are-not-paced.md)
+- [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
 
 ### Fixed
 
@@ -1407,7 +1416,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
-- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s (only a lead)](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
 - [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
 - [XP10: A leader with a full link gave up each hand-over](bugs/xp10-a-slow-leader-gave-up-each-hand-over.md)
@@ -1422,19 +1430,16 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZH1: A queued removal released messages that were held from a suspect](bugs/zh1-a-queued-removal-released-held-messages.md)
 - [ZH4: A moment of a wrong clock under `hawser start` ended all invitations](bugs/zh4-a-moment-of-wrong-clock-under-start.md)
 - [EH2: History that is shared late goes with its sender](bugs/eh2-late-history-goes-with-its-sender.md)
-- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md)
 - [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md)
 - [XF5: Unread messages do not follow a link](bugs/xf5-unread-messages-do-not-follow-a-link.md)
 - [KA20: Where anyone may remove, a large group's restart waits for every device](bugs/ka20-where-anyone-may-remove-a-large-groups-restart-waits.md)
 - [KA36: A new phone can keep a message's old words, if the edit races its history](bugs/ka36-a-new-phone-can-keep-a-messages-old-words.md)
-- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
 - [XC2: One slow clock keeps a power cut from ending, and `admin status` blames the disks](bugs/xc2-one-slow-clock-keeps-a-power-cut-from-ending.md)
 - [XD12: History that was sent to a new device can fail to arrive, and nobody is told](bugs/xd12-history-that-was-sent-to-a-new-device-can.md)
 - [XD13: The bindings' `exchange` can say that nothing is left before it has begun](bugs/xd13-the-bindings-exchange-can-say-that-nothing-is-left.md)
 - [XD9: `devices share` can exit with 0 though no history was sent](bugs/xd9-devices-share-can-exit-with-0-though-no-history.md)
 - [XF3: A half-finished link looks finished in the web app, and revoking the old phone makes the loss final](bugs/xf3-a-half-finished-link-looks-finished-in-the-web.md)
-- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
 - [XK2: `hawser start` and `resume` confirm their own machine's clock, and a wrong one expires unread messages](bugs/xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md)
 - [XL2: In a full group, a replacement phone misses the first message](bugs/xl2-in-a-full-group-a-replacement-phone-misses-the.md)
 - [XL3: A full group accepts people whom it cannot seat, and they miss its messages](bugs/xl3-a-full-group-accepts-people-whom-it-cannot-seat.md)
@@ -1443,7 +1448,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO11: `devices revoke-this` gives up a frozen group](bugs/xo11-devices-revoke-this-gives-up-a-frozen-group.md)
 - [XO14: A queued removal of somebody with no device does not hold in a restarted group](bugs/xo14-a-queued-removal-of-somebody-with-no-device-does.md)
 - [XO15: A restart can wait for an epoch that no device has](bugs/xo15-a-restart-can-wait-for-an-epoch-that-no.md)
-- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
 - [XO3: Nobody can restart a group whose admin has changed since the backup](bugs/xo3-nobody-can-restart-a-group-whose-admin-has-changed.md)
 - [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
 - [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
@@ -1452,7 +1456,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
 - [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
 - [ZC2: `block` of a stranger whose flood has paused his request waits 30 s and exits with 4, though the block holds](bugs/zc2-block-of-a-stranger-whose-flood-has-paused-his.md)
-- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [ZD3: `read` can list a newer edit before an older one](bugs/zd3-read-can-list-a-newer-edit-before-an-older.md)
 - [ZD4: After a storage limit and a restore, a reaction can be listed twice](bugs/zd4-after-a-storage-limit-and-a-restore-a-reaction.md)
 - [ZD7: After a disappearing message, history for a later hole can lose a reaction, or leave out an edited message](bugs/zd7-after-a-disappearing-message-history-for-a-later-hole.md)

@@ -4,6 +4,8 @@ Bug: KA8
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
+Open: Somebody who had declined a frozen group may have to be added twice after its restart.
+
 - **What.** A decline that is queued in a frozen group is forgotten at its restart. She is seated in the new group
 - **Harm.** Broken promise
 - **Recorded in.** Only a note at the release. No entry and no test

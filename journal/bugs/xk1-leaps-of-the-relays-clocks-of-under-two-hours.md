@@ -4,6 +4,8 @@ Bug: XK1, KA7
 
 Found by: the independent test of keys and clocks at `598afa08`. What follows is of that commit.
 
+Open: Each restart of the relays lets their clocks leap two more hours unasked, which expires messages early.
+
 **As XK1.**
 
 `xk1_small_leaps_of_the_clocks_expire_messages.py`. **Loss. Rare fault: a time server that runs away.** This is the first half of KA7.

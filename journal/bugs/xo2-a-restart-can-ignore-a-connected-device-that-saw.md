@@ -4,6 +4,8 @@ Bug: XO2
 
 Found by: the independent test of the operator's tools at `598afa08`. What follows is of that commit.
 
+Open: A restart can undo a removal that only an admin's linked device saw, if an ordinary member added that device and both are away.
+
 - **Steps, first case.** Ana's tablet enrols by `--another-device` before the backup. After the backup an ordinary member seats it, and it removes Eve, with exit code 0. After the restore the tablet connects and stays connected. Ana restarts the group on her phone.
 - **Second case.** Dan is added after the backup, and reads that Eve has left. After the restore he connects before Ana does, and stays connected. Ana restarts.
 - **Expected.** Eve is left out. **Got.** Eve is seated with no warning, and reads Ana's next message.

@@ -4,6 +4,8 @@ Bug: ZC6
 
 Found by: the independent test of the fixes that followed `598afa08`.
 
+Open: A member who had left, and is added again only after two restarts, loses his `disappear` and `mute` there, and `--once` sends again.
+
 - **Harm:** words meant to disappear stay, with no warning. A keyed message is doubled, and a mute is lost.
 - **Takes:** a member who is offline through two restores and restarts, or who had left before a restart and is added again.
 - **Steps:** Ben runs `send --once k`, `disappear 1h` and `mute`. After either story he sends to the new group's id, and repeats the key.

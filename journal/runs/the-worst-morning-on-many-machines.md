@@ -122,8 +122,26 @@ These are read from counters, and none was traced.
 3. **Reads took the rest of that thread.** Once the morning began it was 87% busy on the median relay, and the log fell behind before any fault.
 4. **Edges then gave their devices to the relays, which never gave them back.** The lost region added its own. Relays' links filled, a quorum took a second, and edges stood idle. It was still so at the end of the drain.
 
+## Nine relays and 27 edges, after the last changes
+
+The nine relays' workload again, at `de21c7c5`, with edges of four cores and 28 load machines, for 78 core-hours. Short names were out, and the fix for [XP31](../bugs/xp31-late-relays-kept-their-devices-beside-idle-edges.md) was in.
+The hosts were busy: they withheld 1.1 to 2.6 cores from the median relay before the fault, and up to five from the worst. Phones were 220 ms late to act at p99, and 2 s late to read.
+
+**Nothing was lost or forked, every send was acknowledged, and nothing was owed at the limit.** P2 broke, as [a send waited for 74 s](../bugs/xp32-a-send-waited-74-s-on-an-edge.md).
+
+| | Aim at p99 | Half | Slowest 1% | The same on the median load machine |
+|---|---|---|---|---|
+| Excess, in the peak alone | 0.3 s | 0.19 s | 0.84 s | 0.66 s |
+| The reply is saved | 4 s | 2.2 s | 9.5 s | 5.0 s |
+| The backlog is read | 60 s | 16 s | 142 s | 49 s |
+| Others' excess | 1 s | 0.18 s | 1.9 s | 0.8 s |
+| A removal | 2 s | 0.33 s | 1.8 s | |
+
+The slowest backlogs were on two load machines whose phones were over a second late. With the region down, the median relay had up to 1,300 devices and the worst 6,500, and the log kept its full rate.
+A quorum took 125 to 131 ms while hosts withheld most, and 91 when they did not. The pulse was 30 ms then, so the peak alone was slower than in the run before.
+
 ## What stands in the way
 
-- **One thread applies every log, admits every request and plans every read.** With edges it fills at about the peak, while links are 55% busy and half of the cores idle. Applying shards on several threads would end that, and was not tried.
+- **[One thread](../bugs/xp34-one-thread-fills-at-the-peak.md) applies every log, admits every request and plans every read.** With edges it fills at about the peak, while links are 55% busy and half of the cores idle. Applying shards on several threads would end that, and was not tried.
 - **Without edges it is still the link.** [A delivery takes two packets](what-a-delivery-costs-in-packets.md), of which none could be removed.
 - **The third question has no answer.** Forty relays alone were not run, as this run had taken the machine-hours of two.

@@ -1,0 +1,15 @@
+# A send waited 74 s on an edge, after a region had returned
+
+Bug: XP32
+
+Found by: [the worst morning on many machines](../runs/the-worst-morning-on-many-machines.md).
+
+Open: On a morning with the loss of a region, a send has waited for 74 s on an edge.
+
+**How it showed.** In one run on nine relays, a device came online at 176 s, as the first region returned, and was referred to an edge. It sent at 184 s, and had not caught up when it moved to another edge at 258 s. Its message was then saved at once.
+
+**Cause.** Not traced. Its edge had idle cores and served other backlogs throughout. The device's own machine may have been late, as its part's phones were 6.9 s late to act at p99.
+
+**Fix.** None has been tried.
+
+**Test.** There is none.
