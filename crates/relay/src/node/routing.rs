@@ -63,9 +63,7 @@ impl Node {
                 .or_else(|| self.sequencer.greet(self.now, caller.device, hello))
         {
             let refuse = |denial| About::subject(Subject::Hello).refuse(denial);
-            let prompts = answer.is_ok().then(|| self.sequencer.missed_prompts(caller.device));
-            self.tell(caller, answer.map_or_else(refuse, Notice::from));
-            return prompts.into_iter().flatten().for_each(|it| self.tell(caller, it));
+            return self.tell(caller, answer.map_or_else(refuse, Notice::from));
         }
         self.route(self.origin(self.cluster.id(), caller), request);
     }

@@ -3,13 +3,10 @@
 //! Only entries of format 16 put anything here. So a snapshot that has nothing here is written as format
 //! 15, and the previous release can read all that are taken before the upgrade is finished.
 
-use std::sync::Arc;
-
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use super::held_reports::HeldReports;
-use super::{SkippedTime, Snapshot};
+use super::Snapshot;
 use crate::continuity::Branches;
 use crate::paged_map::PagedMap;
 
@@ -18,8 +15,6 @@ use crate::paged_map::PagedMap;
 pub(super) struct Added {
     reported: PagedMap<DeviceId, u64>,
     branches: Branches,
-    skipped_time: SkippedTime,
-    held: PagedMap<GroupId, Arc<HeldReports>>,
 }
 
 impl Added {
@@ -27,19 +22,11 @@ impl Added {
     pub(super) fn of(snapshot: &Snapshot) -> Option<Self> {
         let reported = snapshot.restoration.reported.clone();
         let branches = snapshot.shard.continuity.branches.clone();
-        let skipped_time = snapshot.shard.skipped_time.clone();
-        let held = snapshot.restoration.held.clone();
-        let is_empty = held.is_empty()
-            && reported.is_empty()
-            && branches.is_empty()
-            && skipped_time.is_empty();
-        (!is_empty).then_some(Self { reported, branches, skipped_time, held })
+        (!reported.is_empty() || !branches.is_empty()).then_some(Self { reported, branches })
     }
 
     pub(super) fn complete(self, mut snapshot: Snapshot) -> Snapshot {
-        let Self { reported, branches, skipped_time, held } = self;
-        snapshot.shard.skipped_time = skipped_time;
-        snapshot.restoration.held = held;
+        let Self { reported, branches } = self;
         snapshot.shard.continuity.branches = branches;
         snapshot.restoration.reported = reported;
         snapshot
