@@ -370,7 +370,6 @@ Measurements, soaks and independent checks.
 - [Checking the promises on the final code](runs/checking-the-promises-on-the-final-code.md)
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
-- [The fixes to clocks, rosters and restarts did not land](runs/clocks-rosters-and-restarts-did-not-land.md)
 
 ## Bugs
 
@@ -412,9 +411,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 - [RV1: A revocation is known before its list, and a rollback then hides the thief's phone](bugs/rv1-a-revocation-is-known-before-its-list.md)
-- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md) (not reached)
-- [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md) (not reached)
-- [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md) (not reached)
 - [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
 - [KA10: A captured relay can offer a seat in a restarted group to a phone that was revoked after the backup](bugs/ka10-a-captured-relay-can-offer-a-seat-in-a.md)
 - [KA11: A browser can delete a device when its disk is full, or lose words if it is killed just after Send](bugs/ka11-a-browser-can-delete-a-device-when-its-disk.md)
@@ -423,7 +419,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA16: A lying relay can make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
 - [KA17: A captured relay can end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
 - [KA18: Where `f1688e7b` deferred a succession, a later joiner can post against the rule, or displace the heir](bugs/ka18-where-f1688e7b-deferred-a-succession-a-later-joiner-can.md)
-- [KA20: Where anyone may remove, a large group's restart waits for every device](bugs/ka20-where-anyone-may-remove-a-large-groups-restart-waits.md)
 - [KA21: One false report can keep people out of a restarted group, or stop its restart](bugs/ka21-one-false-report-can-keep-people-out-of-a.md)
 - [KA22: A relay that is resumed with its memory can panic](bugs/ka22-a-relay-that-is-resumed-with-its-memory-can.md)
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
@@ -442,7 +437,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA4: A sender is not told when a confirmed message passes a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [KA5: A phone that is later revoked can plant made-up history on a device that is under a week old](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
-- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
 - [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
 - [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
 - [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
@@ -457,7 +451,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XB7: A restart tells every member in the web app that they are out of the group](bugs/xb7-a-restart-tells-every-member-in-the-web-app.md)
 - [XB8: The web app says untrue things of a frozen group](bugs/xb8-the-web-app-says-untrue-things-of-a-frozen.md)
 - [XB9: Somebody who is left out of a restart gets no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
-- [XC2: One slow clock keeps a power cut from ending, and `admin status` blames the disks](bugs/xc2-one-slow-clock-keeps-a-power-cut-from-ending.md)
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XE1: A lost edge silences a group for a phone that subscribed while asleep](bugs/xe1-a-lost-edge-silences-a-group-for-a-phone.md)
 - [XE3: One device's Lookups can get its whole edge cut off](bugs/xe3-one-devices-lookups-can-get-its-whole-edge-cut.md)
@@ -467,24 +460,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XF6: After a link or a restore, the list of groups hides that history has come](bugs/xf6-after-a-link-or-a-restore-the-list-of.md)
 - [XF8: The web app's restore has smaller faults of wording and order](bugs/xf8-the-web-apps-restore-has-smaller-faults-of-wording.md)
 - [XF9: The web app's export has smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
-- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
-- [XK2: `hawser start` and `resume` confirm their own machine's clock, and a wrong one expires unread messages](bugs/xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [XK5: Nobody can be removed from a group that a program of an earlier release founded without admins](bugs/xk5-nobody-can-be-removed-from-a-group-that-a.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
 - [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
-- [XO1: After a restart, a roster brings back everyone who had been removed](bugs/xo1-after-a-restart-a-roster-brings-back-everyone-who.md)
-- [XO11: `devices revoke-this` gives up a frozen group](bugs/xo11-devices-revoke-this-gives-up-a-frozen-group.md)
 - [XO12: A repeated `restart` can give a dead group as the new one](bugs/xo12-a-repeated-restart-can-give-a-dead-group-as.md)
-- [XO14: A queued removal of somebody with no device does not hold in a restarted group](bugs/xo14-a-queued-removal-of-somebody-with-no-device-does.md)
-- [XO15: A restart can wait for an epoch that no device has](bugs/xo15-a-restart-can-wait-for-an-epoch-that-no.md)
-- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
-- [XO3: Nobody can restart a group whose admin has changed since the backup](bugs/xo3-nobody-can-restart-a-group-whose-admin-has-changed.md)
 - [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
-- [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
-- [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
 - [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
 - [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
 - [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
@@ -494,9 +477,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
 - [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
 - [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
-- [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
 - [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
-- [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
 - [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
 - [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
 - [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
@@ -512,11 +493,19 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
 - [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
 - [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
-- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
 - [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
-- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
+- [ZH2: A roster can still undo a removal after a restart](bugs/zh2-a-roster-still-undoes-removals-after-a-restart.md)
+- [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
+- [ZH5: `hawser start` on a folder of 0.2.0 dates messages early](bugs/zh5-start-on-a-folder-of-0-2-0-dates-messages-early.md)
+- [ZH6: A roster still makes twins on another device](bugs/zh6-a-roster-still-makes-twins-on-another-device.md)
+- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
+- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
+- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
+- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
+- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [XP32: A send waited 74 s on an edge, after a region had returned](bugs/xp32-a-send-waited-74-s-on-an-edge.md)
 - [XP33: A crowd that reads home copies delays the log](bugs/xp33-home-copies-are-not-paced.md)
 - [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
@@ -1443,18 +1432,34 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD1: A `decline` erases the restored history of a group in which the device has no seat, if somebody adds it again](bugs/zd1-a-decline-erases-the-restored-history-of-a-group.md)
 - [ZD2: Once earlier history has filled a hole, the storage limit deletes newer messages before older ones](bugs/zd2-once-earlier-history-has-filled-a-hole-the-storage.md)
 - [ZD5: A device that is linked while a request is paused never gets some of that group's messages](bugs/zd5-a-device-that-is-linked-while-a-request-is.md)
+- [ZH1: A queued removal released messages that were held from a suspect](bugs/zh1-a-queued-removal-released-held-messages.md)
+- [ZH4: A moment of a wrong clock under `hawser start` ended all invitations](bugs/zh4-a-moment-of-wrong-clock-under-start.md)
 - [EH2: History that is shared late goes with its sender](bugs/eh2-late-history-goes-with-its-sender.md)
+- [BR2: A removed admin can pass off a group as the restarted one](bugs/br2-a-removed-admin-passes-off-a-group.md)
+- [BR3: A restart goes on waiting for an admin's phone that never fetched the group](bugs/br3-a-restart-waits-for-a-phone-without-the-group.md)
 - [XF5: Unread messages do not follow a link](bugs/xf5-unread-messages-do-not-follow-a-link.md)
+- [KA20: Where anyone may remove, a large group's restart waits for every device](bugs/ka20-where-anyone-may-remove-a-large-groups-restart-waits.md)
 - [KA36: A new phone can keep a message's old words, if the edit races its history](bugs/ka36-a-new-phone-can-keep-a-messages-old-words.md)
+- [XC2: One slow clock keeps a power cut from ending, and `admin status` blames the disks](bugs/xc2-one-slow-clock-keeps-a-power-cut-from-ending.md)
 - [XD12: History that was sent to a new device can fail to arrive, and nobody is told](bugs/xd12-history-that-was-sent-to-a-new-device-can.md)
 - [XD13: The bindings' `exchange` can say that nothing is left before it has begun](bugs/xd13-the-bindings-exchange-can-say-that-nothing-is-left.md)
 - [XD9: `devices share` can exit with 0 though no history was sent](bugs/xd9-devices-share-can-exit-with-0-though-no-history.md)
 - [XF3: A half-finished link looks finished in the web app, and revoking the old phone makes the loss final](bugs/xf3-a-half-finished-link-looks-finished-in-the-web.md)
+- [XK2: `hawser start` and `resume` confirm their own machine's clock, and a wrong one expires unread messages](bugs/xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md)
 - [XL2: In a full group, a replacement phone misses the first message](bugs/xl2-in-a-full-group-a-replacement-phone-misses-the.md)
 - [XL3: A full group accepts people whom it cannot seat, and they miss its messages](bugs/xl3-a-full-group-accepts-people-whom-it-cannot-seat.md)
 - [XL4: A device in 4,096 groups sends a linked device no history](bugs/xl4-a-device-in-4096-groups-sends-a-linked-device.md)
+- [XO1: After a restart, a roster brings back everyone who had been removed](bugs/xo1-after-a-restart-a-roster-brings-back-everyone-who.md)
+- [XO11: `devices revoke-this` gives up a frozen group](bugs/xo11-devices-revoke-this-gives-up-a-frozen-group.md)
+- [XO14: A queued removal of somebody with no device does not hold in a restarted group](bugs/xo14-a-queued-removal-of-somebody-with-no-device-does.md)
+- [XO15: A restart can wait for an epoch that no device has](bugs/xo15-a-restart-can-wait-for-an-epoch-that-no.md)
+- [XO3: Nobody can restart a group whose admin has changed since the backup](bugs/xo3-nobody-can-restart-a-group-whose-admin-has-changed.md)
+- [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
+- [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
 - [XR15: A phone that enrols while the disks are full misses messages that are written later](bugs/xr15-a-phone-that-enrols-while-the-disks-are-full.md)
 - [XR16: A repeated `enrol` can succeed, and that device never gets a group](bugs/xr16-a-repeated-enrol-can-succeed-and-that-device-never.md)
+- [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
+- [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
 - [ZC2: `block` of a stranger whose flood has paused his request waits 30 s and exits with 4, though the block holds](bugs/zc2-block-of-a-stranger-whose-flood-has-paused-his.md)
 - [ZD3: `read` can list a newer edit before an older one](bugs/zd3-read-can-list-a-newer-edit-before-an-older.md)
 - [ZD4: After a storage limit and a restore, a reaction can be listed twice](bugs/zd4-after-a-storage-limit-and-a-restore-a-reaction.md)

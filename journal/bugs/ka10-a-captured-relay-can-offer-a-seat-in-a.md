@@ -9,8 +9,8 @@ Open: A captured relay can offer a seat in a restarted group to a phone that was
 - **What.** A captured relay can offer a seat in a restarted group to a phone that was revoked after the backup
 - **Harm.** Leak
 - **Recorded in.** `runs/trying-to-break-backups.md:22`
-- **Evidence.** Inferred
+- **Evidence.** Shown with a planted fault in the relay
 
-**Fix.** None has been tried.
+**Fix.** None has been built. Members judge who is due a seat by the new roll alone, which has lost the spent invitations. They cannot go by the date of the grant, as a recovery code from before the restore is still good. The restarter would have to carry each person's next serial into the new roll, which is a change to the group's rules.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `members_seat_no_phone_that_a_restart_has_left_out_whatever_the_relay_offers` is expected to fail.

@@ -10,4 +10,4 @@ Open: After a rollback, what one person writes in a direct conversation that the
 
 **Cause.** A device cannot read a second log under an id that it holds, and no relay can tell a rollback from a power cut before a device proves it.
 
-**Test.** `a_device_that_holds_an_id_frozen_ends_what_the_other_person_begins_under_it` shows that the conversation ends. None is expected to fail for the messages before that.
+**Test.** `a_device_that_holds_an_id_frozen_ends_what_the_other_person_begins_under_it` shows that the conversation ends. `what_is_written_under_an_id_that_the_other_person_holds_frozen_is_read` is expected to fail.

@@ -4,8 +4,6 @@ Bug: XC2
 
 Found by: the independent test of the core at `598afa08`. What follows is of that commit.
 
-Open: One slow clock keeps a power cut from ending, and `admin status` blames the disks.
-
 - **Harm:** broken promise. The whole cluster stalls, and nothing is lost.
 - **It takes:** an ordinary fault. A power cut, while one relay's clock is behind by more than the outage.
 - **Script:** `xc2_one_slow_clock_keeps_a_power_cut_from_ending.py`.
@@ -24,6 +22,8 @@ Open: One slow clock keeps a power cut from ending, and `admin status` blames th
 
 **The rule.** A minority of clocks never decides whether the cluster runs, short of showing that the list has expired. Failing that, every wait names the node and the reason, and the guide lists it.
 
-**Fix.** None has been tried.
+**Fix.** A clock that is over two hours behind its logs abstains. An unaided start needs a majority by whose clocks the list is fresh, and none by which it has expired. The two hours are what the logs may have followed of a leap that was then taken back. The wait's words now name the clocks too, though not the nodes.
 
-**Test.** `audit/bugs/core/xc2_one_slow_clock_keeps_a_power_cut_from_ending.py`, expected to fail.
+**Cost.** One more bit in a replica's report. A relay of 0.2.0 ignores it, and so waits as it did.
+
+**Tests.** `a_power_cut_ends_by_itself_unless_most_clocks_are_hours_behind`, and `audit/bugs/core/xc2_one_slow_clock_keeps_a_power_cut_from_ending.py`.

@@ -4,7 +4,7 @@ Bug: XK1, KA7
 
 Found by: the independent test of keys and clocks at `598afa08`. What follows is of that commit.
 
-Open: Leaps of the relays' clocks of under two hours add up, and expire messages early.
+Open: Each restart of the relays lets their clocks leap two more hours unasked, which expires messages early.
 
 **As XK1.**
 
@@ -25,6 +25,8 @@ Open: Leaps of the relays' clocks of under two hours add up, and expire messages
 - **Recorded in.** `decisions/a-leap-waits-for-the-operator.md:36-37`, `bugs/cs1-…:13`
 - **Evidence.** Read: `crates/relay/src/trusted_time.rs:12,34`
 
-**Fix.** None has been tried.
+**Fix.** Leaps count together against the monotonic clock, in a token bucket of two hours that regains a thousandth of the time that passes. What another leader has followed counts too. See [the decision](../decisions/a-leap-waits-for-the-operator.md). KA7's other half is [XK2](xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md).
 
-**Test.** `audit/bugs/membership/xk1_small_leaps_of_the_clocks_expire_messages.py`, expected to fail.
+**What is left.** Clocks that gain under a thousandth look like time passing: 43 minutes in 30 days. A relay that restarts has a full bucket again, as its monotonic clock begins anew.
+
+**Tests.** `small_leaps_count_together` on real relays, `small_leaps_count_together_until_a_person_confirms_the_time`, and `audit/bugs/membership/xk1_small_leaps_of_the_clocks_expire_messages.py`.

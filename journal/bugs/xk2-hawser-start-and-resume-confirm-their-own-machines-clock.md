@@ -4,8 +4,6 @@ Bug: XK2
 
 Found by: the independent test of keys and clocks at `598afa08`. What follows is of that commit.
 
-Open: `hawser start` and `resume` confirm their own machine's clock, and a wrong one expires unread messages.
-
 `xk2_start_and_resume_confirm_a_wrong_clock.py`. **Loss. Rare fault: one wrong clock.** This is the second half of the ledger's KA7.
 
 - **Steps.** Ana writes to Ben, and a day passes. The machine starts once with its clock 40 days ahead, and `hawser start` runs for 40 s. The clock is put right, and Ben reads.
@@ -18,6 +16,9 @@ Open: `hawser start` and `resume` confirm their own machine's clock, and a wrong
 - **Cause (read).** `crates/cli/src/admin.rs:276` and `crates/cli/src/admin/resume.rs:86` send the machine's own time as the operator's word. In `start` that is the very clock which is in doubt.
 - **Rule.** A command confirms no leap that would expire anything unless a person has seen the date and agreed. Or let a confirmed leap expire nothing for a day.
 
-**Fix.** None has been tried.
+**Fix.** Only `confirm-time` is the operator's word. `start` and `resume` *offer* their clock. A node dates messages by that, but logs the span that it skipped, and history does not age in such a span. An offer that would take over half of what is left of any device's term is declined. See [the decision](../decisions/a-leap-waits-for-the-operator.md).
 
-**Test.** `audit/bugs/membership/xk2_start_and_resume_confirm_a_wrong_clock.py`, expected to fail.
+**Cost.** A new kind of entry in the sequencer's format 16. History is kept longer by each such stop. Where terms end every day, `resume` after a long stop now warns, and needs `confirm-time`.
+
+**Tests.** `resuming_under_a_wrong_clock_expires_nothing`, `time_for_which_only_a_clock_vouches_ages_no_message`, and `audit/bugs/membership/xk2_start_and_resume_confirm_a_wrong_clock.py`.
+That script let its first day pass in small leaps, which XK1's fix no longer follows, so it now confirms each.

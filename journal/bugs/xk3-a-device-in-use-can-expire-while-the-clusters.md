@@ -17,6 +17,6 @@ Open: A device in use can expire while the cluster's time lags.
   Expiry is by the time once that has leapt (`crates/sequencer/src/sequencer/devices.rs:168`). History allows for the logged doubt, and terms do not. With the default term of two years it would take a lag of about a year.
 - **Rule.** Whatever runs out by the log's time allows for a logged doubt, as history does.
 
-**Fix.** None has been tried.
+**Fix.** None has been built. The rule for history does not carry over, as that is the leader's choice alone, while every device checks a list's terms by the entries' dates (`crates/protocol/src/account/rules.rs`). A leader that put the expiry off would still have the renewal refused. An offered clock can no longer end a term, so it takes `confirm-time`.
 
 **Test.** `audit/bugs/membership/xk3_a_device_in_use_expires_while_the_time_lags.py`, expected to fail.

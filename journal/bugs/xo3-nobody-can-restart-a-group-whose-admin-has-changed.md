@@ -4,8 +4,6 @@ Bug: XO3
 
 Found by: the independent test of the operator's tools at `598afa08`. What follows is of that commit.
 
-Open: Nobody can restart a group whose admin has changed since the backup.
-
 - **Steps.** Five cases, each with all remaining devices connected:
   1. After the backup Ana promotes Ben, and leaves.
   2. After the backup Ana promotes Ben, and he removes her.
@@ -18,6 +16,6 @@ Open: Nobody can restart a group whose admin has changed since the backup.
 - **Cause.** restarts.rs:120 wants `admin_since`, which only the backup or an admin's roll gives (frozen.rs:123-129). A device that has lost its seat has no roll. No succession runs in a frozen group (crates/device/src/group/dispatch/seats.rs:424).
 - **Rule.** Once no admin of the backup can answer with a roll, the rule of succession picks who may restart.
 
-**Fix.** None has been tried.
+**Fix.** An admin who has left or been removed keeps her last roll, which names whoever took over. If no admin is left, the successor whom the operator named may restart the group, or any member if there is none. That always needs confirming, by the restarter and then by each member. See [the decision](../decisions/a-restart-waits-for-its-witnesses.md).
 
-**Test.** `audit/bugs/restores/xo3_nobody_can_restart_a_group_whose_admin_has_changed.py`, expected to fail.
+**Tests.** `an_admin_who_has_taken_over_since_the_backup_restarts_on_the_last_ones_word`, `a_group_with_no_admin_left_is_restarted_by_the_operators_successor_whom_members_confirm`, and `audit/bugs/restores/xo3_nobody_can_restart_a_group_whose_admin_has_changed.py`. In its three cases in which Ana can never answer, the script now confirms.

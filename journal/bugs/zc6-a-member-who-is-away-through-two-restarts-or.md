@@ -4,7 +4,7 @@ Bug: ZC6
 
 Found by: the independent test of the fixes that followed `598afa08`.
 
-Open: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again.
+Open: A member who had left, and is added again only after two restarts, loses his `disappear` and `mute` there, and `--once` sends again.
 
 - **Harm:** words meant to disappear stay, with no warning. A keyed message is doubled, and a mute is lost.
 - **Takes:** a member who is offline through two restores and restarts, or who had left before a restart and is added again.
@@ -15,6 +15,8 @@ Open: A member who is away through two restarts, or is added again after one, lo
 - **Rule:** link for the user's own settings whenever a group claims to continue one, or warn at the first send.
 - **Runs:** 3 of 3 for each story. Holds for one restart, and for a member left out and added later.
 
-**Fix.** None has been tried.
+**Fix.** As for [XO7](xo7-a-member-who-missed-a-promotion-never-takes-up.md). A device that had left asks the relays too, when it enters a group whose id binds the old one.
 
-**Test.** `audit/bugs/device/zc6_a_missed_restart_turns_off_disappearing.py`, expected to fail.
+**What is left.** A member who had left, and is added again only after two restarts, is not linked.
+
+**Tests.** `a_members_settings_go_on_whatever_he_has_missed`, and `audit/bugs/device/zc6_a_missed_restart_turns_off_disappearing.py`.

@@ -28,11 +28,28 @@ If the agreed time is over two hours beyond that, the node goes by its own figur
 That state is [a doubt](doubted-time-is-logged.md), as when a slow clock dates the log, so records that are dated early are kept longer. No other reader of the time had to change.
 The cluster's own dates, of its list and of cold starts, are capped by the node's figure too. Otherwise a cold start under wrong clocks would refuse links for 40 days.
 
-The word is the time by the operator's machine. `confirm-time` refuses unless that agrees with the nodes. `resume` gives it unasked, since it already makes the operator answer for a stop of over a day.
+The word is the time by the operator's machine. `confirm-time` refuses unless that agrees with the nodes.
+
+## Small leaps, and clocks that nobody has looked at
+
+At first each leap of under two hours was followed, and `start` and `resume` gave their machine's clock as the word. Both erased unread messages ([XK1](../bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md), [XK2](../bugs/xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md)).
+The two hours are now a token bucket. For the commands, only the last of these was built.
+
+| | Why not |
+|---|---|
+| Never take a command's clock | A laptop's federation would date messages wrongly every morning |
+| Take it if nothing expires by it | A clock that is 25 days ahead passes, and five days later a message of five days expires. And once a federation is 30 days old, every night fails |
+| Take it, and hold sweeps for a day | The log's time never goes back, so the loss only comes a day later |
+| **Date by it, and age no history by it** | |
+
+A node that takes such an *offer* has each shard log the span that it skipped ([`skipped_time.rs`](../../crates/sequencer/src/state/skipped_time.rs)), and sweeps go by the time less those spans. A device's clock after a power cut is an offer too.
+Terms cannot be treated so, as devices check them by the log's dates. So an offer is declined if it takes over half of what is left of any term, or over a year.
 
 ## What it gives up
 
 - After a true leap with no cold start, messages are dated early and credentials expire late, until the operator acts on the alert.
-- A leap of under two hours is followed, and such leaps add up. The logs of an idle cluster may be an hour old, so the margin cannot be much less.
-- An operator who resumes from a machine with the same wrong time confirms it. The refusal that asks for `--last-ran` prints that time.
+- Leaps of two hours in all are followed, and two more after each restart. The logs of an idle cluster may be an hour old, so the margin cannot be much less.
+- A wrong clock that is offered still puts the log's time ahead for good, and ends invitations and key packages early.
+- A federation that `hawser start` runs for an hour a day keeps history for 24 times as long.
+- Until the upgrade is finished no span can be logged, so an offer is taken only for under a day, and history ages by it.
 - While it doubts, a leader dates entries by its own monotonic clock, less any step of over 500 ms. That is never beyond what a majority shows.

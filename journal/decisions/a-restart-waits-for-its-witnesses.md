@@ -21,19 +21,34 @@ None of the rejected ones was built. Each fails on a case that can be written do
 | Continue the same MLS group from a member's tree | Members are at different epochs, and record numbers would be used twice |
 | **Wait for every device that could have removed anybody, and let all words only subtract** | Chosen |
 
-Every removal is known to the device that asked for it, as a commit that it has read or an intent that it still holds. So those devices are enough, and under the default rules they are only the admins'. A promotion that the restarter missed is known to the admin who made it, whose report names the next witness. A witness that has itself lost its seat has no roster, so it says how far it had read, and the restart waits for a roll as late.
+Every removal is known to the device that asked for it, as a commit that it has read or an intent that it still holds. So those devices are enough, and under the default rules they are only the admins'. A promotion that the restarter missed is known to the admin who made it, whose report names the next witness. An admin's device that has lost its seat keeps its last roll. Any other says how far it had read, and the restart waits for a roll as late.
 
 Reports are merged as "the latest epoch at which somebody lacked this fact". That is one sorted list for a group however many report, and does not depend on their order. A false report can therefore keep people out, or stop a restart, and its remedy is the old one: a new group by hand. A report cannot excuse a witness, or a removed member could strike out the admin who removed her and so end the wait.
-
-There is no flag to go on without a witness. Revoking the device does that, and is what a lost device needs anyway. The price is paid where anyone may remove: every device is then a witness, and a large group of that kind will hardly ever restart.
 
 The relays grant the restart to one device by a compare-and-set before any group is made, so the loser of a race has nothing to undo, and `Create` is unchanged.
 
 Queued messages fail with a reason, and are not carried over. Replies and reactions name records of the old log, and a stale member cannot tell a removed admin's group from a true one.
 
+## Going on without a witness
+
+At first, revoking a witness ended the wait for it, in silence ([BR1](../bugs/br1-a-restart-misses-an-unwitnessed-removal.md)), and nothing else did ([KA20](../bugs/ka20-where-anyone-may-remove-a-large-groups-restart-waits.md)). Only the last of these was built.
+
+| Option | Why not |
+|---|---|
+| Give the group to an heir once every valid device has answered | In a model of 20,000 histories that ended every hang, and raised the leaks from 3 to 42 |
+| A flag such as `--force` | A script would give it at once, and nobody would have seen the people |
+| Show the restarter's own roster | It has people whom the backup has already ruled out |
+| **The relays send what they would permit, and the user confirms a number that is a hash of those people** | Chosen |
+
+The device then seats nobody outside that list, whatever the permit says.
+
+A group with no admin left needs an heir too. That an admin has gone is taken only from the directory, or from admins' own reports, as a member who could say so could take the group. The heir may herself have been removed, and her own confirming is then worth nothing. So each member's device also holds its messages until its user confirms her.
+
+What a member's device carries into the new group is of two kinds. Restrictions, which are queued removals, leaves, declines and people seen to go, hold as soon as the new id binds the old one. The name and the user's consent pass only on the relays' word, and only to a founder who had a place.
+
 ## What stays unknowable
 
-- A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. Such a member's device asks for the removal as it enters, which holds its own messages. That check covers the devices that were seated no later than it was.
+- A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. The restarter is told if a witness is among them. Such a member's device holds its own messages as it enters. That check covers those who came no later than it did, and is not made by a device that has missed a whole restart.
 - Whether an admin was removed after the backup, if her altered app speaks before the admin who removed her. Members who read that removal do not take her group as the successor.
 - A valid device that was removed while its owner stayed is not added. But if it came by a later invitation than her others, the new group's roll takes it to be due a seat. The relays [no longer offer it one](../runs/trying-to-break-backups.md).
 - People who joined after the restarter's last epoch are not added, and the name is the restarter's.

@@ -164,6 +164,18 @@ trouble: string | null,
  */
 mayRestart: boolean,
 /**
+ * Whether it is frozen at all. Any member may restart it once no admin is left.
+ */
+frozen: boolean,
+/**
+ * If its restart lacks a witness: the number that confirms it, and who would be in the new group.
+ */
+restartPlan: [number, string] | null,
+/**
+ * If a restart has made it unconfirmed: who may not belong there, and why.
+ */
+restartWarning: string | null,
+/**
  * How its restart stands.
  */
 restart: string | null,
@@ -258,6 +270,18 @@ trouble: string | null,
  * Whether it is frozen, and the user may restart it.
  */
 mayRestart: boolean,
+/**
+ * Whether it is frozen at all. Any member may restart it once no admin is left.
+ */
+frozen: boolean,
+/**
+ * If its restart lacks a witness: the number that confirms it, and who would be in the new group.
+ */
+restartPlan: [number, string] | null,
+/**
+ * If a restart has made it unconfirmed: who may not belong there, and why.
+ */
+restartWarning: string | null,
 /**
  * How its restart stands.
  */

@@ -268,14 +268,10 @@ pub(crate) fn accounts(federation: &Path) -> Result<Accounts> {
     Accounts::new(Console::new(directory, false)?)
 }
 
-/// The same, for an operator who has just started the only relay on her own machine. It takes the
-/// time from her, as it cannot tell for how long it was stopped, and she is told of any hold.
+/// The same, for an operator who has just started the only relay on her own machine. She is told of any hold.
 pub(crate) fn accounts_after_start(federation: &Path) -> Result<Accounts> {
     let console = Console::new(open(federation)?, false)?;
-    // This comes before the relay takes devices, which would otherwise learn the old time.
-    time::tell_nodes(&console, &console.survey(&[]));
     let accounts = accounts(federation)?;
-    time::end_any_leap(&console)?;
     accounts.wait_until_open()?;
     if let Some(warning) = resume::warning(console.survey(&[]).best()?.1) {
         eprintln!("Warning: {warning}");

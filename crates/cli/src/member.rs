@@ -83,7 +83,8 @@ pub(crate) enum Enrolled {
     ///
     /// An admin can, once the operator has restored a backup. It waits for every other device that
     /// could have removed somebody, and then goes on by itself when this one is next connected.
-    Restart(naming::Which),
+    /// If one cannot connect, it shows who would be in the new group, and a number with which to confirm that.
+    Restart(restart::Args),
     Chat(chat::Args),
     Send(send::Args),
     Attach(files::Attach),
@@ -210,7 +211,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Unblock(person) => blocks::unblock(person, session).await,
         Enrolled::Blocked => blocks::list(session).await,
         Enrolled::Retry(which) => groups::retry(which.find_to_read(session).await?, session).await,
-        Enrolled::Restart(which) => restart::run(which.find(session).await?, session).await,
+        Enrolled::Restart(args) => restart::run(args, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
         Enrolled::Attach(args) => files::attach(args, session).await,

@@ -63,6 +63,8 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     if let Some(dir) = std::env::var_os("XDG_RUNTIME_DIR") {
         config.file.cluster.run_dir = dir.into();
     }
+    // Nothing else can tell for how long a laptop was off, or its virtual machine asleep.
+    config.offers_own_clock = true;
     let web = &mut config.file.web;
     (web.root, web.plain) = (app.or(web.root.take()), true);
     let url = web.root.is_some().then(|| format!("http://{address}/"));

@@ -29,6 +29,6 @@ pub use hawser_device::{
     GapCause, GroupEvent, GroupRequest, GroupView, HandleSet, Hold, Intent, IntentId, Label, Limit,
     LinkId, Listing, LoadError, LookupId, MessageId, NAME_BYTES, NotMembers, Outcome,
     PAYLOAD_BYTES, Peer, Person, PolicyEdit, PushStatus, Quota, Received, RelayMisbehaviour,
-    RestartState, Shared, Status, Task, Transfer, Trouble, UnverifiedRejoin, Upload, VerifyJob,
-    Via, Wait, agreement_code, page_key_prefix,
+    RestartPlan, RestartState, Shared, Status, Task, Transfer, Trouble, UnverifiedRejoin, Upload,
+    VerifyJob, Via, Wait, agreement_code, page_key_prefix,
 };

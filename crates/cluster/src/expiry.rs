@@ -21,6 +21,27 @@ const RENEWALS: u32 = 100;
 /// The wait of a change that outgrows a cap, or where lists never expire. Only [`Change::SkipWait`](crate::Change) ends it.
 pub const ENDLESS_WAIT: Duration = Duration::MAX;
 
+/// Whether, by one node's clock, its list may start cold with no operator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    /// It has a cap, and has not expired.
+    Fresh,
+    /// The clock is behind the node's own logs, so it abstains.
+    Unknown,
+    Stale,
+}
+
+impl Freshness {
+    /// It takes a majority. One clock by which the list has expired forbids it, since restored
+    /// machines may have had theirs put back too.
+    pub(crate) fn allows_unaided_start(
+        mut all: impl ExactSizeIterator<Item = Self> + Clone,
+    ) -> bool {
+        let fresh = all.clone().filter(|it| *it == Self::Fresh).count();
+        2 * fresh > all.len() && all.all(|it| it != Self::Stale)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ListExpiry {
     /// Zero if lists never expire.
@@ -82,18 +103,18 @@ impl ListExpiry {
         std::mem::replace(&mut node_list.cap, cap) != cap
     }
 
-    /// Whether a list may start cold with no operator. One clock by which it has expired forbids
-    /// that, since restored machines may have had theirs put back too. So does one from before its date.
-    pub(crate) fn may_start_unaided(&self, node_list: &NodeList) -> bool {
-        node_list.cap.own.is_some()
-            && match self.term(node_list) {
-                Some(term) => {
-                    self.latest() < term.end
-                        && !self.is_clock_behind
-                        && self.own + self.lifetime / RENEWALS >= term.start
-                }
-                None => !self.is_on() || node_list.version == 0,
-            }
+    /// This node's word on whether a list may start cold with no operator.
+    pub(crate) fn freshness(&self, node_list: &NodeList) -> Freshness {
+        let is_behind = |term: &Range<_>| {
+            self.is_clock_behind || self.own + self.lifetime / RENEWALS < term.start
+        };
+        match self.term(node_list) {
+            _ if node_list.cap.own.is_none() => Freshness::Stale,
+            Some(term) if self.latest() >= term.end => Freshness::Stale,
+            Some(term) if is_behind(&term) => Freshness::Unknown,
+            None if self.is_on() && node_list.version > 0 => Freshness::Stale,
+            _ => Freshness::Fresh,
+        }
     }
 
     /// How much longer a list of this date may start unaided.

@@ -121,7 +121,7 @@ impl ColdStart {
                 list(nodes)
             ),
             Self::Unfounded => "no node has a log, and this one has no `may-found` file with which to found a new cluster".into(),
-            Self::Expired => "relays have restarted, and their disks may be old backups: if they are the latest, run `hawser admin resume`".into(),
+            Self::Expired => "relays have restarted, and their disks may be old backups, or most clocks far behind: if the disks are the latest, run `hawser admin resume`".into(),
             Self::Resuming => {
                 "every node is here, and the shard is resuming from the best log".into()
             }

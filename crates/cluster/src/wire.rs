@@ -17,6 +17,7 @@ use self::fetch::FetchItem;
 use crate::branch::Branch;
 use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
+use crate::expiry::Freshness;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
 use crate::node_list::NodeList;
@@ -169,8 +170,8 @@ pub(crate) struct Report {
     pub(crate) started_empty: bool,
     /// Whether its node has caught up with the leaders since it started, or has an operator's word.
     pub(crate) vouched_for: bool,
-    /// Whether its node's list has a cap, and has not expired.
-    pub(crate) may_start_unaided: bool,
+    /// Of its node's list. Release 0.2.0 takes an abstention for a stale list.
+    pub(crate) freshness: Freshness,
     /// Whether it hears every node, and its cold start lacks nothing but an operator's word.
     pub(crate) awaits_operator: bool,
     /// Whether it means to stand in its turn.
@@ -468,7 +469,8 @@ impl Report {
         out.byte(
             u8::from(self.vouched_for)
                 | u8::from(self.awaits_operator) << 1
-                | u8::from(self.may_start_unaided) << 2,
+                | u8::from(self.freshness == Freshness::Fresh) << 2
+                | u8::from(self.freshness == Freshness::Unknown) << 3,
         );
         out.nonce(self.id);
         out.varint(self.term);
@@ -505,7 +507,11 @@ impl Report {
             started_empty: input.flag()?,
             vouched_for: flags & 1 != 0,
             awaits_operator: flags & 2 != 0,
-            may_start_unaided: flags & 4 != 0,
+            freshness: match flags & 12 {
+                4 => Freshness::Fresh,
+                8 => Freshness::Unknown,
+                _ => Freshness::Stale,
+            },
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

@@ -42,6 +42,7 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
+pub(crate) use membership::restart::Named;
 use membership::seats::Seats;
 use membership::{Membership, Standing};
 use recovery::EpochRecovery;
@@ -142,7 +143,8 @@ impl Group {
     pub(crate) fn advance(&mut self, cx: &mut Scope) {
         self.absorb_sent_ahead(cx);
         self.feed.report(cx);
-        if self.roster().is_some() {
+        if let Some(roster) = self.standing.roster() {
+            self.seats.suspects.review(roster, cx);
             self.checks.follow_log(cx);
         }
         self.fail_held(cx);
@@ -237,7 +239,7 @@ impl Group {
             return !self.awaits_direct_seat() && !self.intents.is_empty();
         }
         let queued = self.outbox.first().is_some() || !self.intents.is_empty();
-        let can_go = !self.doubt.is_unconfirmed() || self.intents.has_removal();
+        let can_go = !self.is_unconfirmed() || self.intents.has_removal();
         (queued && can_go && !self.feed.is_refused())
             || matches!(self.standing.membership(), Membership::Member(member) if member.metadata.creating)
     }
@@ -423,9 +425,20 @@ impl Group {
         GroupView::new(id, self, device)
     }
 
+    /// Whether nothing is sent until the user has answered a question.
+    fn is_unconfirmed(&self) -> bool {
+        self.doubt.is_unconfirmed() || self.has_suspects()
+    }
+
+    /// Whether the user is asked about them. A removal that is under way may settle the matter, and
+    /// messages wait either way.
+    fn has_suspects(&self) -> bool {
+        !self.seats.suspects.is_empty() && self.intents.first_removal().is_none()
+    }
+
     fn status(&self) -> Status {
         match self.standing.membership() {
-            _ if self.doubt.is_unconfirmed() => Status::Unconfirmed,
+            _ if self.is_unconfirmed() => Status::Unconfirmed,
             Membership::Member(member) if member.metadata.creating => Status::Creating,
             Membership::Member(_) => Status::Member,
             Membership::Watching(_) | Membership::Lost { .. } => Status::Rejoining,

@@ -35,7 +35,7 @@ pub use base::event::{
 pub use base::handle_set::HandleSet;
 pub use base::intent::{Hold, Intent, IntentId, Outcome, PolicyEdit};
 pub use base::label::Label;
-pub use base::restart::RestartState;
+pub use base::restart::{RestartPlan, RestartState};
 pub use base::wait::Wait;
 pub use connection::{Action, LinkId};
 pub use context::config::Config;

@@ -181,6 +181,10 @@ pub(crate) enum Part {
     Vouchers,
     /// The restart that the user has asked for, or the group that it led to.
     Restart,
+    /// An admin's evidence for a restart, once its seat has ended.
+    LastRoll,
+    /// In a restarted group, those whom the user has yet to answer for.
+    Suspects,
 }
 
 /// The first byte of every key that a driver may

@@ -43,7 +43,7 @@ impl Client {
     }
 
     /// Continues a group that the relays have lost, once their operator has restored a backup. Only an
-    /// admin may. If it must wait for other devices, it goes on by itself, as the group's `restart` shows.
+    /// admin may, while there is one. If it must wait for other devices, it goes on by itself, as the group's `restart` shows.
     pub async fn restart_group(&self, group: GroupId) -> Result<Restart> {
         call(self.0.restart_group(group)).await.map(Restart::from)
     }

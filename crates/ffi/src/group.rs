@@ -42,6 +42,12 @@ pub struct Group {
     /// Whether the relays have lost it, and the user may restart it.
     #[uniffi(default = false)]
     pub may_restart: bool,
+    /// What the restart that the user has asked for would do without the witnesses that it lacks.
+    #[uniffi(default = None)]
+    pub restart_plan: Option<RestartPlan>,
+    /// If a restart has made it unconfirmed: who may not belong there, and why.
+    #[uniffi(default = None)]
+    pub restart_warning: Option<String>,
     /// How its restart stands, if the device knows of one.
     #[uniffi(default = None)]
     pub restart: Option<Restart>,
@@ -129,6 +135,8 @@ impl From<(GroupId, Title)> for Group {
             wait: None,
             rules: None,
             may_restart: false,
+            restart_plan: None,
+            restart_warning: None,
             restart: None,
         }
     }
@@ -151,10 +159,22 @@ impl From<GroupView<'_>> for Group {
             verification_code: group.agreement().as_ref().map(agreement_code),
             wait: group.next_wait().map(Wait::from),
             may_restart: group.may_restart(),
+            restart_plan: (group.restart_plan().cloned())
+                .map(|it| RestartPlan { number: it.number, people: it.people }),
+            restart_warning: group.restart_warning(),
             restart: group.restart().map(Restart::from),
             rules: policy.map(|it| view::Rules::of(it, &group.admins()).into()),
         }
     }
+}
+
+/// What a restart that lacks a witness would do.
+#[derive(Debug, uniffi::Record)]
+pub struct RestartPlan {
+    /// Give it to `confirm` once the user has seen the people, and agreed.
+    pub number: u32,
+    /// All who would be in the new group. Some may have been removed, or have left.
+    pub people: Vec<String>,
 }
 
 /// How the restart of a frozen group stands.

@@ -2,6 +2,7 @@
 //!
 //! They exist only with the `planted-bugs` feature, and `HAWSER_PLANT` then names the one to wake.
 //! One more, `skipped_sync`, is in `hawser-cluster`, and `next_release` wakes [no bug](crate::stand_in).
+//! `seats_after_restart` plays the captured relay of bug KA10.
 
 #[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
 compile_error!(

@@ -33,6 +33,8 @@ pub struct Config {
     pub federation: Federation,
     /// Whether the node follows a leap of most clocks with no operator's word. Loading leaves it off.
     pub follows_clock_leaps: bool,
+    /// Whether it [offers](crate::Node::offer_own_clock) its own clock. Loading leaves it off.
+    pub offers_own_clock: bool,
     id: u16,
     pub(crate) permit: Permit,
 }
@@ -238,7 +240,14 @@ impl Config {
         let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
         let permit = Permit::new(path, &file.data_dir);
-        Ok(Self { file, federation, follows_clock_leaps: false, id, permit })
+        Ok(Self {
+            file,
+            federation,
+            follows_clock_leaps: false,
+            offers_own_clock: false,
+            id,
+            permit,
+        })
     }
 
     /// This node, as the federation's file describes it.

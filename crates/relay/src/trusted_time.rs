@@ -3,13 +3,19 @@
 //! One bad time server can put most clocks ahead. A log's time never goes back, and everything expires
 //! by it, so a node follows no leap that it cannot account for. Its time runs on from the last that it
 //! trusted, by its monotonic clock, until the clocks come back or an operator confirms the leap.
+//! Small leaps are followed, but count together against the monotonic clock, as a token bucket.
 //!
-//! The logs are evidence, so a restart forgets nothing, and all nodes follow once one leader has.
+//! The logs are evidence, so a restart forgets no doubt, and all nodes follow once one leader has.
 
 use std::time::Duration;
 
-/// A running shard logs an entry every hour, so the logs of a restarted node are well within this.
-const LEAP_MAX_MS: u64 = 2 * 60 * 60 * 1000;
+/// The size of the bucket. A running shard logs an entry every hour, so the logs of a restarted node
+/// are well within this.
+pub(crate) const LEAPS_MAX_MS: u64 = 2 * 60 * 60 * 1000;
+/// The bucket regains one part in so many of the time that passes, which is twice NTP's fastest slew.
+const DRIFT_PARTS: u64 = 1000;
+/// A shorter leap that is not followed needs nobody's word, as the bucket soon regains that much.
+const REPORTED_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(crate) struct TrustedTime {
@@ -19,6 +25,10 @@ pub(crate) struct TrustedTime {
     /// For how long the node has run, and for how long its machine has been suspended meanwhile.
     passed_ms: u64,
     suspended_ms: u64,
+    /// The origin by the clocks when they were first agreed. Reaching it, as by replaying a log, is no leap.
+    first_origin_ms: Option<u64>,
+    /// The value of `passed` at which the bucket is full again.
+    full_at_ms: u64,
     /// Whether the logs had a time. A node that has applied no entry has nothing to judge by.
     has_logs: bool,
     leap_ms: u64,
@@ -29,28 +39,59 @@ impl TrustedTime {
     pub(crate) fn follow(&mut self, agreed_ms: u64, logged_ms: u64, awake: Duration) -> u64 {
         self.passed_ms = awake.as_millis() as u64 + self.suspended_ms;
         self.has_logs = logged_ms > 0;
-        self.trust(logged_ms);
+        if agreed_ms > 0 {
+            // If the clocks were ahead at first, that excuses nothing once they have gone back.
+            let shown_ms = agreed_ms.saturating_sub(self.passed_ms);
+            let first_ms = self.first_origin_ms.unwrap_or(shown_ms);
+            self.first_origin_ms = Some(first_ms.min(shown_ms.max(self.origin_ms)));
+        }
+        // What another leader has followed counts too, or the nodes could take turns.
+        self.leap_to(logged_ms);
         let leap_ms = agreed_ms.saturating_sub(self.latest_ms());
-        let is_doubted = leap_ms > LEAP_MAX_MS && self.has_logs && !self.follows_leaps;
-        match (self.leap_ms > 0, is_doubted) {
+        let is_doubted = leap_ms > self.allowance_ms() && self.has_logs && !self.follows_leaps;
+        let is_reported = is_doubted && leap_ms >= REPORTED_MS;
+        match (self.leap_ms > 0, is_reported) {
             (false, true) => tracing::warn!(leap_ms, "not following a leap of most nodes' clocks"),
             (true, false) => tracing::info!("following the nodes' clocks again"),
             _ => {}
         }
-        self.leap_ms = if is_doubted { leap_ms } else { 0 };
+        self.leap_ms = if is_reported { leap_ms } else { 0 };
         if is_doubted {
             return self.latest_ms();
         }
         if self.has_logs {
-            self.trust(agreed_ms);
+            self.leap_to(agreed_ms);
         }
         // Among a bare majority the slowest clock wins, but the logs may already show a later time.
         agreed_ms.max(logged_ms)
     }
 
+    /// Goes on to this time, and takes what that gains from the bucket. A step that no bucket holds
+    /// has had somebody's word.
+    fn leap_to(&mut self, time_ms: u64) {
+        let from_ms = self.origin_ms.max(self.first_origin_ms.unwrap_or(u64::MAX));
+        self.trust(time_ms);
+        let gain_ms = self.origin_ms.saturating_sub(from_ms);
+        if (1..=LEAPS_MAX_MS).contains(&gain_ms) {
+            let full_at_ms = self.full_at_ms.max(self.passed_ms) + gain_ms * DRIFT_PARTS;
+            self.full_at_ms = full_at_ms.min(self.passed_ms + LEAPS_MAX_MS * DRIFT_PARTS);
+        }
+    }
+
+    /// The longest leap that would be followed now.
+    fn allowance_ms(&self) -> u64 {
+        LEAPS_MAX_MS.saturating_sub(self.full_at_ms.saturating_sub(self.passed_ms) / DRIFT_PARTS)
+    }
+
     /// Takes it that this time has come.
     pub(crate) fn trust(&mut self, time_ms: u64) {
         self.origin_ms = self.origin_ms.max(time_ms.saturating_sub(self.passed_ms));
+    }
+
+    /// The same on a person's word, which answers for the leaps so far too.
+    pub(crate) fn confirm(&mut self, time_ms: u64) {
+        self.trust(time_ms);
+        self.full_at_ms = 0;
     }
 
     /// The machine has been suspended for so long since the node started. No time server changes that.
@@ -65,7 +106,7 @@ impl TrustedTime {
 
     /// The latest time that the node would go by now, if it can tell.
     pub(crate) fn limit(&self) -> Option<Duration> {
-        let margin_ms = if self.leap_ms > 0 { 0 } else { LEAP_MAX_MS };
+        let margin_ms = if self.leap_ms > 0 { 0 } else { self.allowance_ms() };
         match self.follows_leaps {
             true => Some(Duration::MAX),
             false => self.has_logs.then(|| Duration::from_millis(self.latest_ms() + margin_ms)),
@@ -122,6 +163,49 @@ mod tests {
             // The nodes take a moment to agree on it.
             time.follow(START_MS, START_MS, Duration::ZERO);
             assert_eq!(time.follow(later_ms, START_MS, SECOND), later_ms);
+        }
+    }
+
+    /// Bug XK1. Either this node leads, or each leap reaches it first in another leader's log.
+    #[test]
+    fn small_leaps_count_together_until_a_person_confirms_the_time() {
+        const STEP_MS: u64 = 89 * 60_000;
+        for is_first_logged in [false, true] {
+            let (mut time, mut logged_ms) = (running(), START_MS);
+            logged_ms += if is_first_logged { STEP_MS } else { 0 };
+            for step in 1..=500 {
+                logged_ms =
+                    time.follow(START_MS + u64::from(step) * STEP_MS, logged_ms, step * SECOND);
+            }
+            assert_eq!(logged_ms, START_MS + STEP_MS + 499_000);
+            assert_eq!(time.leap_ms(), 499 * (STEP_MS - 1000));
+            time.confirm(START_MS + 500 * STEP_MS);
+            let next_ms = START_MS + 501 * STEP_MS;
+            assert_eq!(time.follow(next_ms, logged_ms, 501 * SECOND), next_ms);
+        }
+    }
+
+    #[test]
+    fn clocks_that_were_ahead_at_the_start_excuse_no_later_leaps() {
+        let mut time = TrustedTime::default();
+        time.follow(START_MS + 40 * DAY_MS, START_MS, Duration::ZERO);
+        for hour in 0..24 {
+            let time_ms = time.follow(START_MS + hour * DAY_MS / 24, START_MS, SECOND);
+            assert!(time_ms <= START_MS + 1000 + LEAPS_MAX_MS);
+        }
+    }
+
+    #[test]
+    fn neither_a_replayed_log_nor_years_of_drift_use_up_the_allowance() {
+        let mut time = TrustedTime::default();
+        for hours_ago in (0..48).rev() {
+            time.follow(START_MS, START_MS - hours_ago * DAY_MS / 24, Duration::ZERO);
+        }
+        for day in 0..=1000 {
+            let step_ms = if day == 1000 { DAY_MS / 13 } else { 0 };
+            let agreed_ms = START_MS + day * (DAY_MS + DAY_MS / 2000) + step_ms;
+            let awake = Duration::from_millis(day * DAY_MS);
+            assert_eq!(time.follow(agreed_ms, START_MS, awake), agreed_ms);
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a leader puts in its shard's log.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -150,6 +151,14 @@ pub(crate) enum Action {
     },
     /// A device has shown this authentic stamp, whose record the leader did not find on its branches.
     StampShown(Stamp),
+    /// Only a wall clock says that this span of the log's time has passed, so it ages no history.
+    SkipTime(Range<u64>),
+    /// A frozen group's restart from this epoch is to wait for these devices of its admins too.
+    AwaitDevices {
+        group: GroupId,
+        epoch: u64,
+        devices: Vec<DeviceId>,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

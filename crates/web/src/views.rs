@@ -164,6 +164,12 @@ pub(crate) struct Summary {
     pub(crate) trouble: Option<String>,
     /// Whether it is frozen, and the user may restart it.
     pub(crate) may_restart: bool,
+    /// Whether it is frozen at all. Any member may restart it once no admin is left.
+    pub(crate) frozen: bool,
+    /// If its restart lacks a witness: the number that confirms it, and who would be in the new group.
+    pub(crate) restart_plan: Option<(u32, String)>,
+    /// If a restart has made it unconfirmed: who may not belong there, and why.
+    pub(crate) restart_warning: Option<String>,
     /// How its restart stands.
     pub(crate) restart: Option<String>,
     /// The group that continues it.

@@ -116,8 +116,9 @@ export function Chat({ me, group, at, isHit }: Props) {
       <Connection me={me} groups={[group]} />
       {group.status === "unconfirmed" && (
         <p className="banner" role="alert">
-          <ShieldAlert size={22} /> Nobody you knew has vouched for this group. What you write waits
-          here.
+          <ShieldAlert size={22} />{" "}
+          {group.restartWarning ?? "Nobody you knew has vouched for this group."} What you write
+          waits here.
           <a className="button quiet" href={`#/group/${group.id}/check`}>
             Check it
           </a>

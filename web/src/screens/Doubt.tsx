@@ -11,6 +11,8 @@ import { Empty } from "../parts/Splash";
 import { attempt } from "../parts/Toasts";
 
 const PAGE = 50;
+const AWAY =
+  "This device was away, and nobody it knew here has been heard from since. A dishonest relay could have put a group of its own in its place, so nothing you write is sent yet.";
 
 /** For a group that the device has come back to, and that nobody it knew has vouched for. */
 export function Doubt({ group }: { group: Group }) {
@@ -47,15 +49,12 @@ export function Doubt({ group }: { group: Group }) {
               <ShieldAlert size={40} />
             </span>
             <h2>Is this still {group.name}?</h2>
-            <p>
-              This device was away, and nobody it knew here has been heard from since. A dishonest
-              relay could have put a group of its own in its place, so nothing you write is sent
-              yet.
-            </p>
+            <p>{group.restartWarning ?? AWAY}</p>
           </div>
           <p className="hint">
-            This ends by itself when a member you knew says anything. Or ask one, in person or on a
-            call, and compare safety codes.
+            {group.restartWarning
+              ? "Nothing you write is sent until they are removed, or you trust this group."
+              : "This ends by itself when a member you knew says anything. Or ask one, in person or on a call, and compare safety codes."}
           </p>
           <div className="card">
             <a className="item" href={`#/${back}/safety`}>
@@ -71,7 +70,9 @@ export function Doubt({ group }: { group: Group }) {
               <LogOut /> Leave group
             </Confirm>
           </div>
-          <h3>{count(doubt.total, "device")} new to you</h3>
+          <h3>
+            {count(doubt.total, "device")} {group.restartWarning ? "in question" : "new to you"}
+          </h3>
           <div className="card">
             {doubt.strangers.map(({ person, device }) => (
               <div key={device} className="item">

@@ -83,7 +83,8 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
             // Invitations are voided by their dates, which may be later than a restored cluster's time.
             if (args.cancel_invitations || was_held) && !std::mem::replace(&mut has_told_time, true)
             {
-                time::tell_nodes(&console, &survey);
+                time::offer(&console, &survey);
+                console.pause()?;
                 continue;
             }
             // They would otherwise spare what was issued between their time and the true one.
@@ -112,7 +113,7 @@ pub(super) fn run(mut console: Console, args: &Args) -> Result<()> {
         if let Some(status) = waiting.max_by_key(|it| it.list_term_ms.as_ref().map(|it| it.start)) {
             check_is_recent(status, args.last_ran)?;
             ensure!(has_chosen, crate::exit::usage(WERE_THEY_RESTORED));
-            time::tell_nodes(&console, &survey);
+            time::offer(&console, &survey);
             has_ordered |= give_word(&console, &survey, status);
             why = unanswered(&survey, status).or(why);
         }
@@ -216,8 +217,8 @@ fn check_is_recent(waiting: &Status, last_ran: Option<Date>) -> Result<()> {
             "these disks last ran at about {when}. If the cluster has run since, they are old \
              images, and resuming could make a second cluster: {REMEDY}.\nFind out, from your \
              monitoring or the other operators, on which day it last ran, and give that with --last-ran.\n\
-             Resuming also takes the time from this machine, and what is older than retention then \
-             expires. If it is not {} now, first put this machine's clock right",
+             Resuming also takes the time from this machine, and the cluster's time never goes \
+             back. If it is not {} now, first put this machine's clock right",
             time::describe(time::own_ms())
         );
         return Ok(());

@@ -22,7 +22,7 @@ pub(super) fn confirm(console: &Console) -> Result<()> {
 }
 
 /// Vouches for this machine's time until the ready nodes go by it. Says whether they needed that.
-pub(super) fn end_any_leap(console: &Console) -> Result<bool> {
+fn end_any_leap(console: &Console) -> Result<bool> {
     let mut has_ordered = false;
     loop {
         let survey = console.survey(&[]);
@@ -39,16 +39,21 @@ pub(super) fn end_any_leap(console: &Console) -> Result<bool> {
             describe(clocks_ms),
             describe(own_ms())
         );
-        tell_nodes(console, &survey);
+        tell_nodes(console, &survey, Order::ConfirmTime);
         has_ordered = true;
         console.pause()?;
     }
 }
 
-/// Vouches for this machine's time. Every node follows once a leader that has heard it logs an entry.
-pub(super) fn tell_nodes(console: &Console, survey: &Survey) {
+/// Lets the nodes date messages by this machine's clock, if theirs agree. Nothing expires by that.
+pub(super) fn offer(console: &Console, survey: &Survey) {
+    tell_nodes(console, survey, Order::OfferTime);
+}
+
+/// Gives this machine's time. Every node follows once a leader that has taken it logs an entry.
+fn tell_nodes(console: &Console, survey: &Survey, order: fn(u64) -> Order) {
     for (node, _) in survey.0.iter().filter(|(_, status)| status.is_ok()) {
-        _ = console.order::<()>(node, &Order::ConfirmTime(own_ms()));
+        _ = console.order::<()>(node, &order(own_ms()));
     }
 }
 
@@ -66,6 +71,13 @@ pub(super) fn warning(view: &Status) -> Option<String> {
 
 /// Says why invitations cannot be cancelled yet, if the cluster's time will not soon reach this machine's.
 pub(super) fn lag(view: &Status) -> Option<String> {
+    if view.unconfirmed_leap_ms > 0 {
+        return Some(format!(
+            "the cluster's time is behind, so the latest invitations would escape. If it is {} now, \
+             run `hawser admin confirm-time`",
+            describe(view.time_ms + view.unconfirmed_leap_ms)
+        ));
+    }
     (view.time_ms + 10_000 < own_ms()).then(|| {
         "the relays' clocks are behind this machine's, so the latest invitations would escape. Put \
          right those that are wrong"

@@ -11,7 +11,8 @@ use super::text::{line, strangers};
 ///
 /// After a long absence, or when you are added again, a relay could offer you a group of its own
 /// making. This device then sends nothing there until a member that it knew signs for the group.
-/// If none is left, ask a member by other means whether the newcomers belong.
+/// If none is left, ask a member by other means whether the newcomers belong. The same goes
+/// for a restarted group in which somebody is back, or which somebody who was no admin has made.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
@@ -28,8 +29,14 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     session.freshen().await?;
     let (name, unverified_rejoin) =
         session.view(group, |it| (line(it.name()), it.unverified_rejoin())).await?;
+    let warning = session.view(group, |it| it.restart_warning()).await?;
     let text = match &unverified_rejoin {
         None => format!("{name} needs no confirming."),
+        Some(question) if let Some(warning) = warning => format!(
+            "{}\nIf they belong in {name}, run: hawser confirm {group} {}",
+            line(&warning),
+            question.number
+        ),
         Some(unverified_rejoin) => format!(
             "Nobody you knew in {name} has vouched for it. New to you: {}.\n\
              If they belong, run: hawser confirm {group} {}",

@@ -38,7 +38,11 @@ pub(super) fn group(group: GroupView) -> Value {
         "trouble": group.trouble().map(ToString::to_string),
         "restart": group.restart().map(|it| {
             let successor = it.successor().map(|it| it.to_string());
-            json!({ "state": it.name(), "successor": successor, "text": it.to_string() })
+            let mut shown = json!({ "state": it.name(), "successor": successor, "text": it.to_string() });
+            if let Some(plan) = group.restart_plan() {
+                shown["plan"] = json!({ "number": plan.number, "people": plan.people });
+            }
+            shown
         }),
         "delayed": group.delayed(),
         "epoch": group.epoch(),

@@ -404,7 +404,7 @@ pub(super) async fn is_approved(group: GroupId, name: &str, session: &Session) -
 }
 
 /// A number for a name, which only this device can compute: Ed25519 signatures are deterministic.
-async fn tag(name: &str, session: &Session) -> Result<u64> {
+pub(super) async fn tag(name: &str, session: &Session) -> Result<u64> {
     let name = fold(name);
     let sign = move |it: &Device| it.identity().key().sign("hawser approved name", name.as_bytes());
     let signature = session.client.inspect(sign).await?;

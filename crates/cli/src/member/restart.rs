@@ -6,15 +6,28 @@ use anyhow::Result;
 use hawser_client::native::{Error, Ticket};
 use hawser_client::timeline::Operation;
 use hawser_client::{CommandError, Device, GroupView, RestartState};
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
 use super::json as shape;
+use super::naming::Which;
 use super::session::Session;
 use super::text::{line, names, short};
 use crate::exit::Stop;
 
-pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    which: Which,
+    /// Go on without the devices that it waits for. It prints this number, with who would be in the new group
+    // This ends a wait that would never end. It is off because a missing device may be the only one that
+    // knows of a removal. Give it once you have checked the people. See
+    // journal/decisions/a-restart-waits-for-its-witnesses.md.
+    #[arg(long, value_name = "NUMBER")]
+    confirm: Option<u32>,
+}
+
+pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+    let group = args.which.find(session).await?;
     // Only the relays can say that a group is frozen, or that another admin has restarted it.
     session.freshen().await?;
     // Once that is done, the name is the new group's.
@@ -25,7 +38,11 @@ pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
     };
     let group = session.client.inspect(predecessor).await?.unwrap_or(group);
     let expected = session.view(group, people_to_carry_on).await?;
-    let state = session.finish(session.client.restart_group(group)).await?;
+    let mut state = session.finish(session.client.restart_group(group)).await?;
+    let plan = session.view(group, |it| it.restart_plan().cloned()).await?;
+    if let Some(plan) = plan.as_ref().filter(|it| Some(it.number) == args.confirm) {
+        state = session.finish(session.client.confirm_restart(group, plan.number)).await?;
+    }
     let (successor, left_out) = match &state {
         RestartState::Done { successor, left_out } => (*successor, left_out),
         RestartState::Refused(_) => {
@@ -37,7 +54,16 @@ pub(super) async fn run(group: GroupId, session: &Session) -> Result<()> {
             return session.say(object, state.to_string());
         }
         RestartState::Asked | RestartState::Awaiting(_) => {
-            let why = line(state.to_string().trim_end_matches('.'));
+            let plan = session.view(group, |it| it.restart_plan().cloned()).await?;
+            let why = match plan {
+                None => line(state.to_string().trim_end_matches('.')),
+                Some(plan) => line(&format!(
+                    "{state} {plan} First `hawser remove` any who do not belong. If all do, run \
+                     `hawser restart {} --confirm {}`",
+                    short(group),
+                    plan.number
+                )),
+            };
             return Err(anyhow::Error::from(Stop::Queued).context(why));
         }
     };

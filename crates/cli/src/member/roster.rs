@@ -5,12 +5,13 @@ mod known_groups;
 mod plan;
 
 use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{ClerkSession, Error};
+use hawser_client::native::{ClerkSession, Error, Mark};
 use hawser_client::people_list::{RosterFile, RosterRow};
 use hawser_client::timeline::Operation;
 use hawser_client::{Device, Intent};
@@ -21,9 +22,10 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::task::JoinSet;
 
 use self::invitations::InvitationFile;
-use self::known_groups::KnownGroups;
+use self::known_groups::{KnownGroups, USED_NAME};
 use self::plan::{PersonPlan, Plan};
 use super::clerk::{ClerkKey, millis, now_ms};
+use super::naming;
 use super::question::agrees;
 use super::session::{Session, queued};
 use super::text::{count, names, title};
@@ -91,6 +93,7 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     let look = move |it: &Device| (KnownGroups::new(it, &administered), it.person().to_owned());
     let (mut known, me) = client.inspect(look).await?;
     read_histories(&rows, &mut known, session).await?;
+    track_names(&rows, &mut known, args.dry_run, session).await?;
     let mut plan =
         Plan::new(rows.into_iter().zip(accounts), &known, &me, clerk.as_ref(), now_ms(session));
     let (object, text) = plan.summary();
@@ -196,7 +199,7 @@ async fn read_histories(
                 && read.insert(group.id)
             {
                 group.read_history(&session.client).await?;
-                if !group.is_own() && !super::naming::is_approved(group.id, name, session).await? {
+                if !group.is_own() && !naming::is_approved(group.id, name, session).await? {
                     *entry = Err(
                         "somebody else has given a group that name; if it is the right one, `hawser accept` it",
                     );
@@ -205,6 +208,30 @@ async fn read_histories(
         }
     }
     Ok(())
+}
+
+/// Remembers the names under which a roster has found a group, and refuses those that have none now.
+async fn track_names(
+    rows: &[RosterRow],
+    known: &mut KnownGroups,
+    is_dry_run: bool,
+    session: &Session,
+) -> Result<()> {
+    for name in BTreeSet::from_iter(rows.iter().flat_map(|it| &it.groups)) {
+        let mark = name_mark(name, session).await?;
+        match (known.named.entry(fold(name)), session.client.mark(mark).await? > 0) {
+            (Entry::Vacant(entry), true) => _ = entry.insert(Err(USED_NAME)),
+            (Entry::Occupied(entry), false) if entry.get().is_ok() && !is_dry_run => {
+                session.client.set_mark(mark, 1).await?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+async fn name_mark(name: &str, session: &Session) -> Result<Mark> {
+    Ok(Mark::RosterName(naming::tag(name, session).await?))
 }
 
 /// Once anything has been sent or queued, a timeout must not say that nothing was done.
@@ -329,6 +356,7 @@ async fn fill_groups(Plan { people, groups }: &mut Plan, session: &Session) -> R
         let handles = Vec::from_iter(group.newcomers.iter().map(|it| people[*it].handle.clone()));
         let (client, policy, name, id) =
             (client.clone(), policy.clone(), group.name.clone(), group.id);
+        let mark = name_mark(&name, session).await?;
         jobs.push(async move {
             let id = match id {
                 Some(id) => id,
@@ -337,6 +365,7 @@ async fn fill_groups(Plan { people, groups }: &mut Plan, session: &Session) -> R
                     if let Some(why) = problem(client.outcome(creation).await)? {
                         return Ok(Some((why, Default::default())));
                     }
+                    client.set_mark(mark, 1).await?;
                     creation.group
                 }
             };

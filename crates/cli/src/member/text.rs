@@ -292,6 +292,13 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         _ => {}
     }
+    if let Some(warning) = group.restart_warning() {
+        let id = short(group.id());
+        return Some(format!(
+            "{} Nothing is sent until they are removed, or you run: hawser confirm {id}",
+            line(&warning)
+        ));
+    }
     if let Some(restart) = group.restart() {
         return Some(line(restart.to_string().trim_end_matches('.')));
     }

@@ -29,13 +29,13 @@ pub(crate) fn lose_and_restore(fleet: &mut Fleet, file: &str) {
 }
 
 /// Enrols a device in a folder of this name, and returns it with its id.
-fn enrol(fleet: &Fleet, folder: &str, code: &str) -> (Member, String) {
+pub(crate) fn enrol(fleet: &Fleet, folder: &str, code: &str) -> (Member, String) {
     let member = Member::at(fleet, folder);
     let device = text(&member.ok(&["enrol", code])[0]["device"]).into();
     (member, device)
 }
 
-fn people(member: &Member, group: &str) -> String {
+pub(crate) fn people(member: &Member, group: &str) -> String {
     let shown = member.ok(&["show", group]).remove(0);
     let all = ["members", "awaited"].iter().flat_map(|it| shown[it].as_array().unwrap());
     Vec::from_iter(BTreeSet::from_iter(all.map(|it| text(&it["person"])))).join(" ")
@@ -233,7 +233,7 @@ fn a_persons_devices_share_read_marks_and_history_again_after_a_restore() {
 }
 
 /// Ana's group "Dock", of which Ben is an admin too. It is in the backup "people".
-fn dock(fleet: &Fleet) -> [Member; 3] {
+pub(crate) fn dock(fleet: &Fleet) -> [Member; 3] {
     let [ana, ben, eve] = ["ana", "ben", "eve"].map(|it| Member::enrol(fleet, it, 0));
     ana.ok(&["create", "Dock", "ben", "eve"]);
     ana.ok(&["policy", "Dock", "--promote=ben"]);
@@ -254,20 +254,6 @@ fn a_restart_names_a_member_whom_the_relays_no_longer_know() {
     ana.fails(&["restart", "Dock"], 10, "restarted, but without dora");
     assert_eq!(people(&ana, "Dock"), "ana ben eve");
     ana.ok(&["restart", "Dock"]);
-}
-
-/// Open bug BR1.
-#[test]
-#[should_panic(expected = "eve is back")]
-fn a_removal_that_only_a_revoked_device_saw_outlasts_a_restart() {
-    let mut fleet = Fleet::start(1, "");
-    let [ana, ben, _] = dock(&fleet);
-    let device = ben.ok(&["status"]).remove(0);
-    ben.ok(&["remove", &ben.id("Dock"), "eve"]);
-    lose_and_restore(&mut fleet, "people");
-    fleet.admin(&["revoke", text(&device["device"])]);
-    ana.fails(&["restart", "Dock"], 10, "without ben");
-    assert!(!people(&ana, "Dock").contains("eve"), "eve is back");
 }
 
 #[test]
@@ -330,18 +316,6 @@ fn enrol_in_the_place_of_a_lost_revocation() {
     let sent = ana.command(&["send", "Dock", "after", "--timeout=8s"]).output().unwrap();
     let told = String::from_utf8_lossy(&sent.stderr);
     assert!(sent.status.success() || !told.contains("has been revoked"), "her message waits");
-}
-
-/// Open bug BR3.
-#[test]
-#[should_panic(expected = "it still waits")]
-fn a_restart_goes_on_once_an_admin_who_never_fetched_the_group_has_connected() {
-    let mut fleet = Fleet::start(1, "");
-    let [ana, ben, _] = dock(&fleet);
-    lose_and_restore(&mut fleet, "people");
-    ana.fails(&["restart", "Dock"], 4, "may know of a removal: ben");
-    ben.ok(&["status"]);
-    assert!(ana.command(&["restart", "Dock"]).output().unwrap().status.success(), "it still waits");
 }
 
 /// Bug BR4.

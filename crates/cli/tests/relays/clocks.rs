@@ -129,6 +129,69 @@ fn a_cluster_that_was_off_for_days_takes_the_time_from_the_operator_who_resumes_
     assert_eq!(cluster_days(&fleet), [5; 3]);
 }
 
+/// A day truly passes. What was logged just before a leap is kept anyway, and would hide a loss.
+fn work_a_day(fleet: &Fleet, operator: &Member, ada: &Member) {
+    for days in [0.25, 0.5, 1.0] {
+        fleet.skip_to(days);
+        eventually("the leap", || {
+            (operator.ok(&["admin", "confirm-time"])[0]["confirmed"] == true).then_some(())
+        });
+        ada.ok(&["create", &format!("Day {days}")]);
+    }
+}
+
+/// Bug XK1.
+#[test]
+fn small_leaps_count_together() {
+    let fleet = fleet().with_wrong_clock().launched();
+    let began_ms = fleet.status(0)["time_ms"].as_u64().unwrap();
+    for step in 1..=16_u32 {
+        fleet.skip_to(f64::from(step) / 16.0);
+        eventually("the clocks", || {
+            let status = fleet.status(0);
+            let shown_ms = status["time_ms"].as_u64()? + status["unconfirmed_leap_ms"].as_u64()?;
+            (shown_ms + 120_000 >= began_ms + u64::from(step) * DAY_MS / 16).then_some(())
+        });
+    }
+    assert_eq!(cluster_days(&fleet), [0; 3]);
+    assert!(warnings(&fleet).contains("hawser admin confirm-time"));
+}
+
+/// Bug XK2. The relays and the operator's machine have the same wrong time server.
+#[test]
+fn resuming_under_a_wrong_clock_expires_nothing() {
+    let fleet = fleet();
+    let [ada, bram] = ["ada", "bram"].map(|it| Member::at(&fleet, it));
+    let (mut fleet, began) = (fleet.with_wrong_clock().launched(), today());
+    let operator = Member::at(&fleet, "operator");
+    with_unread_message(&fleet, [&ada, &bram]);
+    work_a_day(&fleet, &operator, &ada);
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    fleet.skip_to(40.0);
+    await_cold_start(&mut fleet);
+    operator.ok(&["admin", "resume", "--keep-invitations", "--last-ran", &began]);
+    await_clocks(&fleet, 40);
+    await_sweeps(&fleet, &operator);
+    restart(&mut fleet);
+    bram.expect("Quay", &["ada: shift at six"]);
+}
+
+/// Lets three hours truly pass after day 40, and waits until every shard has swept.
+fn await_sweeps(fleet: &Fleet, operator: &Member) {
+    let applied = || {
+        let shards = fleet.status(0)["shards"].take();
+        Vec::from_iter(shards.as_array().unwrap().iter().map(|it| it["applied"].as_u64()))
+    };
+    for days in [40.125, 40.25] {
+        let before = applied();
+        fleet.skip_to(days);
+        eventually("the leap", || {
+            (operator.ok(&["admin", "confirm-time"])[0]["confirmed"] == true).then_some(())
+        });
+        eventually("sweeps", || applied().iter().zip(&before).all(|(a, b)| a > b).then_some(()));
+    }
+}
+
 #[test]
 fn status_warns_if_the_cluster_has_followed_clocks_that_were_ahead() {
     let fleet = fleet().with_movable_clock().launched();

@@ -128,3 +128,21 @@ fn clocks_that_are_ahead_at_a_cold_start_refuse_no_later_invitation() {
     let link = ana.ok(&["devices", "link", "--no-wait"]);
     Member::at(&fleet, "laptop").ok(&["enrol", text(&link[0]["code"])]);
 }
+
+/// Bug XC2. The clocks that are slow are behind the logs by far more than the outage.
+#[test]
+fn a_power_cut_ends_by_itself_unless_most_clocks_are_hours_behind() {
+    for (slow_nodes, days, ends) in [(1, -30.0, true), (3, -0.05, true), (2, -0.5, false)] {
+        let mut fleet = Fleet::start(3, A_DAY);
+        let ana = Member::enrol(&fleet, "ana", 0);
+        (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+        (slow_nodes..3).for_each(|node| fleet.launch(node));
+        let mut fleet = fleet.with_wrong_clock();
+        fleet.skip_to(days);
+        (0..slow_nodes).for_each(|node| fleet.launch(node));
+        match ends {
+            true => drop(ana.ok(&["create", "Quay"])),
+            false => await_expiry(&fleet),
+        }
+    }
+}

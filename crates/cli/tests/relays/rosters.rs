@@ -4,6 +4,7 @@ use hawser_protocol::wire::Invitation;
 use hawser_protocol::{AccountId, Clerk, Terms};
 use serde_json::json;
 
+use crate::backups::lose_and_restore;
 use crate::clerks::appoint;
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
@@ -352,4 +353,61 @@ fn a_failed_formula_makes_no_group() {
         write(&fleet, "crew.csv", "handle,name,groups\nana,Ana,#N/A\nben,#REF!,Crew\ncy,Cy,#1\n");
     hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 2 rows");
     assert_eq!(Vec::from_iter(hr.ok(&["groups"]).iter().map(|it| text(&it["name"]))), ["#1"]);
+}
+
+/// Bug XW1. In the last case no roster has seen the group, as if an earlier release's had made it.
+#[test]
+fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_out_of() {
+    let fleet = Fleet::start(1, "");
+    let [hr, ana, mal] = ["hr", "ana", "mal"].map(|it| Member::enrol(&fleet, it, 0));
+    let file = |name| write(&fleet, "crew.csv", &format!("handle,group\nana,{name}\nmal,{name}\n"));
+    let has_seat = || {
+        mal.ok(&["status"]);
+        mal.ok(&["groups"]).iter().any(|it| it["status"] == "member")
+    };
+    for (name, actor, change) in [
+        ("Quay", &hr, &["leave", "Quay"][..]),
+        ("Yard", &ana, &["remove", "Yard", "hr"]),
+        ("Dock", &ana, &["rename", "Dock", "Dock in winter"]),
+        ("Gate", &hr, &["leave", "Gate"]),
+    ] {
+        match name {
+            "Gate" => hr.ok(&["create", name, "ana", "mal"]),
+            _ => hr.ok(&["roster", "apply", &file(name)]),
+        };
+        hr.ok(&["policy", name, "--promote", "ana"]);
+        let old = text(&hr.ok(&["show", name])[0]["group"]).to_owned();
+        ana.ok(&["accept", &old]);
+        ana.ok(&["remove", name, "mal"]);
+        actor.ok(change);
+        // A leave waits for a member to commit it.
+        ana.ok(&["rotate", &old]);
+        hr.fails(&["roster", "apply", &file(name)], 3, "a problem in 2 rows");
+        assert!(!has_seat(), "{name}");
+    }
+    hr.ok(&["create", "Dock"]);
+    hr.ok(&["roster", "apply", &file("Dock")]);
+    assert!(has_seat());
+}
+
+/// Bugs XO1 and ZH2. Gil, Hal and Ida are invited after the backup, so the restore loses their accounts.
+#[test]
+fn after_a_restart_a_roster_brings_back_only_those_whom_the_restore_lost() {
+    let mut fleet = Fleet::start(1, "");
+    let [hr, _, fay] = ["hr", "eve", "fay"].map(|it| Member::enrol(&fleet, it, 0));
+    let key = appoint(&fleet, "all", &["--prefix="]);
+    fleet.admin(&["backup", "people"]);
+    let file = write(
+        &fleet,
+        "crew.csv",
+        "handle,group\neve,Quay\nfay,Quay\ngil,Quay\nhal,Quay\nida,Quay\n",
+    );
+    hr.ok(&["roster", "apply", &file, &key]);
+    fay.ok(&["leave", "Quay"]);
+    hr.ok(&["remove", "Quay", "eve", "hal"]);
+    lose_and_restore(&mut fleet, "people");
+    hr.fails(&["remove", "Quay", "ida", "--timeout=4s"], 4, "");
+    drop(hr.command(&["restart", "Quay"]).output());
+    hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 4 rows");
+    assert_eq!(crate::backups::people(&hr, "Quay"), "gil hr");
 }

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Output, Stdio};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::fleet::{Fleet, HAWSER};
+use crate::fleet::{Fleet, HAWSER, eventually};
 use crate::member::text;
 
 struct Installation {
@@ -160,6 +160,34 @@ fn after_a_night_or_a_month_it_dates_messages_truly_and_links_devices() {
         let link = last(&["devices", "link", "--no-wait", "--json"]);
         hawser.ok(&["--home", home, "enrol", text(&link["code"])]);
     }
+}
+
+/// Bugs XU8 and ZH4. The wall clock leaps while it runs, as when its virtual machine has slept.
+#[test]
+fn it_keeps_to_its_machines_clock_unless_that_leaps_by_days() {
+    let (clock, mut hawser) = (Fleet::init(1, "").with_wrong_clock(), Installation::new(7660));
+    hawser.environment.clone_from(&clock.environment);
+    let started = hawser.start();
+    hawser.ok(&["enrol", text(&started.1["code"])]);
+    let shows = |name: &str, at_least_ms: i64| {
+        let page = hawser.get(7662, "/status");
+        let status: Value = serde_json::from_str(page.split_once("\r\n\r\n")?.1).ok()?;
+        (status[name].as_i64()? >= at_least_ms).then_some(())
+    };
+    let began_ms = jiff::Timestamp::now().as_millisecond();
+    for hours in [1, 2, 3, 12] {
+        clock.skip_to(hours as f64 / 24.0);
+        eventually("the time", || shows("time_ms", began_ms + hours * 3_600_000));
+    }
+    clock.skip_to(100.0);
+    eventually("the doubt", || shows("unconfirmed_leap_ms", 99 * 86_400_000));
+    // A longer stop is believed, but not one that would end the device's term.
+    drop(started);
+    clock.skip_to(800.0);
+    let _started = hawser.start();
+    eventually("the doubt", || shows("unconfirmed_leap_ms", 799 * 86_400_000));
+    clock.skip_to(0.5);
+    hawser.ok(&["create", "Notes"]);
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl CatchUp {
                 !(is_read(*group) || group.has_latest_name() || group.trouble().is_some())
             }
             Self::Keys => group.has_unproved_keys() && group.trouble().is_none(),
-            Self::Welcomes => group.status() == Status::Joining,
+            Self::Welcomes => group.status() == Status::Joining || group.is_finding_successor(),
         });
         named.into_iter().chain(others).filter(move |it| !is_caught_up(device, *it))
     }

@@ -19,7 +19,8 @@ impl Cluster {
     }
 
     /// Says whether this machine's clock is so far behind the logs that the application gives
-    /// [an estimate](Self::handle_wall_clock) instead. That cannot show whether a list has expired.
+    /// [an estimate](Self::handle_wall_clock) instead. That cannot show whether a list has
+    /// expired, so the node abstains.
     pub fn set_clock_behind(&mut self, is_behind: bool) {
         self.context.expiry.is_clock_behind = is_behind;
     }

@@ -28,6 +28,7 @@ use super::adapter::RaftNode;
 use super::leader::Phase;
 use crate::branch::Mark;
 use crate::context::Context;
+use crate::expiry::Freshness;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
 use crate::membership::{Membership, majority};
@@ -261,7 +262,7 @@ impl Replica {
                 return Err(ColdStart::Emptied(emptied));
             }
         }
-        if !reports.values().all(|it| it.may_start_unaided)
+        if !Freshness::allows_unaided_start(reports.values().map(|it| it.freshness))
             && !reports.values().all(|it| it.started_empty || it.vouched_for)
         {
             return Err(ColdStart::Expired);

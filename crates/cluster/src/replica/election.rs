@@ -220,7 +220,7 @@ impl Replica {
             whole: self.state.whole,
             started_empty: self.origin == Origin::Empty,
             vouched_for: context.participation.is_vouched_for(),
-            may_start_unaided: context.expiry.may_start_unaided(&context.node_list),
+            freshness: context.expiry.freshness(&context.node_list),
             // This is judged from the reports, so it is filled in only as one is sent.
             awaits_operator: false,
             used: self.log().is_used(),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::context::Context;
+use crate::expiry::Freshness;
 use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::membership::Membership;
@@ -27,8 +28,8 @@ impl Replica {
     /// A renewal makes no version, so gossip would leave an old disk with a list that has expired.
     pub(super) fn offer_renewal(&self, theirs: &Report, context: &mut Context) {
         if self.shard.0 == 0
-            && !theirs.may_start_unaided
-            && context.expiry.may_start_unaided(&context.node_list)
+            && theirs.freshness != Freshness::Fresh
+            && context.expiry.freshness(&context.node_list) == Freshness::Fresh
         {
             let item = Item::NodeList(context.node_list.clone());
             if let Some(outbox) = context.outbox(theirs.id.node(), Lane::Log) {

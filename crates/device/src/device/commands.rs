@@ -202,7 +202,12 @@ impl Device {
         unverified_rejoin: u32,
         now_ms: u64,
     ) -> Result<(), CommandError> {
-        self.command(group, now_ms, |group, cx| group.confirm(unverified_rejoin, cx))
+        let was_warned = self.group(group).is_some_and(|it| it.restart_warning().is_some());
+        self.command(group, now_ms, |group, cx| group.confirm(unverified_rejoin, cx))?;
+        if was_warned && self.take_up_confirmed(group).is_some() {
+            self.hurry();
+        }
+        Ok(())
     }
 
     /// Says that the user has begun to write in a group. The device then does at once what the message

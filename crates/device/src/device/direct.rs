@@ -79,7 +79,7 @@ impl Device {
             let both = Intent::AddPeople(vec![peer.person, self.person().into()]);
             self.command(id, now_ms, |group, cx| group.request_change(both, cx))?;
         }
-        self.take_up_restart(id);
+        self.take_up_direct(id);
         Ok(())
     }
 

@@ -136,7 +136,7 @@ impl Device {
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => {
                 self.handle_entry(&entry);
-                self.take_up_restart(entry.group);
+                self.take_up_restart(entry.group, entry.epoch);
             }
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))

@@ -1,7 +1,7 @@
 //! Restarting frozen groups, and taking up another's restart.
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::frozen::State;
+use hawser_protocol::wire::frozen::{Awaiting, State};
 use hawser_protocol::wire::{Frozen, LastKnown, RestartPermit};
 
 use super::Device;
@@ -9,14 +9,16 @@ use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::intent::Intent;
 use crate::base::label::Label;
-use crate::group::Group;
+use crate::base::restart::RestartPlan;
+use crate::group::{Group, Named};
 
 impl Device {
     /// Continues a group that the relays lost with their disks, as a new one with its name, members and
     /// rules. The old one keeps its history, and what is queued there fails. An admin may, or either
-    /// person in a direct conversation. Follow it with [`GroupView::restart`](crate::GroupView::restart).
+    /// person in a direct conversation. The relays let another member do it only if no admin is left. Follow it with [`GroupView::restart`](crate::GroupView::restart).
     ///
-    /// It waits for every other device that could have removed anybody. Whoever the backup or any
+    /// It waits for every other device that could have removed anybody, unless the user
+    /// [confirms](Self::confirm) its [plan](crate::GroupView::restart_plan). Whoever the backup or any
     /// member no longer has is left out. Of two admins who ask, one makes the group.
     pub fn restart_group(&mut self, id: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.check_valid()?;
@@ -27,7 +29,12 @@ impl Device {
         self.command(id, now_ms, Group::want_restart)
     }
 
-    pub(super) fn handle_frozen(&mut self, Frozen { group: id, state }: Frozen) {
+    pub(super) fn handle_frozen(&mut self, frozen: Frozen) {
+        let Frozen { group: id, state, later, is_by_heir } = frozen;
+        let named = |successor| {
+            let first = Named { id: successor, predecessor: id, is_by_heir };
+            later.iter().fold(first, |last, id| Named { id: *id, predecessor: last.id, ..last })
+        };
         match state {
             Some(State::AskAgain(_)) if !self.groups.contains_key(&id) => {
                 let known = LastKnown { group: id, roll: Some(Box::default()), ..<_>::default() };
@@ -40,29 +47,48 @@ impl Device {
                 self.tell(id, |group, _| group.report_last_known(has_roll));
             }
             Some(State::Awaiting(it)) => {
-                self.tell(id, |group, cx| group.restart().handle_awaiting(it, cx))
+                let permitted = it.permitted;
+                self.handle_awaiting(id, it);
+                permitted
+                    .into_iter()
+                    .for_each(|successor| self.take_relays_word(id, named(successor)));
             }
-            Some(State::Permit(permit)) if id.is_direct() => {
-                self.continue_direct(id, permit.successor.generation()).unwrap_or_else(|| {
-                    self.tell(id, |it, cx| it.restart().handle_awaiting(<_>::default(), cx));
-                })
-            }
-            Some(State::Permit(permit)) => self.make_successor(id, &permit).unwrap_or_else(|| {
-                self.tell(id, |group, cx| group.restart().handle_awaiting(<_>::default(), cx));
-            }),
+            Some(State::Permit(permit)) if id.is_direct() => self
+                .continue_direct(id, permit.successor.generation())
+                .unwrap_or_else(|| self.handle_awaiting(id, Awaiting::default())),
+            Some(State::Permit(permit)) => self
+                .make_successor(id, &permit)
+                .unwrap_or_else(|| self.handle_awaiting(id, Awaiting::default())),
             Some(State::Successor(successor)) => {
-                self.take_up_restart(successor);
+                self.take_relays_word(id, named(successor));
                 self.tell(id, Group::handle_successor);
             }
             None => {}
         }
     }
 
+    fn handle_awaiting(&mut self, id: GroupId, Awaiting { handles, devices, plan, .. }: Awaiting) {
+        self.tell(id, |group, cx| {
+            let legacy = group.legacy().filter(|_| group.wants_restart());
+            let heir = plan.and_then(|plan| legacy?.inherit(&plan, None, cx));
+            // The relays do not know a device that enrolled after the backup.
+            let view = group.view(id, cx.device);
+            let name = |(handle, device): (String, _)| match view.member(device) {
+                Some(peer) => (peer.person, device),
+                None if handle.is_empty() => ("somebody".into(), device),
+                None => (handle, device),
+            };
+            let devices = handles.into_iter().zip(devices).map(name).collect();
+            let plan = heir.map(|it| RestartPlan::new(id, it.people));
+            group.restart().handle_awaiting(devices, plan, cx);
+        });
+    }
+
     /// Takes up a later generation that the device is in. Failing that, it begins one if the user has asked.
     fn continue_direct(&mut self, old: GroupId, first_generation: u32) -> Option<()> {
         let latest = *self.groups.range(old.generations()).next()?.0;
-        self.take_up_restart(latest);
-        self.groups.get(&old).filter(|it| it.wants_restart(self.account()))?;
+        self.take_up_direct(latest);
+        self.groups.get(&old).filter(|it| it.wants_restart())?;
         let peer = self.group(old)?.direct_peer()?.clone();
         let generation = first_generation.max(old.generation() + 1);
         match self.open_direct(peer, Some(generation), self.cx.now_ms) {
@@ -74,12 +100,9 @@ impl Device {
 
     fn make_successor(&mut self, old: GroupId, permit: &RestartPermit) -> Option<()> {
         let (id, now_ms) = (permit.successor, self.cx.now_ms);
-        let heir = self
-            .groups
-            .get(&old)
-            .filter(|it| it.wants_restart(self.cx.identity.account()))?
-            .legacy()?
-            .inherit(permit, &self.cx.scope(old))?;
+        let group = self.groups.get_mut(&old).filter(|it| it.wants_restart())?;
+        let confirmed = group.restart().confirmed.clone();
+        let heir = group.legacy()?.inherit(permit, confirmed.as_ref(), &self.cx.scope(old))?;
         let view = self.group(old)?;
         let name = view.unverified_name().unwrap_or(view.name()).to_owned();
         let topic = view.topic().to_owned();
@@ -96,27 +119,113 @@ impl Device {
         Some(())
     }
 
-    /// If this group continues a frozen one, it takes that one's place and the user's consent. The
-    /// removal of any member who should not be there comes before all that the user sends.
-    pub(super) fn take_up_restart(&mut self, id: GroupId) -> Option<()> {
-        let mut frozen = self.groups.iter().filter(|(_, it)| it.is_frozen()).peekable();
-        let successor = frozen.peek().and(self.groups.get(&id))?.legacy()?;
+    /// The device has been given this group's tree for this epoch, and it may continue another.
+    pub(super) fn take_up_restart(&mut self, id: GroupId, entered: u64) -> Option<()> {
+        if id.is_direct() {
+            return self.take_up_direct(id);
+        }
+        self.group(id)?.seated_in(self.id()).filter(|it| *it == entered)?;
+        let bound = self.pass_on_restrictions(id, entered);
+        if let Some(old) = self.predecessor_by_word(id) {
+            return self.pass_on_permissions(old, id, false);
+        }
+        // Otherwise the relays have yet to refuse its cursor, which will make it ask.
+        let old = bound.filter(|it| self.groups[it].is_frozen() || self.groups[it].is_over())?;
+        self.tell(old, |group, _| {
+            group.restart().has_claimant = true;
+            group.report_last_known(false);
+        });
+        Some(())
+    }
+
+    /// If this group's id binds another's, whatever the user has ended or seen end there holds here, on
+    /// nobody's word. Returns that group, unless the device has left this one for its sake.
+    fn pass_on_restrictions(&mut self, id: GroupId, entered: u64) -> Option<GroupId> {
+        let successor = self.groups.get(&id)?.legacy()?;
         let founder = successor.founder()?;
-        let (old, consent, outcasts) = frozen.find_map(|(old, group)| {
-            let outcasts =
-                group.legacy()?.outcasts_in((id, &successor), founder, &self.cx.scope(*old))?;
-            Some((*old, group.consent.clone(), outcasts))
-        })?;
+        let mut others = self.groups.iter().filter(|(_, it)| !it.is_found_live() && !it.is_blank());
+        let (old, group, epoch) = others
+            .find_map(|(old, group)| Some((*old, group, id.continues(*old, founder.account)?)))?;
+        // The restart's own additions are in the first commit. A later one is meant to undo a leave.
+        if entered == 1 && group.has_gone_since(epoch) {
+            // Declining a request would take the user's other devices out too.
+            if !group.is_hidden() {
+                let consent = Consent::Implied(Box::new(founder));
+                self.tell(id, |group, cx| group.set_consent(consent, cx));
+            }
+            self.withdraw_from(id);
+            return None;
+        }
+        if let Some(legacy) = group.legacy() {
+            let (devices, people) = legacy.leavers();
+            let suspects = legacy.suspects_in((&successor, epoch), &founder, &self.cx);
+            self.tell(id, |group, cx| {
+                group.cast_out(devices, people, cx);
+                group.suspect(suspects, cx);
+            });
+        }
+        Some(old)
+    }
+
+    fn take_relays_word(&mut self, old: GroupId, named: Named) {
+        self.tell(old, |group, _| group.restart().named = Some(named));
+        self.pass_on_permissions(old, named.id, false);
+    }
+
+    fn predecessor_by_word(&self, id: GroupId) -> Option<GroupId> {
+        self.groups.iter().find(|(_, it)| it.word_on(id).is_some()).map(|(old, _)| *old)
+    }
+
+    /// The user has confirmed this group, and so its founder.
+    pub(super) fn take_up_confirmed(&mut self, id: GroupId) -> Option<()> {
+        self.pass_on_permissions(self.predecessor_by_word(id)?, id, true)
+    }
+
+    /// Gives a new group an old one's place, if the relays name it. Their word alone moves no name, so
+    /// its founder must have been a member there, or else be confirmed.
+    fn pass_on_permissions(&mut self, old: GroupId, id: GroupId, is_confirmed: bool) -> Option<()> {
+        let group = self.groups.get(&old)?;
+        let (named, founder) = (group.word_on(id)?, self.groups.get(&id)?.legacy()?.founder()?);
+        id.continues(named.predecessor, founder.account)?;
+        if group.is_over() && !group.is_hidden() {
+            // The user has been added again. Her settings go on, and she is asked as for any group.
+            self.tell(old, |group, cx| group.link(id, Vec::new(), cx));
+            return Some(());
+        }
+        let legacy = group.legacy().filter(|_| group.is_frozen())?;
+        if !is_confirmed && !legacy.has_place(founder.account) {
+            return None;
+        }
+        // She may have asked for more since the device entered it.
+        let (devices, people) = legacy.leavers();
+        self.tell(id, |group, cx| {
+            group.cast_out(devices, people, cx);
+            if !named.is_by_heir {
+                group.clear_founder(cx);
+            }
+        });
+        self.replace(old, id);
+        Some(())
+    }
+
+    /// The ids of a direct conversation's groups show which continues which.
+    pub(super) fn take_up_direct(&mut self, id: GroupId) -> Option<()> {
+        self.groups.get(&id)?.legacy()?.founder()?;
+        let mut earlier = self.groups.range(id.generations()).filter(|(old, _)| id < **old);
+        let old = *earlier.find(|(_, it)| it.is_frozen())?.0;
+        self.replace(old, id);
+        Some(())
+    }
+
+    /// The new group takes the old one's name, and the user's consent.
+    fn replace(&mut self, old: GroupId, id: GroupId) {
+        let consent = self.groups[&old].consent.clone();
         self.inbox.provisional.remove(&id);
         self.tell(id, |group, cx| {
             if group.consent.is_open() && matches!(consent, Consent::Given | Consent::Implied(_)) {
                 group.set_consent(consent, cx);
             }
-            if !outcasts.is_empty() {
-                group.cast_out(outcasts, cx);
-            }
         });
         self.tell(old, |group, cx| group.give_way(id, Vec::new(), cx));
-        Some(())
     }
 }

@@ -6,6 +6,7 @@ mod reading;
 pub(super) mod restart;
 pub(super) mod seating;
 pub(super) mod seats;
+pub(super) mod suspects;
 pub(super) mod unseating;
 pub(super) mod welcome;
 

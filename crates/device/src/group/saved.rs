@@ -77,6 +77,8 @@ impl Group {
             Part::PendingMessage(id) => self.outbox.pending(*id).map(encode),
             Part::Intent(_) | Part::Succession => self.intents.save(part),
             Part::Restart => self.seats.restart.as_ref().map(encode),
+            Part::LastRoll => self.seats.last_roll.as_ref().map(encode),
+            Part::Suspects => self.seats.suspects.save(),
             Part::Striking => self.removals.save_striking(),
             Part::Sender(device) => self.senders.save(*device),
         }
@@ -221,6 +223,8 @@ impl Group {
                 Part::PendingMessage(_) => group.outbox.load_message(decode(value)?),
                 Part::Intent(_) | Part::Succession => group.intents.load(part, value)?,
                 Part::Restart => group.seats.restart = Some(decode(value)?),
+                Part::LastRoll => group.seats.last_roll = Some(decode(value)?),
+                Part::Suspects => group.seats.suspects = decode(value)?,
                 Part::Striking => group.removals.load_striking(value)?,
                 Part::Sender(device) => group.senders.load(*device, value)?,
             }

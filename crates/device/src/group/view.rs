@@ -13,7 +13,7 @@ use crate::base::direct::DirectState;
 use crate::base::event::{MessageId, Peer, Person, Trouble, UnverifiedRejoin};
 use crate::base::handle_set::HandleSet;
 use crate::base::intent::{Hold, IntentId};
-use crate::base::restart::RestartState;
+use crate::base::restart::{self, RestartPlan, RestartState};
 use crate::base::wait::Wait;
 use crate::context::Context;
 use crate::trust::roster::Roster;
@@ -31,7 +31,7 @@ pub enum Status {
     Rejoining,
     /// It has come back to a group that nobody it knew has vouched for. It holds all that it is
     /// given to send until one does, or the user [confirms](crate::Device::confirm). It may leave,
-    /// and remove others.
+    /// and remove others. A restarted group with a [warning](GroupView::restart_warning) is held likewise.
     Unconfirmed,
     /// It has left, or been removed.
     Removed,
@@ -164,7 +164,15 @@ impl<'a> GroupView<'a> {
 
     /// What the user is to judge, while the status is [`Status::Unconfirmed`].
     pub fn unverified_rejoin(&self) -> Option<UnverifiedRejoin> {
-        self.group.doubt.question(self.group.roster())
+        let (doubt, suspects) = (&self.group.doubt, &self.group.seats.suspects);
+        let of_restart = || self.group.has_suspects().then(|| suspects.question());
+        doubt.question(self.group.roster()).or_else(of_restart)
+    }
+
+    /// If that question comes from the group's restart: who may not belong there, and why.
+    pub fn restart_warning(&self) -> Option<String> {
+        let is_asked = self.group.has_suspects() && !self.group.doubt.is_unconfirmed();
+        is_asked.then(|| restart::describe(self.group.seats.suspects.members()))
     }
 
     /// Who added the device, if that was a stranger and the user has yet to answer.
@@ -240,7 +248,12 @@ impl<'a> GroupView<'a> {
         self.group.feed.is_refused()
     }
 
-    /// Whether it is frozen, and the user may [restart](crate::Device::restart_group) it.
+    /// Whether the relays have lost it, and the device has a seat that a restart could continue.
+    pub fn is_frozen(&self) -> bool {
+        self.group.is_frozen()
+    }
+
+    /// Whether it is frozen, and the user has an admin's right to [restart](crate::Device::restart_group) it.
     pub fn may_restart(&self) -> bool {
         self.group.may_restart(self.device.identity.account())
     }
@@ -248,6 +261,16 @@ impl<'a> GroupView<'a> {
     /// Whether the device is telling the relays what it last knew of a group that they have lost.
     pub fn is_reporting(&self) -> bool {
         self.group.seats.restart.as_ref().is_some_and(|it| it.is_asking())
+    }
+
+    /// Whether it is asking them if a group that it has entered continues this one, and so takes its name.
+    pub fn is_finding_successor(&self) -> bool {
+        self.group.seats.restart.as_ref().is_some_and(|it| it.has_claimant && it.is_asking())
+    }
+
+    /// What the restart that the user has asked for would do without the witnesses that it lacks.
+    pub fn restart_plan(&self) -> Option<&'a RestartPlan> {
+        self.group.seats.restart.as_ref()?.plan.as_ref()
     }
 
     /// How its restart stands, if the device knows of one.

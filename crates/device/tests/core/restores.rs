@@ -137,7 +137,7 @@ fn a_device_says_nothing_of_a_group_that_it_is_following_when_it_is_named_as_a_w
     });
     let unknown = hawser_protocol::GroupId::from_bytes([9; 16]);
     for group in [group, unknown] {
-        world.tell(1, Frozen { group, state: Some(State::AskAgain(true)) });
+        world.tell(1, Frozen { group, state: Some(State::AskAgain(true)), ..<_>::default() });
     }
     world.settle();
     assert_eq!(Vec::from_iter(reports.try_iter()), [unknown]);

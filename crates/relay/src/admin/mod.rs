@@ -76,6 +76,8 @@ pub enum Order {
     Resume,
     /// Says that this time has come, in milliseconds since 1970, so that clocks which leapt to it are right.
     ConfirmTime(u64),
+    /// Says what the sender's clock shows. No person has answered for that, so nothing expires by it.
+    OfferTime(u64),
     /// Has a cold start go without these nodes, if only the node's configuration lists them.
     NotMembers(Vec<Uid>),
     /// Stops holding up the invitations from before a cold start, in the shards that the node leads.

@@ -38,6 +38,7 @@ use self::window::Window;
 pub use crate::clock::ClockWentBack;
 use crate::clock::LocalClock;
 use crate::latency::RecentWorst;
+use crate::trusted_time::LEAPS_MAX_MS;
 
 /// The clocks are read at least this often, however slow the heartbeat is.
 const TICK: Duration = Duration::from_millis(250);
@@ -141,7 +142,8 @@ impl Consensus {
         });
         let vote = self.clock.vote(self.window.progress.logged_ms);
         self.cluster.set_time_limit(self.window.progress.time_limit);
-        self.cluster.set_clock_behind(vote > Duration::from_millis(now.wall_ms));
+        // The logs may have followed a leap of this much that the clocks then took back.
+        self.cluster.set_clock_behind(vote > Duration::from_millis(now.wall_ms + LEAPS_MAX_MS));
         self.cluster.handle_wall_clock(now.instant, vote);
 
         // Commands are judged by counts of events, and credit by their sizes.

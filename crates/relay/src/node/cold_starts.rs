@@ -45,7 +45,7 @@ impl Node {
         let is_borne_out = (1..DAY_MS).contains(&self.trusted_time.leap_ms())
             && clock_ms.abs_diff(agreed_ms) <= SKEW_MAX_MS;
         if is_borne_out {
-            self.trusted_time.trust(agreed_ms);
+            self.skip_to(agreed_ms);
             self.review_time();
         }
         is_borne_out

@@ -63,7 +63,9 @@ impl Node {
                 .or_else(|| self.sequencer.greet(self.now, caller.device, hello))
         {
             let refuse = |denial| About::subject(Subject::Hello).refuse(denial);
-            return self.tell(caller, answer.map_or_else(refuse, Notice::from));
+            let prompts = answer.is_ok().then(|| self.sequencer.missed_prompts(caller.device));
+            self.tell(caller, answer.map_or_else(refuse, Notice::from));
+            return prompts.into_iter().flatten().for_each(|it| self.tell(caller, it));
         }
         self.route(self.origin(self.cluster.id(), caller), request);
     }

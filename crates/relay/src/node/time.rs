@@ -6,6 +6,21 @@ use hawser_sequencer::Now;
 
 use super::Node;
 
+/// The longest leap of its own clock that a node takes for a sleep, once it has served. It is a long
+/// weekend, and if the clock was wrong, an invitation of the usual week still works.
+const SLEEP_MAX_MS: u64 = 3 * 86_400_000;
+
+/// The wall clocks that are offered as evidence of a leap, with no person's word.
+#[derive(Default)]
+pub(super) struct OfferedClocks {
+    /// What a command's machine showed.
+    time_ms: Option<u64>,
+    /// Whether this machine's own clock is always on offer, and whether it has been found too far ahead.
+    has_own: bool,
+    is_own_declined: bool,
+    has_served: bool,
+}
+
 impl Node {
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees,
     /// unless that has made an [unconfirmed leap](Self::unconfirmed_leap).
@@ -22,15 +37,53 @@ impl Node {
 
     /// Works out the time to go by, and how far that is in doubt.
     pub(super) fn review_time(&mut self) {
-        let agreed_ms = self.cluster.wall_time().as_millis() as u64;
-        self.now.wall_ms =
-            self.trusted_time.follow(agreed_ms, self.logged_ms(), self.clock.awake());
+        self.follow_clocks();
+        // Only the whole logs show where a leap begins, and whose terms it would end.
+        if self.cluster.is_current() && self.knows_time() {
+            self.review_offers();
+        }
         self.cluster.set_time_limit(self.trusted_time.limit());
         // If the leap is true, what is logged meanwhile is dated early, as it is by a slow clock.
         let leap = self.unconfirmed_leap();
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap() || !leap.is_zero());
         self.sequencer.set_clocks_agree(self.cluster.clocks_agree() && leap.is_zero());
         self.sequencer.set_clock_lag(self.cluster.clock_lag() + leap);
+    }
+
+    fn follow_clocks(&mut self) {
+        let agreed_ms = self.cluster.wall_time().as_millis() as u64;
+        self.now.wall_ms =
+            self.trusted_time.follow(agreed_ms, self.logged_ms(), self.clock.awake());
+    }
+
+    fn review_offers(&mut self) {
+        let own_ms = self.offered_clocks.has_own.then(|| self.clock.wall_ms());
+        let offered_ms = self.offered_clocks.time_ms.take().max(own_ms);
+        let (from_ms, leap_ms) = (self.now.wall_ms, self.trusted_time.leap_ms());
+        let span = from_ms..offered_ms.unwrap_or(0).min(from_ms + leap_ms);
+        self.offered_clocks.has_served |= self.is_serving();
+        let OfferedClocks { has_own, has_served, .. } = self.offered_clocks;
+        let is_long = has_own && has_served && leap_ms > SLEEP_MAX_MS;
+        let is_declined = !span.is_empty() && (is_long || !self.sequencer.may_skip(&span));
+        if !is_declined {
+            self.skip_to(span.end);
+        } else if self.offered_clocks.has_own && !self.offered_clocks.is_own_declined {
+            tracing::error!(
+                hours = leap_ms / 3_600_000,
+                "this machine's clock has leapt too far ahead to follow unasked. If its date is \
+                 right, run `hawser admin confirm-time`: until then messages are dated too early"
+            );
+        }
+        self.offered_clocks.is_own_declined = is_declined;
+    }
+
+    /// Follows the clocks as far as this time, for which only a clock vouches, and so ages no history by it.
+    pub(super) fn skip_to(&mut self, time_ms: u64) {
+        if time_ms > self.now.wall_ms {
+            self.sequencer.skip_time(self.now.wall_ms..time_ms);
+            self.trusted_time.trust(time_ms);
+            self.follow_clocks();
+        }
     }
 
     /// The time by which the node dates entries and judges what has expired, in milliseconds since
@@ -44,8 +97,8 @@ impl Node {
         self.sequencer.logged_ms()
     }
 
-    /// How far most clocks have leapt ahead of [`time_ms`](Self::time_ms), if by over two hours, and
-    /// otherwise zero. It is in whole minutes, so that it seldom changes.
+    /// How far most clocks have leapt ahead of [`time_ms`](Self::time_ms), if it has not followed,
+    /// and otherwise zero. It is in whole minutes, so that it seldom changes.
     pub fn unconfirmed_leap(&self) -> Duration {
         Duration::from_mins(self.trusted_time.leap_ms() / 60_000)
     }
@@ -53,7 +106,18 @@ impl Node {
     /// Takes an operator's word that this time has come, as far as the nodes' clocks bear it out.
     pub fn confirm_time(&mut self, time_ms: u64) {
         let shown_ms = self.clock.wall_ms().max(self.cluster.wall_time().as_millis() as u64);
-        self.trusted_time.trust(time_ms.min(shown_ms));
+        self.trusted_time.confirm(time_ms.min(shown_ms));
+    }
+
+    /// Takes the time by another machine's clock. A leap that it bears out is followed if that is
+    /// [harmless](hawser_sequencer::Sequencer::may_skip), and nothing expires by it.
+    pub fn offer_time(&mut self, time_ms: u64) {
+        self.offered_clocks.time_ms = Some(time_ms);
+    }
+
+    /// From now on, [offers](Self::offer_time) this machine's own clock.
+    pub fn offer_own_clock(&mut self) {
+        self.offered_clocks.has_own = true;
     }
 
     /// Has the node follow every leap of most clocks with no operator's word.

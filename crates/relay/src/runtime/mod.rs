@@ -164,6 +164,9 @@ impl Relay {
         if config.permit.is_for_restore() {
             node.await_restore();
         }
+        if config.offers_own_clock {
+            node.offer_own_clock();
+        }
         if config.follows_clock_leaps {
             node.follow_clock_leaps();
         }

@@ -25,7 +25,8 @@ impl Sequencer {
     }
 
     pub(super) fn propose_sweep(&mut self, shard: ShardId) {
-        let held_ms = self.state.held_from_ms(shard, self.now.wall_ms);
+        let aged_ms = self.log_skipped_time(shard);
+        let held_ms = self.state.held_from_ms(shard, aged_ms);
         self.propose(shard, held_ms.map_or(Action::Sweep, Action::HeldSweep));
     }
 }

@@ -113,6 +113,7 @@ impl Sequencer {
         if !self.begin_branch(shard) {
             self.propose(shard, Action::Lead(self.stamp_key(shard)));
         }
+        self.log_skipped_time(shard);
         self.log_voiding(shard);
         self.acknowledge_endings(shard);
         self.review_slice(shard);

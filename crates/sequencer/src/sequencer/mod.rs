@@ -41,6 +41,7 @@ mod seat_gate;
 mod seat_queries;
 mod seatings;
 mod upkeep;
+mod witnesses;
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeSet, VecDeque};
@@ -77,7 +78,7 @@ use crate::output::{Output, Purpose, Ticket};
 use crate::push::Dispatcher;
 use crate::scheduler::{CommitScheduler, GROUP_BYTES_PER_S};
 use crate::stamp_key::StampKey;
-use crate::state::{Applied, State, stranger};
+use crate::state::{Applied, SkippedTime, State, stranger};
 use crate::trees::Trees;
 
 /// How many devices each node should name in answer to an [`Output::PresenceQuery`].
@@ -117,6 +118,8 @@ pub struct Sequencer {
     /// Since when no majority of clocks have been near the time, if none are.
     clocks_disagree_since: Option<Now>,
     clock_lag_ms: u64,
+    /// What this node itself has skipped, which its leaderships log.
+    skipped_time: SkippedTime,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
@@ -133,6 +136,8 @@ pub struct Sequencer {
     revokers: Revokers,
     rewinds: restores::Rewinds,
     restart_rates: restart_rates::RestartRates,
+    /// The witnesses that have been asked about frozen groups, and may have been offline.
+    prompts: std::collections::BTreeSet<(DeviceId, GroupId)>,
     /// The count of the device that wants the most attestations, if that is more than others do.
     highest_count: Option<hawser_protocol::wire::NodeCount>,
     shut_out: ShutOutChecks,
@@ -155,6 +160,7 @@ impl Sequencer {
             time_in_doubt: false,
             clocks_disagree_since: None,
             clock_lag_ms: 0,
+            skipped_time: SkippedTime::default(),
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             marks: vec![0; layout.shards().into()],
@@ -167,6 +173,7 @@ impl Sequencer {
             revokers: Revokers::default(),
             rewinds: Default::default(),
             restart_rates: Default::default(),
+            prompts: <_>::default(),
             highest_count: None,
             shut_out: ShutOutChecks::default(),
             push: Dispatcher::new(layout, now.instant),

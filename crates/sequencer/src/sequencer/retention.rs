@@ -3,8 +3,11 @@
 //! Shard 0's log orders the changes. Each other shard's leader copies the latest into its own log,
 //! since what a sweep drops may depend on nothing but that log.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use hawser_protocol::V7;
+use hawser_protocol::limits::DAY_MS;
 use hawser_protocol::wire::Retention;
 
 use super::Sequencer;
@@ -14,6 +17,8 @@ use crate::origin::Now;
 
 /// Clocks that all leap together disagree for much less than this, until each node has heard the others.
 const LASTING_DOUBT: Duration = Duration::from_secs(60);
+/// No clock is believed about a longer stop than this, even if no device has a term.
+const SKIP_MAX_MS: u64 = 365 * DAY_MS;
 
 impl Sequencer {
     /// The latest change that this node has applied in any shard.
@@ -67,6 +72,39 @@ impl Sequencer {
         if is_doubted && self.clock_lag_ms > self.state.shard(shard).clock_doubts.lag_ms() {
             self.propose(shard, Action::ClockLag(self.clock_lag_ms));
         }
+    }
+
+    /// Whether a wall clock alone may say that this span has passed. It must leave every device half of
+    /// what remains of its term. Until the upgrade is finished no span can be logged, so it must be short.
+    pub fn may_skip(&self, span: &Range<u64>) -> bool {
+        let ends = self.state.shards().filter_map(|it| it.directory.next_term_end(span.start));
+        let spare_ms = ends.min().map_or(u64::MAX, |end_ms| (end_ms - span.start) / 2);
+        let most_ms = if self.versions.in_force >= V7 { SKIP_MAX_MS } else { DAY_MS };
+        span.end.saturating_sub(span.start) <= spare_ms.min(most_ms)
+    }
+
+    /// The time is about to leap over this span, which nobody has measured or confirmed. What was
+    /// logged before it is kept longer by its length.
+    pub fn skip_time(&mut self, span: Range<u64>) {
+        self.skipped_time.insert(span);
+        (0..self.state.layout.shards()).for_each(|shard| _ = self.log_skipped_time(shard));
+    }
+
+    /// Has a shard that this node leads log each span that this node or another shard has skipped.
+    /// Returns the time by which its history will then age.
+    pub(super) fn log_skipped_time(&mut self, shard: ShardId) -> u64 {
+        let time_ms = self.log_time_ms(shard);
+        if self.leaderships[usize::from(shard)].is_none() || self.versions.in_force < V7 {
+            return self.now.wall_ms;
+        }
+        let (state, mut all) = (self.state.shard(shard), self.skipped_time.clone());
+        self.state.shards().flat_map(|it| it.skipped_time.spans()).for_each(|it| all.insert(it));
+        all.forget_old(time_ms, &state.retention.setting);
+        let aged_ms = all.aged_ms(self.now.wall_ms, &state.retention.setting);
+        for span in Vec::from_iter(all.spans().filter(|it| !state.skipped_time.covers(it))) {
+            self.propose(shard, Action::SkipTime(span));
+        }
+        aged_ms
     }
 
     /// Brings a shard that this node leads up to the latest change.

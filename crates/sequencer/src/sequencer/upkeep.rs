@@ -42,6 +42,7 @@ impl Sequencer {
             // This comes first, so that no sweep goes by a period that has since been lengthened.
             self.copy_retention(shard);
             self.log_clock_doubt(shard);
+            self.log_skipped_time(shard);
             self.end_overdue_grace(shard);
             let stale = self.next_to_refresh(shard);
             let Some(leadership) = &self.leaderships[usize::from(shard)] else { continue };

@@ -248,6 +248,9 @@ impl StateMachine {
                 let ends_wait = self.restoration.take_report(version, origin.device, &known);
                 return Ok(Applied::LastKnown(origin, Box::new(known), ends_wait));
             }
+            Action::AwaitDevices { group, epoch, devices } => {
+                self.restoration.await_devices(group, epoch, &devices);
+            }
             Action::PermitRestart { to, group, epoch, replaces, successor } => {
                 self.restoration.permit(group, replaces, (to.device, successor));
                 let successor = Some(successor);
@@ -261,6 +264,7 @@ impl StateMachine {
             }
             Action::DoubtClocks(is_open) => state.clock_doubts.set_open(is_open, time_ms),
             Action::ClockLag(lag_ms) => state.clock_doubts.note_lag(lag_ms),
+            Action::SkipTime(span) => state.skipped_time.insert(span),
             Action::Lead(key) => {
                 state.continuity.note_leader(key, previous_ms, time_ms);
                 state.holds.note_leader(version, previous_ms);

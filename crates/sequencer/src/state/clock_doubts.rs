@@ -68,12 +68,13 @@ impl ClockDoubts {
         }
     }
 
-    /// The time of the oldest records that must still be kept for the sake of these spans.
-    pub(super) fn advance(&mut self, time_ms: u64, setting: &Retention) -> u64 {
+    /// The time of the oldest records that must still be kept for the sake of these spans. History
+    /// has aged to the first of these times, and the second is the log's.
+    pub(super) fn advance(&mut self, aged_ms: u64, time_ms: u64, setting: &Retention) -> u64 {
         // The margins are for a leap too small to tell from a quiet spell, and for the time that a
         // leader takes to log a doubt.
         let cutoff_ms =
-            |it: &Doubt| setting.cutoff_ms(time_ms.saturating_sub(it.error_ms(time_ms) + STOP_MS));
+            |it: &Doubt| setting.cutoff_ms(aged_ms.saturating_sub(it.error_ms(time_ms) + STOP_MS));
         let oldest_ms = |it: &Doubt| cutoff_ms(it).max(it.began_ms.saturating_sub(STOP_MS));
         self.0.retain(|it| it.ended_ms.is_none_or(|at| cutoff_ms(it) + it.error_ms(time_ms) <= at));
         self.0.iter().map(oldest_ms).min().unwrap_or(u64::MAX)

@@ -232,6 +232,11 @@ impl Directory {
         over.map(|(_, device)| *device).filter(move |device| !self.is_excused(*device, time_ms))
     }
 
+    /// When the next term ends, from this time on.
+    pub(crate) fn next_term_end(&self, time_ms: u64) -> Option<u64> {
+        self.terms.iter_from(&(time_ms, DeviceId::default())).next().map(|(term, ())| term.0)
+    }
+
     /// Whether a device is in use, and its list has no room for a renewal. Its term then runs from when
     /// it last replaced its last resort, as every device does that connects after half a term, if not sooner.
     fn is_excused(&self, id: DeviceId, time_ms: u64) -> bool {

@@ -33,6 +33,12 @@ pub(crate) fn has_facts(known: &LastKnown) -> bool {
     known.roll.as_ref().is_some_and(|it| !it.facts.is_empty())
 }
 
+/// Whether, by its own report, a device is a member. One that has no roll may be.
+pub(crate) fn claims_seat(device: DeviceId, known: &LastKnown) -> bool {
+    let seat = Fact::Seat(device).code();
+    !known.going.contains(&seat) && known.roll.as_ref().is_none_or(|it| it.facts.contains(&seat))
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FrozenGroup {
     /// The backup's epoch, or zero if the group is younger.
@@ -80,7 +86,7 @@ impl FrozenGroup {
         };
         let roll = Roll { facts: self.standing(epoch), admins: ids(true), removers: ids(false) };
         let going = self.going.iter().copied().collect();
-        LastKnown { group, epoch, roll: Some(roll.into()), going, successor }
+        LastKnown { group, epoch, roll: Some(roll.into()), going, successor, ..<_>::default() }
     }
 
     /// Its size, in the units of [`items`].
@@ -134,9 +140,7 @@ impl FrozenGroup {
     /// Takes a device's report. The first roll of a group that no backup has is taken on trust.
     /// Says whether it was something that a restart may have been waiting for.
     pub(crate) fn take(&mut self, device: DeviceId, known: &LastKnown) -> bool {
-        let waits = |it: &Self| {
-            (it.witnesses.get(&device).is_some_and(|it| !it.has_answered), it.lacks_latest_roll())
-        };
+        let waits = |it: &Self| (it.is_awaiting(device), it.lacks_latest_roll());
         let (is_first, waited) = (self.next_epoch == 0, waits(self));
         if let Some(roll) = &known.roll
             && (is_first || self.wants_roll(device, known.epoch))
@@ -204,6 +208,41 @@ impl FrozenGroup {
     /// Whether it is worth prompting this device as the witnesses answer.
     pub(crate) fn may_ask(&self, device: DeviceId) -> bool {
         self.admin_since(device).is_some_and(|since| self.stands(Fact::Seat(device), since))
+    }
+
+    /// The devices that are known to have been admins' in this epoch or a later one.
+    pub(crate) fn admins(&self, epoch: u64) -> impl Iterator<Item = DeviceId> {
+        let all = self.witnesses.iter().inspect(|_| crate::steps::count(1));
+        all.filter(move |(_, it)| it.until >= epoch && it.admin_since.is_some()).map(|it| *it.0)
+    }
+
+    /// Whether this is a witness that has not answered.
+    pub(crate) fn is_awaiting(&self, device: DeviceId) -> bool {
+        self.witnesses.get(&device).is_some_and(|it| !it.has_answered)
+    }
+
+    /// Whether no roll since the backup has had an admin.
+    pub(crate) fn has_no_admins(&self) -> bool {
+        let first_epoch = if self.saved_epoch > 0 { self.saved_epoch } else { u64::MAX };
+        self.stands(Fact::NoAdmins, first_epoch)
+    }
+
+    /// Whether only admins could have said who is going.
+    pub(crate) fn has_only_admins_word(&self) -> bool {
+        crate::steps::count(self.witnesses.len());
+        self.witnesses.values().all(|it| it.admin_since.is_some())
+    }
+
+    /// Whether this device is no witness, and there is room for another.
+    pub(crate) fn may_await(&self, device: DeviceId) -> bool {
+        !self.witnesses.contains_key(&device) && self.witnesses.len() < NAMED
+    }
+
+    /// Makes a witness of an admin's device that no roll has shown.
+    pub(super) fn await_device(&mut self, device: DeviceId, epoch: u64) {
+        if self.may_await(device) {
+            self.witnesses.insert(device, Witness { until: epoch, ..Witness::default() });
+        }
     }
 
     /// The witnesses that may know of a removal after this epoch, and have yet to say.

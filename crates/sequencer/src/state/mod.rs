@@ -14,6 +14,7 @@ pub(crate) mod frozen;
 mod gap_notes;
 mod group;
 pub(crate) mod handle_key;
+mod held_reports;
 mod holds;
 mod memberships;
 mod messages;
@@ -21,6 +22,7 @@ mod push;
 mod restoration;
 mod retention;
 mod roll_index;
+mod skipped_time;
 mod sweep;
 mod v10;
 mod v14;
@@ -56,6 +58,7 @@ use self::restoration::Restoration;
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
 use self::roll_index::RollIndex;
+pub(crate) use self::skipped_time::SkippedTime;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
 use crate::continuity::Continuity;
@@ -137,6 +140,8 @@ pub(crate) struct Shard {
     pub(crate) revoked_clerks: RevokedClerks,
     pub(crate) clock_doubts: ClockDoubts,
     pub(crate) gap_notes: GapNotes,
+    #[serde(skip)]
+    pub(crate) skipped_time: SkippedTime,
 }
 
 impl Shard {
@@ -148,6 +153,11 @@ impl Shard {
         self.clock_doubts.note_step(time_ms.saturating_sub(self.time_ms));
         self.time_ms = self.time_ms.max(time_ms);
         self.time_ms
+    }
+
+    /// The time by which its history ages when the log's is this.
+    pub(crate) fn aged_ms(&self, time_ms: u64) -> u64 {
+        self.skipped_time.aged_ms(time_ms, &self.retention.setting)
     }
 
     /// The groups from this id on, in order.
@@ -202,7 +212,7 @@ impl State {
         &mut self.machines[usize::from(shard)]
     }
 
-    fn shards(&self) -> impl Iterator<Item = &Shard> {
+    pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.machines.iter().map(|machine| &machine.shard)
     }
 

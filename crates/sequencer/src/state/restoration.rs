@@ -9,7 +9,8 @@ use hawser_protocol::wire::{BackupPage, LastKnown, Reason, RestoreStep};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
 
-use super::frozen::{FrozenGroup, GROUP_ITEMS};
+use super::frozen::{self, FrozenGroup, GROUP_ITEMS};
+use super::held_reports::HeldReports;
 use super::{State, StateMachine};
 use crate::format::V15;
 use crate::generations::Generations;
@@ -39,6 +40,9 @@ pub(crate) struct Restoration {
     /// The same for entries of format 15, whose snapshots have no place for it. So nodes may differ here.
     #[serde(skip)]
     reported_in_15: PagedMap<DeviceId, u64>,
+    /// Only entries of format 16 add to these, and its snapshots have them apart.
+    #[serde(skip)]
+    pub(super) held: PagedMap<GroupId, Arc<HeldReports>>,
 }
 
 impl Restoration {
@@ -56,6 +60,11 @@ impl Restoration {
         self.unsaved_items < UNSAVED_ITEMS
     }
 
+    /// Whether a report of this device's waits for a roll that shows it.
+    pub(crate) fn holds_report(&self, group: GroupId, device: DeviceId) -> bool {
+        self.held.get(&group).is_some_and(|it| it.has(device))
+    }
+
     /// Takes a report from an entry of this format, and counts what it adds against its device. Says
     /// whether a restart may have been waiting for it.
     pub(super) fn take_report(&mut self, version: u8, device: DeviceId, known: &LastKnown) -> bool {
@@ -70,16 +79,35 @@ impl Restoration {
         let Some(group) = self.groups.get_mut(&known.group).map(Arc::make_mut) else {
             return false;
         };
-        let ends_wait = group.take(device, known);
+        let mut ends_wait = group.take(device, known);
         if known.successor.is_some() && group.may_ask(device) {
             group.asker = Some(device);
         }
-        let added = group.items().saturating_sub(before.unwrap_or(0)) as u64;
+        let mut added = group.items().saturating_sub(before.unwrap_or(0)) as u64;
+        if version > V15 && frozen::has_facts(known) {
+            let mut held = self.held.get(&known.group).cloned().unwrap_or_default();
+            if frozen::claims_seat(device, known) && !group.hears(device) {
+                let before = held.items();
+                Arc::make_mut(&mut held).hold(device, known);
+                added += held.items().saturating_sub(before) as u64;
+            }
+            ends_wait |= Arc::make_mut(&mut held).release(group);
+            match held.items() {
+                0 => drop(self.held.remove(&known.group)),
+                _ => drop(self.held.insert(known.group, held)),
+            }
+        }
         if added > 0 {
             let counts = if version > V15 { &mut self.reported } else { &mut self.reported_in_15 };
             counts.insert(device, counts.get(&device).unwrap_or(&0) + added);
         }
         ends_wait
+    }
+
+    pub(super) fn await_devices(&mut self, group: GroupId, epoch: u64, devices: &[DeviceId]) {
+        if let Some(group) = self.groups.get_mut(&group).map(Arc::make_mut) {
+            devices.iter().for_each(|it| group.await_device(*it, epoch));
+        }
     }
 
     /// A compare-and-set, so that of two admins only one makes a group.

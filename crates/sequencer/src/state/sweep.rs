@@ -66,9 +66,11 @@ impl Shard {
     /// Begins or continues a sweep. History goes once it is past retention, unless a tree that is
     /// still needed rests on it, or it is from `held_ms` or later.
     pub(super) fn sweep_slice(&mut self, held_ms: u64) -> Swept {
-        let doubted_ms = self.clock_doubts.advance(self.time_ms, &self.retention.setting);
-        let retained_ms = self.retention.advance(self.time_ms).min(doubted_ms).min(held_ms);
-        self.holds.expire(self.retention.setting.hold_cutoff_ms(self.time_ms), SLICE_HOLDS);
+        self.skipped_time.forget_old(self.time_ms, &self.retention.setting);
+        let aged_ms = self.aged_ms(self.time_ms);
+        let doubted_ms = self.clock_doubts.advance(aged_ms, self.time_ms, &self.retention.setting);
+        let retained_ms = self.retention.advance(aged_ms).min(doubted_ms).min(held_ms);
+        self.holds.expire(self.retention.setting.hold_cutoff_ms(aged_ms), SLICE_HOLDS);
         let mut progress = self.sweep.progress.take().unwrap_or(Progress {
             began_ms: self.time_ms,
             unneeded_before_ms: retained_ms,

@@ -49,6 +49,7 @@ impl From<Snapshot> for super::Snapshot {
             roll_index: old.roll_index,
             revoked_clerks: old.revoked_clerks,
             clock_doubts: <_>::default(),
+            skipped_time: <_>::default(),
             gap_notes: <_>::default(),
         };
         Self {

@@ -3,10 +3,13 @@
 //! Only entries of format 16 put anything here. So a snapshot that has nothing here is written as format
 //! 15, and the previous release can read all that are taken before the upgrade is finished.
 
-use hawser_protocol::DeviceId;
+use std::sync::Arc;
+
+use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::Snapshot;
+use super::held_reports::HeldReports;
+use super::{SkippedTime, Snapshot};
 use crate::continuity::Branches;
 use crate::paged_map::PagedMap;
 
@@ -15,6 +18,8 @@ use crate::paged_map::PagedMap;
 pub(super) struct Added {
     reported: PagedMap<DeviceId, u64>,
     branches: Branches,
+    skipped_time: SkippedTime,
+    held: PagedMap<GroupId, Arc<HeldReports>>,
 }
 
 impl Added {
@@ -22,11 +27,19 @@ impl Added {
     pub(super) fn of(snapshot: &Snapshot) -> Option<Self> {
         let reported = snapshot.restoration.reported.clone();
         let branches = snapshot.shard.continuity.branches.clone();
-        (!reported.is_empty() || !branches.is_empty()).then_some(Self { reported, branches })
+        let skipped_time = snapshot.shard.skipped_time.clone();
+        let held = snapshot.restoration.held.clone();
+        let is_empty = held.is_empty()
+            && reported.is_empty()
+            && branches.is_empty()
+            && skipped_time.is_empty();
+        (!is_empty).then_some(Self { reported, branches, skipped_time, held })
     }
 
     pub(super) fn complete(self, mut snapshot: Snapshot) -> Snapshot {
-        let Self { reported, branches } = self;
+        let Self { reported, branches, skipped_time, held } = self;
+        snapshot.shard.skipped_time = skipped_time;
+        snapshot.restoration.held = held;
         snapshot.shard.continuity.branches = branches;
         snapshot.restoration.reported = reported;
         snapshot

@@ -84,6 +84,7 @@ impl From<Snapshot> for super::Snapshot {
             revoked_clerks: <_>::default(),
             roll_index: <_>::default(),
             clock_doubts: <_>::default(),
+            skipped_time: <_>::default(),
             gap_notes: <_>::default(),
         };
         Self {

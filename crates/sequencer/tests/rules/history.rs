@@ -269,6 +269,25 @@ fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_
     }
 }
 
+/// Bug XK2. The leaps are a wrong clock's, so the message's thirty days have hardly begun.
+#[test]
+fn time_for_which_only_a_clock_vouches_ages_no_message() {
+    let mut dock = Dock::open(2);
+    dock.post(1, 1);
+    dock.node.skip_days(1.0);
+    for days in [25, 40] {
+        let from_ms = dock.node.host.now.wall_ms;
+        dock.node.host.sequencer.skip_time(from_ms..from_ms + days * 86_400_000);
+        dock.node.skip_days(days as f64);
+        dock.node.fail_over();
+        dock.node.skip_days(1.0);
+    }
+    dock.node.skip_days(26.9);
+    assert!(is_kept(&dock));
+    dock.node.skip_days(1.1);
+    assert!(!is_kept(&dock));
+}
+
 /// A message is sent while the clocks disagree, which they do for six hours more, under two leaders.
 /// The time then leaps by so many days, as they are put right.
 fn send_in_doubt(leap_days: f64, meanwhile: impl Fn(&mut Dock)) -> Dock {

@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::native::{Client, Error};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Device, GroupView, HandleSet, NAME_BYTES, Status};
+use hawser_client::{Device, GroupView, HandleSet, NAME_BYTES, RestartState, Status};
 use hawser_protocol::text::fold;
 use hawser_protocol::{Account, AccountId, GroupId};
 
 /// How many entries of a timeline are read at once.
 const PAGE: usize = 1024;
+
+/// A twin would have everybody who has been removed from the first.
+pub(super) const USED_NAME: &str = "a group of yours has had that name, and has been renamed, or you are no \
+    longer in it; correct the name, or `hawser create` the group if you mean a new one";
 
 /// The groups that a roster's names may mean.
 pub(super) struct KnownGroups {
@@ -26,8 +30,14 @@ pub(super) struct KnownGroup {
     pub(super) awaited: HandleSet,
     /// The first epoch of the user's own place.
     since: u64,
+    /// It and the frozen ones that it continues, the earliest first.
+    chain: Vec<GroupId>,
     /// Everyone whom the timeline shows coming or going.
     seen: HandleSet,
+    /// Those of them who were last shown going.
+    gone: HandleSet,
+    /// Those whom this device left out in restarting it. It may know of removals that its timeline lacks.
+    left_out: HandleSet,
     /// The timeline lacks some of what happened up to this time: before a seat, in a gap, or by trimming.
     forgotten_ms: u64,
 }
@@ -44,7 +54,7 @@ impl KnownGroups {
                 Ok(since) => {
                     let several = "several of your groups have that name";
                     let entry = named.entry(name).and_modify(|it| *it = Err(several));
-                    entry.or_insert_with(|| KnownGroup::new(group, since));
+                    entry.or_insert_with(|| KnownGroup::new(group, since, device));
                 }
                 Err(why) => others.push((name, why)),
             }
@@ -62,6 +72,10 @@ impl KnownGroups {
                 _ => has_unnamed = true,
             }
         }
+        // A group that the relays refused to make has no record.
+        let past = device.groups().filter(|it| it.status() == Status::Removed && it.cursor() > 0);
+        let past = past.filter(|it| it.is_accepted() && !it.id().is_direct());
+        others.extend(past.map(|it| (fold(it.latest_name()), USED_NAME)));
         // Somebody else's group is no rival to her own.
         others.into_iter().for_each(|(name, why)| _ = named.entry(name).or_insert(Err(why)));
         Self { named, has_unnamed }
@@ -99,7 +113,7 @@ fn own_since(group: GroupView, me: AccountId) -> Result<u64, &'static str> {
 }
 
 impl KnownGroup {
-    fn new(group: GroupView, since: u64) -> Result<Self, &'static str> {
+    fn new(group: GroupView, since: u64, device: &Device) -> Result<Self, &'static str> {
         if group.status() == Status::Unconfirmed {
             Err("the group of that name is unconfirmed; see `hawser confirm`")
         } else if group.is_rolled_back() || group.is_set_aside() {
@@ -107,18 +121,27 @@ impl KnownGroup {
         } else {
             let (id, roll) = (group.id(), group.handles());
             let awaited = group.awaited().into_iter().map(|it| it.person).collect();
-            let (seen, forgotten_ms) = Default::default();
-            Ok(Self { id, roll, awaited, since, seen, forgotten_ms })
+            let chain = device.groups_of(device.conversation(id));
+            let restarts = chain.iter().filter_map(|it| device.group(*it)?.restart());
+            let left_out = HandleSet::from_iter(restarts.flat_map(|it| match it {
+                RestartState::Done { left_out, .. } => left_out,
+                _ => Vec::new(),
+            }));
+            let (seen, gone, forgotten_ms) = Default::default();
+            Ok(Self { id, roll, awaited, since, chain, seen, gone, left_out, forgotten_ms })
         }
     }
 
     /// This must come before [`Self::check_newcomer`].
     pub(super) async fn read_history(&mut self, client: &Client) -> Result<(), Error> {
-        let (mut after, end) = (0, client.newest().await?);
-        while after < end {
-            let page = client.entries_after(Some(self.id), after, PAGE).await?;
-            after = page.last().map_or(end, |(position, _)| *position);
-            page.into_iter().for_each(|(_, entry)| self.note(entry));
+        let end = client.newest().await?;
+        for group in self.chain.clone() {
+            let mut after = 0;
+            while after < end {
+                let page = client.entries_after(Some(group), after, PAGE).await?;
+                after = page.last().map_or(end, |(position, _)| *position);
+                page.into_iter().for_each(|(_, entry)| self.note(entry));
+            }
         }
         Ok(())
     }
@@ -130,9 +153,17 @@ impl KnownGroup {
 
     fn note(&mut self, Entry { kind, time_ms, .. }: Entry) {
         let follows_loss = match kind {
-            Kind::Epoch { cause: Cause::Commit { added, removed, roll, .. }, .. } => {
-                let owners = added.into_iter().chain(removed).map(|it| it.person);
-                self.seen.extend(owners.chain(roll.reserved).chain(roll.struck));
+            Kind::Epoch { cause: Cause::Commit { added, removed, staying, roll, .. }, .. } => {
+                let going = removed.into_iter().map(|it| it.person).chain(roll.struck);
+                let coming = added.into_iter().map(|it| it.person).chain(roll.reserved);
+                for person in going {
+                    self.gone.insert(person.clone());
+                    self.seen.insert(person);
+                }
+                for person in coming.chain(staying) {
+                    self.gone.remove(&person);
+                    self.seen.insert(person);
+                }
                 false
             }
             // Nobody but the founder is in a group before its first commit.
@@ -146,11 +177,17 @@ impl KnownGroup {
         }
     }
 
-    /// Fails if adding this person, who is not on the roll, may undo her removal or her leave.
-    pub(super) fn check_newcomer(&self, account: &Account) -> Result<(), &'static str> {
-        if self.seen.contains(account.handle()) {
+    /// Fails if adding this person, who is not on the roll, may undo her removal or her leave. She has
+    /// no account if she is new, or if a restore has lost it.
+    pub(super) fn check_newcomer(
+        &self,
+        person: &str,
+        account: Option<&Account>,
+    ) -> Result<(), &'static str> {
+        let shown = account.map_or(&self.gone, |_| &self.seen);
+        if shown.contains(person) || self.left_out.contains(person) {
             Err("this person has been removed, or has left; only `hawser add` undoes that")
-        } else if account.opened_ms() <= self.forgotten_ms {
+        } else if account.is_some_and(|it| it.opened_ms() <= self.forgotten_ms) {
             Err(
                 "this device's history is too short to show whether this person was removed; use `hawser add`",
             )

@@ -86,8 +86,10 @@ impl PersonPlan {
         known: &'a KnownGroups,
     ) -> Result<Option<&'a KnownGroup>, &'static str> {
         let Some(group) = known.find(name)? else { return Ok(None) };
-        let outsider = self.account.as_ref().filter(|it| !group.roll.contains(it.handle()));
-        outsider.map_or(Ok(()), |it| group.check_newcomer(it)).map(|()| Some(group))
+        if !group.roll.contains(&self.handle) {
+            group.check_newcomer(&self.handle, self.account.as_ref())?;
+        }
+        Ok(Some(group))
     }
 
     pub(super) fn fail_in(&mut self, group: &str, why: &str) {

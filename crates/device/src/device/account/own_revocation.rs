@@ -132,8 +132,9 @@ impl Device {
     fn places_at_stake(&self) -> impl Iterator<Item = GroupView<'_>> {
         let heirs = Vec::from_iter(self.heirs().map(|it| it.id));
         self.groups().filter(move |it| {
-            let is_over =
-                it.status() == Status::Removed || it.is_leaving(self.id()) || it.is_rolled_back();
+            // A frozen group can be restarted only by a device that has it. A direct one just begins again.
+            let is_lost = it.is_rolled_back() && it.id().is_direct();
+            let is_over = it.status() == Status::Removed || it.is_leaving(self.id()) || is_lost;
             !(heirs.is_empty() || is_over || heirs.iter().any(|heir| it.is_staying(*heir)))
                 && it.request().is_none()
         })

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{Policy, RestartPermit, Who};
-use hawser_protocol::{AccountId, DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::intents::Intents;
 use super::pending_removals::PendingRemovals;
 use crate::base::peer::Peer;
+use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
 use crate::trust::roster::Roster;
 
@@ -29,6 +30,8 @@ pub(crate) struct Inheritance {
     pub(crate) devices: Vec<DeviceId>,
     /// The handles of those who have yet to enrol.
     pub(crate) reserved: Vec<String>,
+    /// The handles of all who are kept, and of the rest.
+    pub(crate) people: Vec<String>,
     pub(crate) left_out: Vec<String>,
 }
 
@@ -52,8 +55,14 @@ impl Legacy<'_> {
         places.filter(move |it| it.adder.is_some() && !is_struck(it.account)).map(Peer::absent)
     }
 
-    /// What the new group is to have, if this permit is for the user to make it.
-    pub(crate) fn inherit(&self, permit: &RestartPermit, cx: &Scope) -> Option<Inheritance> {
+    /// What the new group is to have, if this permit is for the user to make it. It has nobody
+    /// who was not in a plan that she has confirmed.
+    pub(crate) fn inherit(
+        &self,
+        permit: &RestartPermit,
+        confirmed: Option<&RestartPlan>,
+        cx: &Scope,
+    ) -> Option<Inheritance> {
         let (roster, me) = (self.roster, cx.device.identity.account());
         permit.successor.continues(cx.group, me)?;
         let facts = BTreeSet::from_iter(&permit.facts);
@@ -65,8 +74,12 @@ impl Legacy<'_> {
             } else {
                 Fact::Seat(peer.device)
             };
+            let was_shown =
+                confirmed.is_none_or(|it| it.people.binary_search(&peer.person).is_ok());
             peer.device == cx.device.id
-                || (stands(fact) && !going.contains(&Fact::Person(&peer.person).code()))
+                || (was_shown
+                    && stands(fact)
+                    && !going.contains(&Fact::Person(&peer.person).code()))
         };
         let kept = self.staying(cx.device).chain(self.reserved()).filter(stays);
         let kept = Vec::from_iter(kept);
@@ -76,53 +89,70 @@ impl Legacy<'_> {
 
         let mut policy = roster.policy().sparing_admins();
         policy.admins.retain(|it| *it == me || (people.contains(it) && stands(Fact::Admin(*it))));
+        if !roster.policy().may_restart(me) {
+            policy.admins.push(me);
+            policy.admins.sort_unstable();
+        }
         let Policy { add, remove, post, admins } = &mut policy;
         let rules =
             [(add, Fact::AnyoneAdds), (remove, Fact::AnyoneRemoves), (post, Fact::AnyonePosts)];
         for (who, _) in rules.into_iter().filter(|it| !admins.is_empty() && !stands(it.1)) {
             *who = Who::Admins.into();
         }
+        let people = BTreeSet::from_iter(kept.iter().map(|it| it.person.clone()));
+        let people = people.into_iter().collect();
         let (reserved, seated): (Vec<_>, Vec<_>) = kept.into_iter().partition(Peer::is_absent);
         let devices = seated.iter().map(|it| it.device).filter(|it| *it != cx.device.id).collect();
         let reserved = reserved.into_iter().map(|it| it.person).collect();
-        Some(Inheritance { policy, devices, reserved, left_out })
+        Some(Inheritance { policy, devices, reserved, people, left_out })
     }
 
-    /// If an admin of this frozen group has continued it with that one: the devices there that were
-    /// seated no later than this one, and that it knows to have been removed here.
-    pub(crate) fn outcasts_in(
+    /// The members of a group that continues this one from this epoch who may not belong there. Those
+    /// who came later than this device were added on purpose.
+    pub(crate) fn suspects_in(
         &self,
-        (id, successor): (GroupId, &Legacy),
-        founder: AccountId,
-        cx: &Scope,
-    ) -> Option<Vec<DeviceId>> {
+        (successor, epoch): (&Legacy, u64),
+        founder: &Peer,
+        cx: &Context,
+    ) -> Vec<(Peer, Suspicion)> {
         let (old, new) = (self.roster, successor.roster);
-        if id.is_direct() {
-            let is_later = id.generations().contains(&cx.group) && id < cx.group;
-            return is_later.then(Vec::new);
-        }
-        let epoch =
-            id.continues(cx.group, founder).filter(|_| old.policy().may_restart(founder))?;
         let since = |device| new.member(device).map(|it| it.since().0);
-        let going = BTreeSet::from_iter(self.intents.going());
-        let is_out = |peer: &Peer| {
-            let facts = [Fact::Seat(peer.device), Fact::Person(&peer.person)];
-            // A later commit may have seated a new device of somebody who belongs.
-            let is_gone = match since(peer.device) {
-                Some(1) => !old.contains(peer.device) || self.removals.is_departing(peer.device),
-                _ => !old.roll().contains(peer.account),
+        let own_since = since(cx.id).unwrap_or(0);
+        let judge = |peer: Peer| {
+            let came = since(peer.device).or(new.roll().place(peer.account).map(|it| it.since))?;
+            let is_out = !old.contains(peer.device) || self.removals.is_departing(peer.device);
+            let why = if came > own_since || peer.account == cx.identity.account() {
+                None
+            } else if !old.roll().contains(peer.account) {
+                Some(Suspicion::RemovedPerson)
+            } else {
+                // A later commit may have seated a new device of somebody who belongs.
+                (came == 1 && !peer.is_absent() && is_out).then_some(Suspicion::RemovedDevice)
             };
-            facts.iter().any(|it| going.contains(&it.code())) || (epoch <= old.epoch() && is_gone)
+            Some((peer, why?))
         };
-        let others = new.peers().filter(|it| it.account != cx.device.identity.account());
-        let early = others.filter(|it| since(it.device) <= since(cx.device.id));
-        Some(early.filter(is_out).map(|it| it.device).collect())
+        // A founder who had read further may know of additions that this device has missed.
+        let everyone = (epoch <= old.epoch()).then(|| new.everyone()).into_iter().flatten();
+        let mut suspects = Vec::from_iter(everyone.filter_map(judge));
+        if !old.policy().may_restart(founder.account) && founder.account != cx.identity.account() {
+            suspects.push((founder.clone(), Suspicion::NoAdmin));
+        }
+        suspects
     }
 
-    /// The owner of the device that made the group, if that is still a member.
-    pub(crate) fn founder(&self) -> Option<AccountId> {
+    /// The devices and the people whose removal is queued.
+    pub(crate) fn leavers(&self) -> (Vec<DeviceId>, Vec<String>) {
+        self.intents.leavers()
+    }
+
+    pub(crate) fn has_place(&self, person: AccountId) -> bool {
+        self.roster.roll().contains(person)
+    }
+
+    /// The device that made the group, if that is still a member.
+    pub(crate) fn founder(&self) -> Option<Peer> {
         let roster = self.roster;
         let founder = roster.public().members().find(|it| it.since().0 == 0)?;
-        Some(roster.peer(founder.id().into())?.account)
+        roster.peer(founder.id().into())
     }
 }

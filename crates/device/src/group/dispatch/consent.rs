@@ -296,6 +296,7 @@ impl Group {
         if hidden {
             self.name = <_>::default();
             self.doubt.forget(cx);
+            self.forget_last_roll(cx);
         }
         epoch.filter(|_| !confirmed)
     }
@@ -337,7 +338,11 @@ impl Group {
     }
 
     pub(crate) fn confirm(&mut self, number: u32, cx: &mut Scope) -> Result<(), CommandError> {
-        self.doubt.confirm(number, cx)
+        match self.seats.restart.as_mut().filter(|it| it.wanted.is_some()) {
+            _ if self.doubt.is_open() => self.doubt.confirm(number, cx),
+            Some(restart) => restart.confirm(number),
+            None => self.seats.suspects.confirm(number, cx),
+        }
     }
 
     pub(crate) fn offered_ms(&self) -> u64 {

@@ -172,6 +172,7 @@ impl Group {
             let account = cx.device.identity.account();
             let asker = verdict.removers.get(&account).and_then(|it| self.roster()?.peer(*it));
             let asker = asker.filter(|it| it.account != account);
+            self.keep_last_roll(Some(&verdict.next), cx);
             return self.unseat(epoch, Unseating::Commit(change.committer, asker), cx);
         }
         if self.standing.roster().is_some_and(|it| self.intents.note_succession(verdict, it, cx)) {

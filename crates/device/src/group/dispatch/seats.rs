@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::restart::Fact;
+use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{
-    Ask, CommitBody, Enter, Entry, Head, LabelTexts, LastKnown, Reason, Record, Seat, Stamp,
+    Ask, CommitBody, Enter, Entry, Head, LabelTexts, LastKnown, Message, Reason, Record, Seat,
+    Stamp,
 };
-use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
+use hawser_protocol::{AccountId, Denial, GroupId};
 
 use super::consent::marked_request;
+use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Via};
-use crate::base::intent::Intent;
 use crate::base::peer::Peer;
-use crate::base::restart::RestartState;
+use crate::base::restart::{RestartState, Suspicion};
 use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
 use crate::group::changes::claims::Claims;
@@ -22,7 +24,7 @@ use crate::group::changes::legacy::Legacy;
 use crate::group::changes::name::Name;
 use crate::group::membership::Standing;
 use crate::group::membership::member::Member;
-use crate::group::membership::restart::Restart;
+use crate::group::membership::restart::{LastRoll, Named, Restart};
 use crate::group::membership::unseating::Unseating;
 use crate::group::membership::welcome::{lacks_leaf, open_welcome, unopened};
 use crate::group::recovery::EpochRecovery;
@@ -292,6 +294,8 @@ impl Group {
 
     /// Ends everything that was waiting, and wipes the keys.
     pub(in crate::group) fn close(&mut self, epoch: u64, sent: &Failure, cx: &mut Scope) {
+        self.keep_last_roll(None, cx);
+        self.seats.suspects.set(Vec::new(), cx);
         self.outbox.fail_all(sent, &Failure::Moot, cx);
 
         self.intents.end_all(epoch, *sent == Failure::Unknown, cx);
@@ -332,6 +336,8 @@ impl Group {
             self.senders.clear(cx);
             self.checks.leave_log(cx);
             self.prefetch.clear(cx);
+        } else {
+            self.forget_last_roll(cx);
         }
         self.claims = Claims::default();
         self.turns.next_epoch();
@@ -431,8 +437,8 @@ impl Group {
         let (me, epoch) = (cx.device.identity.account(), self.roster().map_or(0, Roster::epoch));
         if !self.is_frozen() {
             return Err(Reason::Invalid.because("only a frozen group can be restarted").into());
-        } else if !self.may_restart(me) {
-            return Err(Reason::Forbidden.because("only admins may restart the group").into());
+        } else if self.doubt.is_open() {
+            return Err(Reason::Forbidden.because("the group has yet to be confirmed").into());
         }
         let restart = self.restart();
         restart.wanted.get_or_insert_with(|| cx.group.successor(me, epoch, cx.device.rng.rng()));
@@ -469,23 +475,47 @@ impl Group {
         report.is_sent = true;
         restart.told = self.intents.going().collect();
         let (has_roll, successor) = (report.has_roll, restart.wanted.filter(|_| !is_leaving));
-        let roll = has_roll
-            .then(|| Box::new(self.legacy().map(|it| it.roll(cx.device)).unwrap_or_default()));
+        let is_confirmed = restart.confirmed.is_some();
+        let last = self.seats.last_roll.as_deref();
+        let roll = has_roll.then(|| match self.legacy() {
+            Some(legacy) => legacy.roll(cx.device),
+            None => last.and_then(|it| Roll::decode(&it.roll[..]).ok()).unwrap_or_default(),
+        });
         let epoch = match *self.standing.membership() {
+            _ if let Some(last) = last => last.epoch,
             Membership::Lost { epoch } => epoch,
             _ => self.open_epochs().0 * u64::from(!self.is_blank()),
         };
         let own = (is_leaving || self.is_over()).then_some(Fact::Seat(cx.device.id).code());
         let going = self.intents.going().chain(own).collect();
-        let known = LastKnown { group: cx.group, epoch, roll, going, successor };
+        let (group, roll, asks_first) = (cx.group, roll.map(Box::new), successor.is_some());
+        let known = LastKnown { group, epoch, roll, going, successor, asks_first, is_confirmed };
         cx.device.request(known, &mut self.restart().repeat);
     }
 
-    /// Nobody waits for this removal, so if it fails, nothing is sent until the user has been told.
-    pub(crate) fn cast_out(&mut self, devices: Vec<DeviceId>, cx: &mut Scope) {
-        if let Ok(id) = self.request_change(Intent::Remove(devices), cx) {
-            self.intents.leave_unawaited(id);
+    /// The seat is ending. If the device was an admin's, it keeps the roll that it read last: that of the
+    /// commit which has removed it, if there is one.
+    pub(in crate::group) fn keep_last_roll(&mut self, next: Option<&Roster>, cx: &mut Scope) {
+        let Some(legacy) = self.legacy().filter(|_| self.seats.last_roll.is_none()) else { return };
+        let is_admin = legacy.roster.policy().is_admin(cx.device.identity.account());
+        if is_admin && !cx.group.is_direct() && !self.doubt.is_open() {
+            let legacy = Legacy { roster: next.unwrap_or(legacy.roster), ..legacy };
+            let (epoch, roll) = (legacy.roster.epoch(), legacy.roll(cx.device).encode_to_vec());
+            self.seats.last_roll = Some(Box::new(LastRoll { epoch, roll }));
+            cx.touch(Part::LastRoll);
         }
+    }
+
+    pub(in crate::group) fn forget_last_roll(&mut self, cx: &mut Scope) {
+        self.seats.last_roll.take().inspect(|_| cx.touch(Part::LastRoll));
+    }
+
+    /// Whether the device has gone from here, or is going, unknown to somebody who was at this epoch.
+    pub(crate) fn has_gone_since(&self, epoch: u64) -> bool {
+        let was_continued = self.seats.restart.as_ref().is_some_and(|it| it.done.is_some());
+        let has_ended = self.is_over() && self.seats.past().ended > Some(epoch);
+        let has_declined = matches!(self.consent, Consent::Withdrawn { .. });
+        !was_continued && (has_ended || has_declined || self.intents.has_leave())
     }
 
     /// The device is in the group that continues this one, which keeps only its history.
@@ -496,6 +526,13 @@ impl Group {
         self.note_removal(epoch, Unseating::Uncommitted, cx);
         self.close(epoch, &Failure::Unknown, cx);
         self.breaker.reset();
+        self.link(successor, left_out, cx);
+    }
+
+    /// Makes one conversation of this group, in which the device has no seat, and that one.
+    pub(crate) fn link(&mut self, successor: GroupId, left_out: Vec<String>, cx: &mut Scope) {
+        // It lacks whatever is done in the new group.
+        self.forget_last_roll(cx);
         *self.restart() = Restart { done: Some((successor, left_out)), ..Restart::default() };
         cx.device.conversations.predecessors.link(cx.group, successor);
         cx.event(GroupEvent::RestartChanged(Some(successor)));
@@ -517,10 +554,22 @@ impl Group {
         Some(Legacy { roster: self.roster()?, removals: &self.removals, intents: &self.intents })
     }
 
-    /// Whether the user has asked for a restart, and may.
-    pub(crate) fn wants_restart(&self, person: AccountId) -> bool {
-        self.may_restart(person)
+    /// Whether the user has asked for a restart.
+    pub(crate) fn wants_restart(&self) -> bool {
+        self.is_frozen()
+            && !self.doubt.is_open()
             && self.seats.restart.as_ref().is_some_and(|it| it.wanted.is_some())
+    }
+
+    /// What the relays have said of this group, if that is that it continues this one.
+    pub(crate) fn word_on(&self, id: GroupId) -> Option<Named> {
+        self.seats.restart.as_ref()?.named.filter(|it| it.id == id)
+    }
+
+    /// The relays say that an admin has made this group.
+    pub(crate) fn clear_founder(&mut self, cx: &mut Scope) {
+        let others = self.seats.suspects.members().iter().filter(|it| it.1 != Suspicion::NoAdmin);
+        self.seats.suspects.set(others.cloned().collect(), cx);
     }
 
     pub(crate) fn handle_successor(&mut self, cx: &mut Scope) {

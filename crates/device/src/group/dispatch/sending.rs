@@ -3,13 +3,18 @@
 //! The group's state is reduced to [`SendFacts`] here and nowhere else. Posting and telling the user
 //! why a message waits both ask the permit about those facts, so they cannot disagree.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::{Grant, Reason, Who};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use crate::base::error::CommandError;
 use crate::base::event::{GroupEvent, MessageId};
 use crate::base::intent::{Hold, Intent, IntentId};
+use crate::base::peer::Peer;
+use crate::base::restart::Suspicion;
 use crate::base::wait::Wait;
 use crate::context::{Context, Scope};
 use crate::group::Group;
@@ -19,6 +24,7 @@ use crate::group::membership::member::Member;
 use crate::group::send::content::Content;
 use crate::group::send::permit::{Blocked, Class, Right, SendFacts, may_queue, permit};
 use crate::group::view::Status;
+use crate::trust::roster::Roster;
 
 impl Group {
     pub(crate) fn send(
@@ -112,6 +118,41 @@ impl Group {
         }
         let asked = self.position_of(aim.takes_access(), cx);
         Ok(self.intents.push(aim, asked, self.outbox.last_id(), cx))
+    }
+
+    /// Holds messages for these members. If the user may remove those who had gone, that is asked for.
+    pub(crate) fn suspect(&mut self, suspects: Vec<(Peer, Suspicion)>, cx: &mut Scope) {
+        let me = cx.device.identity.account();
+        let may_remove = |it: &Roster| it.may_moderate(me) || it.policy().remove() != Who::Admins;
+        if self.roster().is_some_and(may_remove) {
+            let with = |why| suspects.iter().filter(move |it| it.1 == why).map(|it| &it.0);
+            let devices = with(Suspicion::RemovedDevice).map(|it| it.device).collect();
+            let people = with(Suspicion::RemovedPerson).map(|it| it.person.clone()).collect();
+            self.cast_out(devices, people, cx);
+        }
+        self.seats.suspects.set(suspects, cx);
+    }
+
+    /// Asks for the removal of those for whom none is queued. Nobody waits for it, so if it fails,
+    /// nothing is sent until the user has been told.
+    pub(crate) fn cast_out(
+        &mut self,
+        mut devices: Vec<DeviceId>,
+        mut people: Vec<String>,
+        cx: &mut Scope,
+    ) {
+        let going = BTreeSet::from_iter(self.intents.going());
+        devices.retain(|it| !going.contains(&Fact::Seat(*it).code()));
+        people.retain(|it| !going.contains(&Fact::Person(it).code()));
+        let removals = [
+            (!devices.is_empty()).then_some(Intent::Remove(devices)),
+            (!people.is_empty()).then_some(Intent::RemovePeople(people)),
+        ];
+        for removal in removals.into_iter().flatten() {
+            if let Ok(id) = self.request_change(removal, cx) {
+                self.intents.leave_unawaited(id);
+            }
+        }
     }
 
     pub(crate) fn rename(&mut self, edit: &str, cx: &mut Scope) -> Result<IntentId, CommandError> {
@@ -264,7 +305,7 @@ impl Group {
             is_offline: !device.connected || device.link.is_relay_silent,
             is_paused: self.is_paused(),
             is_rolled_back: self.feed.is_refused(),
-            is_unconfirmed: self.doubt.is_unconfirmed(),
+            is_unconfirmed: self.doubt.is_unconfirmed() || !self.seats.suspects.is_empty(),
             is_creating: member.is_some_and(|it| it.metadata.creating),
             lacks_keys: member.is_none() || self.doubt.is_open(),
             has_backlog: !self.is_caught_up(),

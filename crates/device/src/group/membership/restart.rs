@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::Refusal;
-use hawser_protocol::wire::frozen::Awaiting;
+use hawser_protocol::wire::{Reason, Refusal};
+use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use crate::base::error::CommandError;
 use crate::base::event::GroupEvent;
-use crate::base::restart::RestartState;
+use crate::base::restart::{RestartPlan, RestartState};
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
 use crate::store::Part;
@@ -22,6 +22,16 @@ pub(crate) struct Restart {
     /// What the relays last said.
     #[serde(skip)]
     pub(in crate::group) answer: Option<RestartState>,
+    /// What it would do without the witnesses that they lack, and what the user has confirmed.
+    #[serde(skip)]
+    pub(in crate::group) plan: Option<RestartPlan>,
+    #[serde(skip)]
+    pub(crate) confirmed: Option<RestartPlan>,
+    /// The latest group of the conversation by their word, and whether the device has entered one that claims to be that.
+    #[serde(skip)]
+    pub(crate) named: Option<Named>,
+    #[serde(skip)]
+    pub(crate) has_claimant: bool,
     /// The report that they have yet to answer.
     #[serde(skip)]
     pub(in crate::group) report: Option<Report>,
@@ -30,6 +40,23 @@ pub(crate) struct Restart {
     pub(in crate::group) told: BTreeSet<u64>,
     #[serde(skip)]
     pub(in crate::group) repeat: RetryTimer,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Named {
+    pub(crate) id: GroupId,
+    /// The group whose id that one's must bind: this one, unless the device has missed a restart.
+    pub(crate) predecessor: GroupId,
+    pub(crate) is_by_heir: bool,
+}
+
+/// The roll of the last epoch that an admin's device read before its seat ended. It may be all that shows a
+/// removal or a promotion, if the relays lose the log.
+#[derive(Serialize, Deserialize)]
+pub(in crate::group) struct LastRoll {
+    pub(in crate::group) epoch: u64,
+    /// An encoded `Roll`.
+    pub(in crate::group) roll: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,14 +72,34 @@ impl Restart {
     }
 
     pub(in crate::group) fn note_answer(&mut self, answer: Option<RestartState>) {
-        (self.answer, self.report) = (answer, None);
+        (self.answer, self.report, self.plan) = (answer, None, None);
         self.repeat.reset();
     }
 
-    pub(crate) fn handle_awaiting(&mut self, awaiting: Awaiting, cx: &mut Scope) {
-        let devices = awaiting.handles.into_iter().zip(awaiting.devices).collect();
+    pub(crate) fn handle_awaiting(
+        &mut self,
+        devices: Vec<(String, DeviceId)>,
+        plan: Option<RestartPlan>,
+        cx: &mut Scope,
+    ) {
         let answer = self.wanted.map(|_| RestartState::Awaiting(devices));
+        if plan != self.plan && answer == self.answer {
+            cx.event(GroupEvent::RestartChanged(None));
+        }
         self.announce(answer, cx);
+        self.plan = plan;
+    }
+
+    /// Has it go on without its witnesses, if this is the number of the plan.
+    pub(in crate::group) fn confirm(&mut self, number: u32) -> Result<(), CommandError> {
+        let Some(plan) = self.plan.take_if(|it| it.number == number) else {
+            let why = "that number is not for the people whom the restart would now seat";
+            return Err(Reason::Invalid.because(why).into());
+        };
+        self.confirmed = Some(plan);
+        self.note_answer(None);
+        self.ask(false);
+        Ok(())
     }
 
     /// The relays say that there is a new group, which the device has not entered.

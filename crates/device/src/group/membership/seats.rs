@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use hawser_protocol::wire::Seat;
 
-use super::restart::Restart;
+use super::restart::{LastRoll, Restart};
+use super::suspects::Suspects;
 use crate::base::consent::Past;
 
 #[derive(Default)]
@@ -21,6 +22,9 @@ pub(in crate::group) struct Seats {
     past: Past,
     /// Once the relays have lost the group, the way to a seat in the one that continues it.
     pub(in crate::group) restart: Option<Box<Restart>>,
+    pub(in crate::group) last_roll: Option<Box<LastRoll>>,
+    /// If this group continues a frozen one.
+    pub(in crate::group) suspects: Suspects,
 }
 
 impl Seats {

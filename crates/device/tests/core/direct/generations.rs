@@ -124,8 +124,8 @@ fn a_relay_cannot_keep_a_queue_moving_for_ever() {
     assert_eq!(failures(&world, ANA, world.phones[ANA].device.moved_to(guessed)), 1);
 }
 
-#[test]
-fn a_device_that_holds_an_id_frozen_ends_what_the_other_person_begins_under_it() {
+/// Bo begins a conversation under an id that Ana holds frozen, and she then connects.
+fn an_id_is_used_again() -> World {
     let mut world = scene(1);
     let (image, history) =
         (world.relay.host.sequencer.snapshot(0).encode(), world.relay.host.history.clone());
@@ -152,6 +152,22 @@ fn a_device_that_holds_an_id_frozen_ends_what_the_other_person_begins_under_it()
     });
     world.go_online(ANA);
     world.run(10_000);
+    world
+}
+
+/// Open bug RR4. The relays had confirmed it.
+#[test]
+#[should_panic(expected = "she never reads it")]
+fn what_is_written_under_an_id_that_the_other_person_holds_frozen_is_read() {
+    let world = an_id_is_used_again();
+    let ana = &world.phones[ANA];
+    let mut heard = ana.device.groups().flat_map(|it| ana.heard(it.id()));
+    assert!(heard.any(|it| it == "unreadable"), "she never reads it");
+}
+
+#[test]
+fn a_device_that_holds_an_id_frozen_ends_what_the_other_person_begins_under_it() {
+    let mut world = an_id_is_used_again();
     assert!(open_ones(&world, BO).is_empty());
     let next = say(&mut world, BO, "ana", "again");
     assert_eq!(open_ones(&world, ANA), [(next, "bo")]);

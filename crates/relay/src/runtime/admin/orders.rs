@@ -66,6 +66,9 @@ pub(super) fn obey(
             tracing::info!(time_ms, "an operator confirmed the time");
             Some(Response::json(&shared.visit(move |node| node.confirm_time(time_ms))?))
         }
+        Order::OfferTime(time_ms) => {
+            Some(Response::json(&shared.visit(move |node| node.offer_time(time_ms))?))
+        }
         Order::NotMembers(uids) => {
             tracing::info!(?uids, "an operator said that these nodes are not members");
             let uids = uids.into_iter().map(u64::from);

@@ -156,7 +156,12 @@ fn stale_admins_who_restart_at_once_get_one_group_with_nobody_who_was_removed() 
         let (mut world, old) = restored(seed, stale, &[REMOVER], seed % 2 == 1);
         let world = &mut world;
         assert!(!say(world, 5, old, "held", 1000));
-        assert!(!restart(world, 4, old), "only an admin may");
+        restart(world, 4, old);
+        run_for(world, 10_000);
+        assert!(
+            matches!(state(world, 4, old), Some(RestartState::Refused(_))),
+            "only an admin may"
+        );
         // Those who were removed try too, if they take themselves for admins.
         for phone in [6, 8] {
             restart(world, phone, old);
@@ -206,17 +211,21 @@ fn a_member_who_knows_better_sends_nothing_to_somebody_whom_a_restart_has_brough
     run_for(world, 5000);
     assert!(restart(world, 0, old));
     run_for(world, 20_000);
+    let number = world.phones[0].device.group(old).unwrap().restart_plan().unwrap().number;
+    world.with_device(0, |it, now_ms| it.device.confirm(old, number, now_ms)).unwrap();
+    run_for(world, 20_000);
     let new = state(world, 0, old).and_then(|it| it.successor()).unwrap();
     assert_eq!(people(world, 0, new), ["person0", "person1", "person2", "person4"]);
     world.set_online(4, true);
     run_for(world, 20_000);
-    let sent = world.with_device(4, |it, now_ms| it.device.send(new, "secret".into(), now_ms));
-    assert_eq!(sent, Err(hawser_client::CommandError::RemovalFailed));
+    let warning = world.phones[4].device.group(new).unwrap().restart_warning();
+    assert!(warning.unwrap().starts_with("person4 was no longer in this group"));
+    assert!(!say(world, 4, new, "secret", 60_000));
+    assert!((0..PHONES).all(|phone| !read(world, phone).contains(&"secret".into())));
 }
 
-/// Open bug BR2. The altered app writes its own permit.
+/// Bug BR2. The altered app writes its own permit.
 #[test]
-#[should_panic(expected = "it was taken for the successor")]
 fn a_removed_admin_cannot_pass_off_her_own_group_to_those_who_missed_her_removal() {
     let (mut world, old) = restored(1, &[0, 1, 2, 4, 5, 6, 7, 8, 9], &[REMOVER], true);
     let (world, mut rng) = (&mut world, ChaCha8Rng::from_seed([0; 32]));
@@ -230,6 +239,7 @@ fn a_removed_admin_cannot_pass_off_her_own_group_to_those_who_missed_her_removal
     }));
     assert!(restart(world, 8, old));
     run_for(world, 20_000);
+    assert!(world.phones[4].device.group(successor).is_some());
     let taken = state(world, 4, old).and_then(|it| it.successor());
     assert_eq!(taken, None, "it was taken for the successor");
 }

@@ -1,5 +1,6 @@
 //! What the log does to intents: its commits and departures, a gap in it, and the end of the seat.
 
+use hawser_protocol::restart::Fact;
 use std::collections::BTreeSet;
 
 use hawser_protocol::wire::{Head, Reason};
@@ -20,13 +21,30 @@ impl Intents {
         self.pending.iter_mut().filter(|it| it.id == id).for_each(|it| it.is_awaited = false);
     }
 
+    /// The devices and the people that the queued removals are for.
+    pub(in crate::group) fn leavers(&self) -> (Vec<DeviceId>, Vec<String>) {
+        let (mut devices, mut people) = (Vec::new(), Vec::new());
+        for fact in self.going_facts() {
+            match fact {
+                Fact::Seat(device) => devices.push(device),
+                Fact::Person(person) => people.push(person.to_owned()),
+                _ => {}
+            }
+        }
+        (devices, people)
+    }
+
     /// The codes of the facts that the queued removals are to end.
     pub(in crate::group) fn going(&self) -> impl Iterator<Item = u64> {
+        self.going_facts().map(Fact::code)
+    }
+
+    fn going_facts(&self) -> impl Iterator<Item = Fact<'_>> {
         let removals = self.pending.iter().filter_map(|it| match &it.aim {
             IntentKind::Remove(leavers) => Some(leavers),
             _ => None,
         });
-        removals.flat_map(|it| it.facts()).map(hawser_protocol::restart::Fact::code)
+        removals.flat_map(|it| it.facts())
     }
 
     /// Whether any intent could undo a removal, or repeat one.
