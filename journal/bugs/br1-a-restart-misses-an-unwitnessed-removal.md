@@ -13,3 +13,4 @@ Open: A restart by a device of 0.2.0 brings back someone removed since the backu
 **What is left.** A restarter who confirms a removed person seats her. Nothing stops for a leave that only the leaver and absent members saw, but their own devices hold it in the new group. A device of 0.2.0 cannot be asked, and goes on without a revoked witness as it did.
 
 **Tests.** `a_restart_that_lacks_a_revoked_witness_names_him_and_seats_only_those_who_were_confirmed` replaces the expected failure. It can no longer ask that Eve be left out unaided, and asks instead that no group is made unconfirmed.
+The two restarts of `598afa08`'s fixture, in `upgrades::backups`, now confirm too. Its admin linked a tablet after the backup, and seated it. The tablet never fetched the group, but only it could say so, and the restored relays do not know it. Those tests ask for the same members as before, and also that the tablet alone is named and that the plan is those members.

@@ -8,15 +8,23 @@ fn device(member: &Member) -> String {
     text(&member.ok(&["status"])[0]["device"]).into()
 }
 
-/// Asks for a restart that must stop. Returns the option that confirms it, having checked whom it names.
+/// Asks for a restart that must stop, and name this witness. Returns whom it would seat, and the option
+/// that confirms it.
 #[track_caller]
-fn plan(member: &Member, lacking: &str, seated: &str) -> String {
-    let output = member.command(&["restart", "Dock"]).output().unwrap();
+pub(crate) fn stopped_restart(member: &Member, group: &str, lacking: &str) -> (String, String) {
+    let output = member.command(&["restart", group]).output().unwrap();
     let told = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(4), "{told}");
-    assert!(told.contains(lacking) && told.contains(&format!("have left: {seated}.")), "{told}");
-    let number = told.split("--confirm ").nth(1).unwrap().split('`').next().unwrap();
-    format!("--confirm={number}")
+    assert!(told.contains(lacking), "{told}");
+    let between = |before, after| told.split(before).nth(1).unwrap().split(after).next().unwrap();
+    (between("have left: ", '.').into(), format!("--confirm={}", between("--confirm ", '`')))
+}
+
+#[track_caller]
+fn plan(member: &Member, lacking: &str, seated: &str) -> String {
+    let (people, confirm) = stopped_restart(member, "Dock", lacking);
+    assert_eq!(people, seated);
+    confirm
 }
 
 /// Whether any message has reached this member, in any group.
@@ -84,6 +92,27 @@ fn a_restart_waits_for_every_device_of_an_admins() {
     let (tablet, id) = enrol(&fleet, "tablet", &fleet.invite(&["ana"]).to_code());
     fleet.admin(&["backup", "people"]);
     cy.ok(&["send", "Dock", "this seats the tablet"]);
+    tablet.ok(&["status"]);
+    tablet.ok(&["remove", &old, "eve"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.fails(&["restart", "Dock"], 4, &id);
+    tablet.ok(&["status"]);
+    ana.ok(&["restart", "Dock"]);
+    assert_eq!(people(&ana, "Dock"), "ana cy");
+}
+
+/// Bug XO2. Here it is a linked one, which an ordinary member adds by hand.
+#[test]
+fn a_restart_waits_for_an_admins_linked_device_that_no_witness_has_seen() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, cy, _] = ["ana", "cy", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "cy", "eve"]);
+    let old = ana.id("Dock");
+    cy.ok(&["accept", &old]);
+    let link = ana.ok(&["devices", "link", "--no-wait"]).remove(0);
+    let (tablet, id) = enrol(&fleet, "tablet", text(&link["code"]));
+    fleet.admin(&["backup", "people"]);
+    cy.ok(&["add", "Dock", "ana"]);
     tablet.ok(&["status"]);
     tablet.ok(&["remove", &old, "eve"]);
     lose_and_restore(&mut fleet, "people");

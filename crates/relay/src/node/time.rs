@@ -118,6 +118,7 @@ impl Node {
     /// From now on, [offers](Self::offer_time) this machine's own clock.
     pub fn offer_own_clock(&mut self) {
         self.offered_clocks.has_own = true;
+        self.sequencer.skip_every_stop();
     }
 
     /// Has the node follow every leap of most clocks with no operator's word.

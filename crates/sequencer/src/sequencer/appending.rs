@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hawser_protocol::V7;
+
 use super::{LeaderState, Sequencer};
 use crate::continuity::LONG_STEP_MS;
 use crate::entry::{Action, LogEntry};
@@ -67,9 +69,12 @@ impl Sequencer {
             Action::Record(_, None) | Action::AlertingMessage(..) => format::V15,
             _ => format::in_force(self.versions),
         };
+        // A log remembers a stop only if an entry may have been in flight through it.
+        let notes_stops = self.skips_stops && self.versions.in_force < V7;
         if let Ok(leadership) = self.leadership(shard) {
             leadership.time_ms = time_ms;
-            let in_flight = (leadership.applied < leadership.proposed).then_some(time_ms);
+            let is_in_flight = leadership.applied < leadership.proposed;
+            let in_flight = (is_in_flight || notes_stops).then_some(time_ms);
             let delayed_ms = leadership.delayed_ms.take().max(in_flight);
             leadership.proposed += 1;
             let entry = format::encode_as(version, &LogEntry { time_ms, delayed_ms, action });

@@ -1,7 +1,7 @@
 //! Logging devices' holds on history, and keeping sweeps away from what they hold.
 
-use hawser_protocol::Denial;
 use hawser_protocol::wire::Hold;
+use hawser_protocol::{Denial, V7};
 
 use super::Sequencer;
 use crate::entry::Action;
@@ -26,7 +26,10 @@ impl Sequencer {
 
     pub(super) fn propose_sweep(&mut self, shard: ShardId) {
         let aged_ms = self.log_skipped_time(shard);
-        let held_ms = self.state.held_from_ms(shard, aged_ms);
+        // A log of version 6 knows of no skipped time, so its sweeps are told what to keep.
+        let is_unlogged = self.versions.in_force < V7 && aged_ms < self.now.wall_ms;
+        let kept_ms = is_unlogged.then(|| self.shard_retention(shard).cutoff_ms(aged_ms));
+        let held_ms = self.state.held_from_ms(shard, aged_ms).into_iter().chain(kept_ms).min();
         self.propose(shard, held_ms.map_or(Action::Sweep, Action::HeldSweep));
     }
 }

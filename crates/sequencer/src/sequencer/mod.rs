@@ -120,6 +120,8 @@ pub struct Sequencer {
     clock_lag_ms: u64,
     /// What this node itself has skipped, which its leaderships log.
     skipped_time: SkippedTime,
+    /// Whether the stops in logs of version 6 count as that.
+    skips_stops: bool,
     /// Whether the cluster's disks are nearly full.
     short_of_room: bool,
     /// For a shard of which this node is the first leader.
@@ -161,6 +163,7 @@ impl Sequencer {
             clocks_disagree_since: None,
             clock_lag_ms: 0,
             skipped_time: SkippedTime::default(),
+            skips_stops: false,
             short_of_room: false,
             spare_stamp_key: StampKey::default(),
             marks: vec![0; layout.shards().into()],

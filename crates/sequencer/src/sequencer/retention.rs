@@ -19,6 +19,8 @@ use crate::origin::Now;
 const LASTING_DOUBT: Duration = Duration::from_secs(60);
 /// No clock is believed about a longer stop than this, even if no device has a term.
 const SKIP_MAX_MS: u64 = 365 * DAY_MS;
+/// The longest stop that a leap may make a log of version 6 forget, so that history ages by it after all.
+const FORGOTTEN_MAX_MS: u64 = 7 * DAY_MS;
 
 impl Sequencer {
     /// The latest change that this node has applied in any shard.
@@ -74,13 +76,27 @@ impl Sequencer {
         }
     }
 
+    /// Says that only a clock has vouched for any of this cluster's stops. Until the upgrade is finished no
+    /// skipped span can be logged, so the logs' record of their stops stands in for that.
+    pub fn skip_every_stop(&mut self) {
+        self.skips_stops = true;
+    }
+
     /// Whether a wall clock alone may say that this span has passed. It must leave every device half of
-    /// what remains of its term. Until the upgrade is finished no span can be logged, so it must be short.
+    /// what remains of its term. If the logs cannot remember it, it must be short.
     pub fn may_skip(&self, span: &Range<u64>) -> bool {
         let ends = self.state.shards().filter_map(|it| it.directory.next_term_end(span.start));
         let spare_ms = ends.min().map_or(u64::MAX, |end_ms| (end_ms - span.start) / 2);
-        let most_ms = if self.versions.in_force >= V7 { SKIP_MAX_MS } else { DAY_MS };
+        let cutoff_ms = self.retention().cutoff_ms(span.end);
+        let is_kept = |it: Range<u64>| it.end >= cutoff_ms || it.end - it.start <= FORGOTTEN_MAX_MS;
+        let is_remembered =
+            self.versions.in_force >= V7 || (self.skips_stops && self.stops().all(is_kept));
+        let most_ms = if is_remembered { SKIP_MAX_MS } else { DAY_MS };
         span.end.saturating_sub(span.start) <= spare_ms.min(most_ms)
+    }
+
+    fn stops(&self) -> impl Iterator<Item = Range<u64>> {
+        self.state.shards().flat_map(|it| it.retention.stops())
     }
 
     /// The time is about to leap over this span, which nobody has measured or confirmed. What was
@@ -94,8 +110,15 @@ impl Sequencer {
     /// Returns the time by which its history will then age.
     pub(super) fn log_skipped_time(&mut self, shard: ShardId) -> u64 {
         let time_ms = self.log_time_ms(shard);
-        if self.leaderships[usize::from(shard)].is_none() || self.versions.in_force < V7 {
+        if self.leaderships[usize::from(shard)].is_none() {
             return self.now.wall_ms;
+        } else if self.versions.in_force < V7 {
+            if self.skips_stops {
+                Vec::from_iter(self.stops())
+                    .into_iter()
+                    .for_each(|it| self.skipped_time.insert(it));
+            }
+            return self.skipped_time.aged_ms(self.now.wall_ms, self.shard_retention(shard));
         }
         let (state, mut all) = (self.state.shard(shard), self.skipped_time.clone());
         self.state.shards().flat_map(|it| it.skipped_time.spans()).for_each(|it| all.insert(it));

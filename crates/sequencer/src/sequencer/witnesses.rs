@@ -43,15 +43,13 @@ impl Witnesses<'_> {
     }
 
     /// The valid devices from before the restore that admins have, and that are no witnesses. Any
-    /// member may have seated one that came by an invitation, unknown to every witness. A linked one is
-    /// seated by its owner, so it counts only if a member's roll shows it.
+    /// member may have seated one, unknown to every witness.
     pub(super) fn unlisted(self, epoch: u64) -> Vec<DeviceId> {
         let of = |account: AccountId| {
             let list = self.state.account(account);
             let earlier =
                 list.valid_devices().filter(|it| self.state.predates_restore(account, it));
-            let seatable = earlier.filter(|it| it.sponsor.is_none() || self.group.hears(it.id));
-            Vec::from_iter(seatable.map(|it| it.id).filter(|it| self.group.may_await(*it)))
+            Vec::from_iter(earlier.map(|it| it.id).filter(|it| self.group.may_await(*it)))
         };
         self.admins(epoch).into_iter().flat_map(of).collect()
     }

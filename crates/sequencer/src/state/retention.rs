@@ -4,6 +4,8 @@
 //! only if the shard stops with records in flight, so what was logged just before a long stop is
 //! kept for the whole period from the restart.
 
+use std::ops::Range;
+
 use hawser_protocol::wire;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,11 @@ impl Retention {
     /// them, and devices count on its being at most thirty days.
     pub(super) fn stocked_until_ms(&self, time_ms: u64) -> u64 {
         time_ms.saturating_add(u64::from(self.setting.target_days().min(30)) * DAY_MS)
+    }
+
+    /// Those that have ended within the period.
+    pub(crate) fn stops(&self) -> impl Iterator<Item = Range<u64>> {
+        self.stops.iter().map(|(began_ms, ended_ms)| *began_ms..*ended_ms)
     }
 
     /// Entries up to the first of these times may not have been committed until the second.

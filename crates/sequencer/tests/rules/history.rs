@@ -1,5 +1,7 @@
 //! Trees and Welcomes, long after.
 
+use hawser_protocol::Versions;
+use hawser_protocol::limits::DAY_MS;
 use hawser_protocol::wire::{Enter, Message, Reason, Retention};
 use hawser_sequencer::{FORMAT_VERSION, Stream};
 
@@ -285,6 +287,32 @@ fn time_for_which_only_a_clock_vouches_ages_no_message() {
     dock.node.skip_days(26.9);
     assert!(is_kept(&dock));
     dock.node.skip_days(1.1);
+    assert!(!is_kept(&dock));
+}
+
+/// Bug ZH5. No span can be logged, and each leader forgets what the last one skipped.
+#[test]
+fn nor_does_it_under_hawser_start_before_the_upgrade_is_finished() {
+    let mut dock = Dock::open(2);
+    let start = |dock: &mut Dock| {
+        dock.node.host.fail_over();
+        dock.node.host.sequencer.set_versions(Versions::default().following(6));
+        dock.node.host.sequencer.skip_every_stop();
+        dock.node.skip_days(0.0);
+    };
+    dock.post(1, 1);
+    dock.node.skip_days(0.05);
+    start(&mut dock);
+    let next = |dock: &Dock| dock.node.host.now.wall_ms..dock.node.host.now.wall_ms + 40 * DAY_MS;
+    let span = next(&dock);
+    assert!(dock.node.host.sequencer.may_skip(&span));
+    dock.node.host.sequencer.skip_time(span);
+    dock.node.skip_days(40.0);
+    start(&mut dock);
+    assert!(!dock.node.host.sequencer.may_skip(&next(&dock)), "the first would be forgotten");
+    (0..29 * 16).for_each(|_| dock.node.skip_days(1.0 / 16.0));
+    assert!(is_kept(&dock));
+    (0..2 * 16).for_each(|_| dock.node.skip_days(1.0 / 16.0));
     assert!(!is_kept(&dock));
 }
 

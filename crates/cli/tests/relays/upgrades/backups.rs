@@ -9,6 +9,7 @@ use crate::backups::lose_everything;
 use crate::earlier::link;
 use crate::fleet::{Fleet, eventually};
 use crate::member::{Member, text};
+use crate::restarting::stopped_restart;
 
 /// The fixture as it was before its cluster was lost.
 fn just_linked() -> Fleet {
@@ -32,11 +33,15 @@ fn assert_has_quays_history(member: &Member, quay: &str) {
     assert!(found[0]["reactions"].to_string().contains('👍'), "{}", found[0]);
 }
 
-/// Restarts Quay, and returns who is in its successor.
+/// Restarts Quay, and returns who is in its successor. Ada's tablet is an admin's, and is newer than the
+/// backup. So it may have removed somebody and can never say, and she must confirm the people.
 fn restart(fleet: &Fleet) -> Vec<String> {
     let [ada, bram, cleo] = ["ada", "bram", "cleo"].map(|it| Member::at(fleet, it));
     bram.ok(&["status"]);
-    ada.ok(&["restart", read(fleet, "quay").trim()]);
+    let (quay, tablet) = (read(fleet, "quay"), read(fleet, "tablet"));
+    let lacking = format!("may know of a removal: ada ({}).", tablet.trim());
+    let (planned, confirm) = stopped_restart(&ada, quay.trim(), &lacking);
+    ada.ok(&["restart", quay.trim(), &confirm]);
     ada.ok(&["send", "Quay", "after"]);
     eventually("the message", || {
         cleo.ok(&["search", "Quay", "after"]).into_iter().find(|it| it["text"] == "after")
@@ -45,6 +50,7 @@ fn restart(fleet: &Fleet) -> Vec<String> {
     let members = shown["members"].as_array().unwrap();
     let mut people = Vec::from_iter(members.iter().map(|it| text(&it["person"]).to_owned()));
     people.sort();
+    assert_eq!(people.join(", "), planned);
     people
 }
 
