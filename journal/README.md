@@ -371,6 +371,7 @@ Measurements, soaks and independent checks.
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 - [The fixes to clocks, rosters and restarts did not land](runs/clocks-rosters-and-restarts-did-not-land.md)
+- [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
 
 ## Bugs
 
