@@ -370,6 +370,7 @@ Measurements, soaks and independent checks.
 - [Checking the promises on the final code](runs/checking-the-promises-on-the-final-code.md)
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
+- [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
 
 ## Bugs
 
