@@ -492,8 +492,7 @@ def check(events, clock_error=0):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     # This keeps skew between clocks from looking like a message sent after a removal. It is off
-    # because it loosens that check. Give it for histories from several machines. The gain was not
-    # measured, and no journal entry covers it.
+    # because it loosens that check. Give it for histories from several machines.
     parser.add_argument("--clock-error", type=float, default=0, help="seconds, between the machines that recorded")
     verdict = check(map(json.loads, sys.stdin), parser.parse_args().clock_error)
     print(verdict.summary(), *verdict.problems(), sep="\n")

@@ -282,7 +282,7 @@ def main(*cases):
             if kept := audit_relays.kept_votes(folder):
                 note(kept, "restarts kept their votes")
             # KEEP=1 leaves the run's files to be examined. It is off because they take disk space.
-            # Set it to trace a failure. The gain was not measured, and no journal entry covers it.
+            # Set it to trace a failure.
             is_evidence = len(broken) > broken_before and any(folder.rglob("history.jsonl"))
             note(folder) if is_evidence or os.environ.get("KEEP") else shutil.rmtree(folder)
     sys.exit(1 if broken else 2 if failed else 0)

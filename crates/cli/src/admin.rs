@@ -149,10 +149,9 @@ enum Command {
         #[arg(required = true)]
         nodes: Vec<String>,
         /// Go on even if they may hold the only copy of something that was acknowledged
-        // This lets a cluster go on without nodes that history may need. The gain was not measured.
-        // It is off because acknowledged messages can be lost for good. Give it only if those
-        // nodes' disks cannot be brought back. See
-        // journal/bugs/r4-declare-dead-destroyed-history-unasked.md.
+        // This lets a cluster go on without nodes that history may need. It is off because
+        // acknowledged messages can be lost for good. Give it only if those nodes' disks cannot be
+        // brought back. See journal/bugs/r4-declare-dead-destroyed-history-unasked.md.
         #[arg(long)]
         accept_loss: bool,
         #[command(flatten)]
@@ -193,9 +192,9 @@ enum Command {
         /// From 2 to 365
         days: Option<u32>,
         /// Shorten it now: devices that are away lose the messages that are older than this
-        // This frees disk space now, and not after the old period. The gain was not measured. It is
-        // off because acknowledged messages were promised that period. Give it if the disks are
-        // full today. See journal/decisions/retention-is-signed.md.
+        // This frees disk space now, and not after the old period. It is off because acknowledged
+        // messages were promised that period. Give it if the disks are full today. See
+        // journal/decisions/retention-is-signed.md.
         #[arg(long, requires = "days")]
         accept_loss: bool,
     },

@@ -37,8 +37,7 @@ pub(crate) struct Wanted {
     person: String,
     /// Invite another device for the person who has this handle already. It joins all their groups
     // This lets back in a person who has lost their only device. It is off because whoever uses the
-    // invitation becomes that person. Give it only when you are sure who is asking. The gain was
-    // not measured, and no journal entry covers it.
+    // invitation becomes that person. Give it only when you are sure who is asking.
     #[arg(long)]
     another_device: bool,
     /// Make a recovery code for the person who has this handle, and cancel their last one
@@ -47,9 +46,9 @@ pub(crate) struct Wanted {
     #[arg(long, conflicts_with = "another_device")]
     recovery: bool,
     /// Print a link to the web app at this address and its passcode, and on a terminal its QR code too
-    // This lets a person join by a link, with nothing to install. The gain was not measured. It is
-    // off because the command cannot know where the app is served, and a link needs a typed
-    // passcode, as browsers record it. Give it for users of the web app. See
+    // This lets a person join by a link, with nothing to install. It is off because the command
+    // cannot know where the app is served, and a link needs a typed passcode, as browsers record
+    // it. Give it for users of the web app. See
     // journal/bugs/a21-deleted-words-stayed-in-the-browser.md.
     #[arg(long, value_name = "URL", env = "HAWSER_APP")]
     app: Option<String>,

@@ -29,8 +29,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Only say whether it could start with this config. This is safe while it is running
-    // This finds what would stop the next start while the relay still runs. The gain was not
-    // measured. It is off because it starts no relay. Give it before every restart. See
+    // This finds what would stop the next start while the relay still runs. It is off because it
+    // starts no relay. Give it before every restart. See
     // journal/bugs/r19-the-check-skipped-the-directory-key.md.
     #[arg(long)]
     check: bool,

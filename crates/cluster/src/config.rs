@@ -23,9 +23,9 @@ pub struct Config {
     pub nodes_per_leader: NonZeroU8,
     /// Whether to found a cluster on finding that every one of `nodes` has an empty disk.
     /// Turn it off once the cluster is founded, or `nodes` may be a minority that founds another.
-    // This lets a new cluster begin. The gain was not measured. A relay leaves it off unless it
-    // holds the permit that `init` writes or its settings say otherwise, for the reason above. Turn
-    // it on only for a founding. See journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
+    // This lets a new cluster begin. A relay leaves it off unless it holds the permit that `init`
+    // writes or its settings say otherwise, for the reason above. Turn it on only for a founding.
+    // See journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     pub may_found: bool,
     /// Timers.
     pub timing: Timing,

@@ -12,11 +12,9 @@ compile_error!(
 #[cfg(feature = "planted-bugs")]
 pub fn planted(bug: &str) -> bool {
     use std::sync::LazyLock;
-    // HAWSER_PLANT shows that the checker catches a bug. The gain was not measured, beyond that
-    // `make test` sees each one caught. It is unset because each breaks a promise. Set it only to
-    // test the checker (docs/load.md). No journal entry covers the variable;
-    // journal/decisions/starve-the-tests.md has a case in which a planted bug was caught only in
-    // part.
+    // HAWSER_PLANT shows that the checker catches a bug. It is unset because each breaks a promise.
+    // Set it only to test the checker (docs/load.md). journal/decisions/starve-the-tests.md has a
+    // case in which a planted bug was caught only in part.
     static CHOSEN: LazyLock<String> =
         LazyLock::new(|| std::env::var("HAWSER_PLANT").unwrap_or_default());
     *CHOSEN == bug

@@ -79,10 +79,10 @@ pub struct Listen {
     pub devices: SocketAddr,
     pub peers: SocketAddr,
     pub admin: SocketAddr,
-    // This lets other machines read `/metrics` and `/status` over plain HTTP. The gain was not
-    // measured. It is off because they need no certificate for that. Turn it on if Prometheus runs
-    // on another machine and the port is on a trusted network. The port's plain HTTP is described
-    // in journal/decisions/operators-have-a-certificate.md, and no entry covers the setting itself.
+    // This lets other machines read `/metrics` and `/status` over plain HTTP. It is off because
+    // they need no certificate for that. Turn it on if Prometheus runs on another machine and the
+    // port is on a trusted network. The port's plain HTTP is described in
+    // journal/decisions/operators-have-a-certificate.md, and no entry covers the setting itself.
     #[serde(default)]
     pub open_metrics: bool,
 }
@@ -111,8 +111,7 @@ mod edge;
 table!(Log, "The `[log]` table.":
     level: String = "info".into(),
     // This logs one JSON object a line, for programs to parse. It is off because text is easier for
-    // people to read. Turn it on to feed a log collector. The gain was not measured, and no journal
-    // entry covers it.
+    // people to read. Turn it on to feed a log collector.
     json: bool = false,
 );
 
@@ -123,9 +122,9 @@ table!(Threads, "The `[threads]` table.":
 );
 
 table!(Cluster, "The `[cluster]` table.":
-    // This founds a cluster whenever every disk is empty, even without the file `may-found`. The
-    // gain was not measured. It is off because emptied founders could then form a second cluster,
-    // in which groups fork. Turn it on only to start again from nothing, and then turn it off. See
+    // This founds a cluster whenever every disk is empty, even without the file `may-found`. It is
+    // off because emptied founders could then form a second cluster, in which groups fork. Turn it
+    // on only to start again from nothing, and then turn it off. See
     // journal/bugs/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
@@ -176,30 +175,29 @@ table!(Disk, "The `[disk]` table.":
 table!(Web, "The `[web]` table.":
     // This has the relay serve the web app, so that no other host is needed. It is off because a
     // separate host is the safer choice (SECURITY.md). Set it to the built app if there is no such
-    // host. The gain was not measured, and no journal entry covers it.
+    // host.
     root: Option<PathBuf> = None,
-    // With `key`, this lets browsers connect, as they do not trust the federation's root. The gain
-    // was not measured. It is off because the operator must get it from an authority that browsers
-    // trust. Set both on every relay if people use the web app. See
-    // journal/decisions/one-tab-holds-the-keys.md.
+    // With `key`, this lets browsers connect, as they do not trust the federation's root. It is off
+    // because the operator must get it from an authority that browsers trust. Set both on every
+    // relay if people use the web app. See journal/decisions/one-tab-holds-the-keys.md.
     certificate: Option<PathBuf> = None,
     key: Option<PathBuf> = None,
-    // This lets a browser use a relay on loopback with no certificate. The gain was not measured.
-    // It is off because it speaks HTTP without TLS. Turn it on only for development. See "Reaching
-    // a relay" in journal/decisions/one-tab-holds-the-keys.md.
+    // This lets a browser use a relay on loopback with no certificate. It is off because it speaks
+    // HTTP without TLS. Turn it on only for development. See "Reaching a relay" in
+    // journal/decisions/one-tab-holds-the-keys.md.
     plain: bool = false,
 );
 
 table!(Push, "The `[push]` table.":
     key: PathBuf = KEY_FILE.into(),
     contact: String = String::new(),
-    // This keeps the relay to the push services that are named. The gain was not measured. It is off
-    // because UnifiedPush lets each user choose a service. Set it if all use known ones. See
+    // This keeps the relay to the push services that are named. It is off because UnifiedPush lets
+    // each user choose a service. Set it if all use known ones. See
     // journal/decisions/push-is-derived-from-the-log.md.
     allow_hosts: Vec<String> = Vec::new(),
-    // This lets a push service be at an internal address. The gain was not measured. It is off
-    // because any device could then make the relay post to that network. Set it to the address of a
-    // service of your own. See journal/decisions/push-is-derived-from-the-log.md.
+    // This lets a push service be at an internal address. It is off because any device could then
+    // make the relay post to that network. Set it to the address of a service of your own. See
+    // journal/decisions/push-is-derived-from-the-log.md.
     allow_networks: Vec<IpNet> = Vec::new(),
 );
 

@@ -65,8 +65,8 @@ enum Command {
         #[arg(required = true)]
         summaries: Vec<PathBuf>,
         /// Check these parts against each other even if others are lost
-        // This saves some checks from a run that has lost a part. The gain was not measured. It is
-        // off because the result is no verdict on the run. Give it only if a part is lost. See
+        // This saves some checks from a run that has lost a part. It is off because the result is
+        // no verdict on the run. Give it only if a part is lost. See
         // journal/decisions/overtime-and-lost-parts.md.
         #[arg(long)]
         partial: bool,

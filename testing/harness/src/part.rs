@@ -52,8 +52,7 @@ pub(crate) struct Options {
     round_ms: u64,
     /// Add no delay to devices' links, because the network has its own
     // This keeps distance from being counted twice. It is off because a local network lacks the
-    // workload's delays. Give it if the network has them. The gain was not measured, and no journal
-    // entry covers it.
+    // workload's delays. Give it if the network has them.
     #[arg(long)]
     real_distance: bool,
     /// In set-up and the drain, connect this part's offline devices only so many at a time

@@ -62,26 +62,25 @@ pub struct Variant {
     #[arg(long, global = true)]
     pub small_disks: bool,
     /// Have people block each other, link and recover devices, be hired and off-boarded, and be pushed to.
-    // This checks who is seated, and who leaves. The gain was not measured. It is off because the
-    // usual checks assume two fixed phones for each person. Give it after changing consent, the
-    // roll or push. See journal/decisions/simulate-the-whole-system.md.
+    // This checks who is seated, and who leaves. It is off because the usual checks assume two
+    // fixed phones for each person. Give it after changing consent, the roll or push. See
+    // journal/decisions/simulate-the-whole-system.md.
     #[arg(long, global = true, conflicts_with_all = ["crowd", "hostile"])]
     pub people: bool,
     /// With `--people`: have them start, end and write in direct conversations too.
-    // This checks that each pair has one, and that nothing is lost in it. The gain was not measured.
-    // It is off so that the seeds of `--people` tell the stories that they did. Give it after changing
-    // consent, creation or the roll. See journal/decisions/direct-conversations.md.
+    // This checks that each pair has one, and that nothing is lost in it. It is off so that the
+    // seeds of `--people` tell the stories that they did. Give it after changing consent, creation
+    // or the roll. See journal/decisions/direct-conversations.md.
     #[arg(long, global = true, requires = "people")]
     pub direct: bool,
     /// Put edges in front of the relays, and kill, pause, slow and cut off those too.
-    // This holds edges to every promise. The gain was not measured. It is off so that other seeds do
-    // what they did. Give it after changing gateways or edges. See journal/decisions/edges.md.
+    // This holds edges to every promise. It is off so that other seeds do what they did. Give it
+    // after changing gateways or edges. See journal/decisions/edges.md.
     #[arg(long, global = true)]
     pub edges: bool,
     /// Upgrade relays and phones, and roll relays back. Only with `planted-bugs` do the formats change.
-    // This checks that two releases run together. The gain was not measured. It is off so that other
-    // seeds tell the stories that they did. Give it after changing a format. See
-    // journal/decisions/rolling-upgrades.md.
+    // This checks that two releases run together. It is off so that other seeds tell the stories
+    // that they did. Give it after changing a format. See journal/decisions/rolling-upgrades.md.
     #[arg(long, global = true)]
     pub upgrade: bool,
 }

@@ -136,12 +136,12 @@ pub struct NamedGroup {
     /// Its key tree before any past.
     // "fresh" tries the repairs that follow a mass addition: 8,000 members took 239
     // (docs/performance.md). It is off so that a group starts as one that has been in use. Set it
-    // to try that case. No journal entry covers it.
+    // to try that case.
     pub tree: Tree,
     /// Epochs of history.
-    // The three `past_` keys give devices a history to catch up on, and `past_days` ages it. The
-    // gain was not measured. They are off because set-up must put that history through the relay.
-    // Set them to test catch-up or expiry. How `past_days` moves the clocks is in
+    // The three `past_` keys give devices a history to catch up on, and `past_days` ages it. They
+    // are off because set-up must put that history through the relay. Set them to test catch-up or
+    // expiry. How `past_days` moves the clocks is in
     // journal/decisions/power-loss-by-undo-journal.md.
     pub past_epochs: u32,
     /// Messages of history.
@@ -225,13 +225,11 @@ pub struct Traffic {
 pub struct Churn {
     /// Requests per seat per day, in the order of [`ChangeKind::ALL`].
     // These put commits among the messages. They are off so that a workload has only the load that
-    // it names. Set them to test changes of members and keys under traffic. The gain was not
-    // measured, and no journal entry covers it.
+    // it names. Set them to test changes of members and keys under traffic.
     pub rates: [f64; 4],
     /// Mean online period; 0 for no such changes.
     // This tests reconnecting and catching up under traffic. It is off so that a workload has only
-    // the load that it names. Set it to model phones that come and go. The gain was not measured,
-    // and no journal entry covers it.
+    // the load that it names. Set it to model phones that come and go.
     pub online_s: f64,
     /// How often a day a device loads the web app, and so must change its keys before it writes.
     pub page_loads: f64,
@@ -298,15 +296,13 @@ pub struct FaultEntry {
     pub for_s: Option<f64>,
     /// The group whose next commit it waits for, as an index into [`Workload::groups`].
     // This aims a fault at a commit in flight. It is off because the fault then waits for a commit,
-    // and misses its set time. Set it to test that failover forks no group. The gain was not
-    // measured, and no journal entry covers it.
+    // and misses its set time. Set it to test that failover forks no group.
     pub mid_commit: Option<usize>,
     /// The age of a restored disk.
     pub age_s: f64,
     /// Whether a partition loses only what its targets send.
     // This tests nodes that hear their peers and are not heard. It is off so that a partition cuts
-    // both ways. Set it to test elections on such links. The gain was not measured, and no journal
-    // entry covers it.
+    // both ways. Set it to test elections on such links.
     pub one_way: bool,
     /// How long a slow disk's sync takes.
     pub sync_ms: f64,

@@ -33,8 +33,7 @@ pub(super) enum Goal {
 pub(super) struct Mode {
     /// Say what the change would take, and make none
     // This gives a forecast at no risk. It is off because the command is there to make the change.
-    // Give it before a change that may move much history. The gain was not measured, and no journal
-    // entry covers it.
+    // Give it before a change that may move much history.
     #[arg(long)]
     dry_run: bool,
     /// Let the cluster grow, or be replaced, at once and not after a day. No earlier image of a node may then be started

@@ -38,15 +38,13 @@ enum Command {
         expires_in: Duration,
         /// Only print the invitation; run `hawser devices share` once it has been used
         // This returns at once. It is off because the new device is then in none of your groups
-        // until you run that command. Give it in a script, or if the device will enrol later. The
-        // gain was not measured, and no journal entry covers it.
+        // until you run that command. Give it in a script, or if the device will enrol later.
         #[arg(long)]
         no_wait: bool,
         /// Print a link to the web app at this address, and on a terminal its QR code too
-        // This lets the new device enrol by a link. The gain was not measured. It is off because
-        // the command cannot know where the app is served. Give it if the new device is a browser.
-        // What browsers keep of links is in
-        // journal/bugs/a21-deleted-words-stayed-in-the-browser.md.
+        // This lets the new device enrol by a link. It is off because the command cannot know where
+        // the app is served. Give it if the new device is a browser. What browsers keep of links is
+        // in journal/bugs/a21-deleted-words-stayed-in-the-browser.md.
         #[arg(long, value_name = "URL", env = "HAWSER_APP")]
         app: Option<String>,
     },

@@ -25,9 +25,8 @@ pub(crate) struct Args {
     region: Option<String>,
     /// Seal the device with a passphrase, typed or in HAWSER_PASSPHRASE, in place of a key file
     // This leaves no key file to be stolen with the device. It is off because every command then
-    // needs the passphrase. Give it if a key file cannot be kept apart from the home. The gain was
-    // not measured, and no journal entry covers the flag. What sealing cannot do is in
-    // journal/decisions/seeds-that-never-move.md.
+    // needs the passphrase. Give it if a key file cannot be kept apart from the home. What sealing
+    // cannot do is in journal/decisions/seeds-that-never-move.md.
     #[arg(long)]
     passphrase: bool,
 }

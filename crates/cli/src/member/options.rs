@@ -26,7 +26,7 @@ pub(crate) struct Options {
     pub(crate) timeout: Option<Duration>,
     /// Print one JSON object a line
     // This gives output that programs can parse. It is off because text is easier for people to
-    // read. Give it in scripts. The gain was not measured, and no journal entry covers it.
+    // read. Give it in scripts.
     #[arg(long, global = true)]
     pub(crate) json: bool,
     /// Whether the command is over once nobody reads its output.

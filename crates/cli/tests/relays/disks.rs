@@ -72,7 +72,7 @@ pub(crate) fn volumes(fleet: &Fleet, mib: u64) -> Option<Vec<Volume>> {
     if volumes.is_none() {
         // With CI set, a ban on user namespaces fails the test, so that it cannot pass untried. It
         // is off so that such a system can run the other tests. Set it on a machine that must run
-        // every test. The gain was not measured, and no journal entry covers it.
+        // every test.
         assert!(std::env::var_os("CI").is_none(), "`unshare --map-root-user --mount` must work");
         _ = writeln!(std::io::stderr(), "SKIPPED: this system forbids user namespaces");
     }

@@ -43,9 +43,9 @@ pub struct Config {
     /// over the address. The driver must then see to it that a Challenge names the relay at the
     /// other end, or that relay could pose as the device at another.
     // This keeps a device from being stranded when new relays take over the addresses that it
-    // knows. The gain was not measured. It is off because it is safe only with that check by the
-    // driver. Turn it on in a driver that makes the check; the native one and the web app turn it
-    // on. See journal/bugs/m9-a-device-could-be-stranded-for-good.md.
+    // knows. It is off because it is safe only with that check by the driver. Turn it on in a
+    // driver that makes the check; the native one and the web app turn it on. See
+    // journal/bugs/m9-a-device-could-be-stranded-for-good.md.
     pub any_relay: bool,
     /// Whether the driver makes that check, as a browser cannot. If not, the device takes no relay's
     /// address from an edge, which could answer there with a true relay's Challenge.
@@ -70,9 +70,9 @@ pub struct Config {
     // journal/bugs/x3-a-poisoned-epoch-cannot-be-read.md.
     pub suppliers: Option<usize>,
     /// What to spoil in each commit that it makes to one group.
-    // This lets a test see a group recover from a spoilt commit. The gain was not measured. It is
-    // off because it cuts honest members off. Turn it on only in a load generator, as `hawser-load
-    // run --poison` does. Such runs are in journal/runs/checking-that-poison-loses-nothing.md.
+    // This lets a test see a group recover from a spoilt commit. It is off because it cuts honest
+    // members off. Turn it on only in a load generator, as `hawser-load run --poison` does. Such
+    // runs are in journal/runs/checking-that-poison-loses-nothing.md.
     #[cfg(feature = "dealer")]
     pub poison: Option<(hawser_protocol::GroupId, hawser_mls::dealer::Poison)>,
     /// Whether a device with a store leaves a flood of delayed messages with the relays, as one without does.

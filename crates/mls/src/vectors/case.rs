@@ -20,7 +20,7 @@ pub(super) fn cases(name: &str) -> Vec<Case> {
         let notice = format!("NOT TESTED: {name}, as {folder:?} is absent. Set MLS_TEST_VECTORS.");
         // With CI set, a missing folder fails the test, so that it cannot pass untried. It is off
         // so that a checkout without the vectors can run the other tests. Set it on a machine that
-        // must run every test. The gain was not measured, and no journal entry covers it.
+        // must run every test.
         assert!(std::env::var_os("CI").is_none(), "{notice}");
         // Unlike `eprintln!`, this gets past the test runner's capture.
         writeln!(std::io::stderr(), "\n!!! {notice}").unwrap();

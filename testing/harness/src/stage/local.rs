@@ -55,7 +55,7 @@ pub(crate) struct StageOptions {
     archives: Option<PathBuf>,
     /// Leave the relays' data in DIR/relays
     // This lets you examine what the relays stored. It is off because that takes disk space. Give
-    // it to trace a failure. The gain was not measured, and no journal entry covers it.
+    // it to trace a failure.
     #[arg(long)]
     pub(crate) keep_disks: bool,
     /// By default, as many as the largest region has nodes.
