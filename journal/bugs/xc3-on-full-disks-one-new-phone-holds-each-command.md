@@ -4,7 +4,7 @@ Bug: XC3
 
 Found by: the independent test of the core at `598afa08`. What follows is of that commit.
 
-Open: On full disks, one new phone holds each command of its groups' members for 30 s.
+**How it showed.** On full disks, one new phone holds each command of its groups' members for 30 s.
 
 - **Harm:** hang, and a wrong answer. It is a regression: `f1688e7b` passes.
 - **It takes:** an ordinary fault. The disks are at their reserve, and some member's new phone has yet to be seated.
@@ -26,6 +26,7 @@ Open: On full disks, one new phone holds each command of its groups' members for
 
 **The rule.** Whatever a device does unasked gives way once the relays say that they are full. It holds no command, and does not count as being behind.
 
-**Fix.** None has been tried.
+**Fix.** Full relays refuse an offer to seat, as they refuse its commit. With no message queued, the device then gives the seating up, and the next message begins it again. With one, the seating waits for room, and says so.
+A relay of 0.2.0 refuses only the commit, which the device takes in the same way.
 
-**Test.** `audit/bugs/core/xc3_a_new_phone_holds_every_command_on_full_disks.py`, expected to fail.
+**Tests.** `on_full_disks_a_seating_holds_only_messages_and_those_say_why`, and `audit/bugs/core/xc3_a_new_phone_holds_every_command_on_full_disks.py`.

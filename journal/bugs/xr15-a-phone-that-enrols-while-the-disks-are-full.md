@@ -15,7 +15,7 @@ Found by: the independent check of a record of requests at `598afa08`. What foll
 - **Cause:** crates/relay/src/node/space.rs:146 holds back the first Stock, and a device with no last resort is not due. JA4's entry takes that to be safe, since full disks take no message either. But when room returns, messages go before the Stock does.
 - **Rule:** log a device's first last resort with its enrolment, so that a listed device can always be seated. That would end XR16 too.
 
-**Fix.** Full disks take a device's first Stock with a last resort, as they took its enrolment. That is one for each device. It is then due like any other, so messages wait for it once there is room. Until then it holds other members' commands as any unseated phone does ([XC3](xc3-on-full-disks-one-new-phone-holds-each-command.md)).
+**Fix.** Full disks take a device's first Stock with a last resort, as they took its enrolment. That is one for each device. It is then due like any other, so messages wait for it once there is room.
 Logging the key package with the enrolment was not built, as it needs a new form of Hello and of log entry.
 
 **Test.** `a_phone_that_enrols_while_the_disks_are_full_gets_what_is_written_once_there_is_room`, and `audit/bugs/record/xr15_a_phone_enrolled_on_full_disks_misses_later_messages.py`.

@@ -151,7 +151,7 @@ impl Node {
             Kind::Post(_) | Kind::DatedPost(_) | Kind::Upload(_) => true,
             // Until a device's first, messages would pass it by once there is room for them.
             Kind::Stock(stock) => stock.last_resort.is_empty() || self.sequencer.has_stocked(from),
-            Kind::Claim(_) => true,
+            Kind::Claim(_) | Kind::OfferSeats(_) => true,
             // For a group that exists, it brings back a lost tree, which a removal needs.
             Kind::Create(create) => leading && self.sequencer.head(create.group).is_none(),
             Kind::Propose(propose) => !propose.proposals.is_empty(),

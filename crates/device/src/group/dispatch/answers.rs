@@ -32,7 +32,8 @@ impl Group {
 
     /// Whether something of this group's is waiting for room on the relays' disks.
     pub(crate) fn is_waiting_for_room(&self) -> bool {
-        [&self.outbox.repeat, &self.turns.repeat, &self.claims.repeat, &self.feed.repeat]
+        let Self { outbox, turns, claims, feed, seating, .. } = self;
+        [&outbox.repeat, &turns.repeat, &claims.repeat, &feed.repeat, &seating.repeat]
             .iter()
             .any(|repeat| repeat.is_waiting_for_room())
     }
@@ -59,6 +60,9 @@ impl Group {
         }
         if refusal.subject() == Subject::ReadRange {
             return self.commits_refused(refusal, cx);
+        }
+        if (refusal.subject(), refusal.reason()) == (Subject::Commit, Reason::Full) {
+            self.seating.handle_refusal(refusal, cx);
         }
         if refusal.subject() == Subject::OfferSeats {
             return self.seating.handle_refusal(refusal, cx);

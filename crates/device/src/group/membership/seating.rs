@@ -77,6 +77,8 @@ impl Seating {
             Stage::NobodyDue => return false,
             Stage::Seated(first) if first <= epoch => return self.end(),
             Stage::Due if !has_messages && self.repeat.tries() >= TRIES => return self.end(),
+            // Nobody has asked for it, so it does not wait for room. The next message begins it again.
+            _ if !has_messages && self.repeat.is_waiting_for_room() => return self.end(),
             Stage::Seated(_) => cx.device.arm(&mut self.repeat),
             stage if stage == offered => {}
             stage => {

@@ -7,12 +7,12 @@ use hawser_device::{Event, GroupEvent, Intent, PolicyEdit, Wait};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::DAY_MS;
 use hawser_protocol::wire::{
-    Invitation, Policy, Request, Who, notice, record::Body, request::Kind,
+    Invitation, Policy, Reason, Refusal, Request, Subject, Who, notice, record::Body, request::Kind,
 };
 
 use super::changing_phones::{link, revoke};
 use crate::recovery::numbered;
-use crate::roll::{closed_group, inject, invite, is_in, lose};
+use crate::roll::{closed_group, inject, invite, is_in, lose, replace};
 use crate::world::{World, account};
 
 /// Phone 0 reserves places for so many people.
@@ -400,4 +400,35 @@ fn a_linked_device_that_was_removed_does_not_come_back_when_its_owners_place_fal
     world.send(0, group, "private");
     world.settle();
     assert!(!is_in(&world, tablet, group) && awaited(&world, tablet).is_empty());
+}
+
+/// Bug XC3. A relay of an earlier release takes the offer, and refuses only the commit.
+#[test]
+fn on_full_disks_a_seating_holds_only_messages_and_those_say_why() {
+    for refused in [Subject::OfferSeats, Subject::Commit] {
+        let (mut world, group) = closed_group();
+        (0..4).for_each(|phone| world.go_offline(phone));
+        let tablet = replace(&mut world, "p1", 1);
+        world.intercept = Box::new(move |request| {
+            let refusal = request.about().refusal(Reason::Full.because("no room"));
+            let subject = request.about().subject;
+            ([refused, Subject::Commit].contains(&subject))
+                .then(|| vec![Refusal { retry_after_ms: 5000, ..refusal }.into()])
+        });
+        world.go_online(0);
+        world.run(3000);
+        assert!(world.phones[0].device.is_settled() && !world.view(0, group).is_seating());
+
+        world.send(0, group, "held");
+        world.run(3000);
+        let mut fullness = world.phones[0].shown.iter().filter_map(|(_, event)| match event {
+            Event::RelaysFull(is_full) => Some(*is_full),
+            _ => None,
+        });
+        assert_eq!(fullness.next_back(), Some(true), "{refused:?}");
+        world.run(600_000);
+        world.intercept = Box::new(|_| None);
+        world.run(180_000);
+        assert_eq!(world.phones[tablet].heard(group), ["held"], "{refused:?}");
+    }
 }
