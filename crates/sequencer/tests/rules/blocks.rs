@@ -11,7 +11,7 @@ fn account(dock: &Dock, phone: usize) -> AccountId {
     dock.phones[phone].identity.account()
 }
 
-fn block(dock: &mut Dock, phone: usize, other: usize) {
+pub(crate) fn block(dock: &mut Dock, phone: usize, other: usize) {
     let entries = vec![Block { account: account(dock, other), ..Block::default() }];
     assert_eq!(dock.refusal(phone, BlockList { entries, ..BlockList::default() }), None);
 }

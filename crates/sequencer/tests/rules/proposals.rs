@@ -6,6 +6,7 @@ use hawser_mls::{KeyPackageSecrets, Lifetime, Proposal};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Need, Propose, Reason, Turn, Who, notice::Kind};
 
+use crate::blocks::block;
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone};
 
@@ -135,4 +136,21 @@ fn one_person_has_only_a_share_of_a_fold() {
     });
     let answers = Vec::from_iter(answers);
     assert_eq!((answers[0], answers[3]), (None, Some(Reason::Queued)));
+}
+
+/// Lead KL5. The block comes after the proposal has been queued.
+#[test]
+fn a_blocked_persons_proposal_to_add_is_handed_to_nobody() {
+    for (blocked, handed) in [(0, 1), (3, 0)] {
+        let mut dock = Dock::open(4);
+        let newcomer = dock.enrol();
+        dock.ask(1, Need::Turn);
+        dock.only_turn();
+        let (own, add) = (dock.phones[2].propose_update(), dock.add(newcomer));
+        assert_eq!(dock.refusal(2, own), None);
+        assert_eq!(dock.refusal(3, propose(&dock, 3, vec![add])), None);
+        block(&mut dock, newcomer, blocked);
+        let (holder, turn) = pass(&mut dock, 1);
+        assert_eq!((holder, turn.proposals.len()), (2, handed));
+    }
 }

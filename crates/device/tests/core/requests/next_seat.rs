@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use hawser_device::{Failure, GroupEvent, Intent, Outcome};
+use hawser_device::{Device, Failure, GroupEvent, Intent, Outcome};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::notice;
 
@@ -110,4 +110,24 @@ fn an_addition_goes_on_in_the_next_seat_if_it_was_asked_for_between_the_head_and
     world.settle();
     assert!(is_done(world.phones[1].outcome(group, addition).unwrap()));
     assert!(is_in(&world, group, 4));
+}
+
+/// Lead KL10. A queued leave refuses messages until the device knows that it is moot, and a command that is
+/// refused so catches up first.
+#[test]
+fn a_device_whose_queued_leave_is_moot_takes_a_message_as_soon_as_it_has_caught_up() {
+    for lag_ms in [0, 300] {
+        let (mut world, group) = removed(true);
+        world.request_change(1, group, Intent::Leave);
+        world.lag_ms = lag_ms;
+        world.go_online(1);
+        let is_caught_up =
+            |it: &Device| it.relay().is_some() && !it.awaits_offers() && it.is_group_settled(group);
+        while !is_caught_up(&world.phones[1].device) {
+            world.run(1);
+        }
+        world.send(1, group, "back");
+        world.settle();
+        assert_eq!(world.phones[0].heard(group), ["back"]);
+    }
 }

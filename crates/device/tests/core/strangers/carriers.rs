@@ -4,7 +4,7 @@ use hawser_device::Intent;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Policy;
 
-use super::blocking::{PEST, create};
+use super::blocking::{PEST, block, create, has_ever_shown};
 use super::{FRIEND, VICTIM, accept, scene};
 use crate::additions::ask_and_vanish;
 use crate::world::{World, account};
@@ -31,5 +31,24 @@ fn a_request_is_its_askers_whether_a_contact_or_a_stranger_carried_it() {
         world.phones[VICTIM].device.decline_from(account("stranger0"), world.now_ms).unwrap();
         world.run(10_000);
         assert!(world.view(carrier, group).member(world.id(VICTIM)).is_none());
+    }
+}
+
+/// Lead KL5.
+#[test]
+fn an_addition_that_waits_for_a_carrier_stops_at_a_later_block() {
+    for is_blocked in [false, true] {
+        let (mut world, _) = scene(2);
+        let group = shared_with(&mut world, PEST + 1);
+        world.go_offline(PEST + 1);
+        ask_and_vanish(&mut world, PEST, group, VICTIM);
+        world.run(5000);
+        if is_blocked {
+            block(&mut world, VICTIM, "stranger0");
+        }
+        world.run(5000);
+        world.go_online(PEST + 1);
+        world.run(60_000);
+        assert_eq!(has_ever_shown(&world, VICTIM, group), !is_blocked);
     }
 }

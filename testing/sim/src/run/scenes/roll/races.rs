@@ -221,3 +221,23 @@ fn a_crowd_that_enrols_during_a_storm_of_rotations_is_seated_and_holds_up_no_rem
     (5..5 + count).for_each(|phone| accept_requests(&mut dock.world, phone));
     assert_eq!(dock.anas_place(), None);
 }
+
+/// Lead KL3. The nodes that wake must not attest a list from before the enrolment.
+#[test]
+fn a_phone_that_enrols_while_most_nodes_apply_nothing_reads_the_next_message() {
+    for (seed, hang_ms) in (0..12).zip([300, 1000, 2500, 4000].into_iter().cycle()) {
+        let mut dock = Dock::new(seed);
+        let invitation = dock.invite(1, false);
+        dock.ask(ADMIN, add_ana(), 3000);
+        let (world, awake) = (&mut dock.world, seed as usize % 3);
+        for server in (0..3).filter(|it| *it != awake) {
+            world.hang(server, crate::world::Thread::Node, ms(hang_ms));
+        }
+        let phone = world.enrol(invitation);
+        while !crate::users::is_stocked(world, phone) {
+            run_for(world, 1);
+        }
+        assert!(say(world, MEMBER, dock.group, "at once", 30_000), "seed {seed}");
+        assert_eq!(read(world, phone), ["at once"], "seed {seed}");
+    }
+}
