@@ -15,4 +15,6 @@ The simulator times a request from when it was made, and that check was not ease
 
 **Test.** `three_additions_with_messages_between_them_are_made_within_five_seconds_on_a_slow_link` is expected to fail. It first shows that one addition alone is in time.
 
+[Batches](../decisions/long-additions-go-in-batches.md) do not help, as each of these additions is one person.
+
 **Attacked independently.** The argument holds, as each message must be in the log before the next commit, and encrypted after the last. The 5 s are the simulator's limit. No request starves.

@@ -4,7 +4,7 @@ Bug: XL1
 
 Found by: the independent test of limits at `598afa08`. What follows is of that commit.
 
-Open: A large addition does not end while others change keys.
+**How it showed.** A large addition does not end while others change keys.
 
 `xl1_a_large_addition_never_ends_in_a_busy_group.py`. **Hang. Plain use.**
 
@@ -27,6 +27,7 @@ Open: A large addition does not end while others change keys.
   Once it lapses anybody else may commit. The device never makes the addition smaller (`device/src/group/changes/agenda.rs`, `take_on`).
 - **Rule.** No commit is larger than its lease allows: a device that loses a turn halves its batch, and keeps what each commit has done.
 
-**Fix.** None has been tried.
+**Fix.** The device commits a long addition [in batches](../decisions/long-additions-go-in-batches.md), and halves the batch whenever it loses an epoch. The relays are unchanged.
 
-**Test.** `audit/bugs/signal/xl1_a_large_addition_never_ends_in_a_busy_group.py`, expected to fail.
+**Tests.** `a_few_hundred_are_added_on_3g_while_keys_change_and_all_read_the_next_message`, the simulator's `a_long_addition_on_a_thin_uplink_ends_in_a_busy_group_and_keeps_every_promise`, and `audit/bugs/signal/xl1_a_large_addition_never_ends_in_a_busy_group.py`.
+Every simulated run now fails if an addition of over 32 devices loses ten epochs in a row.

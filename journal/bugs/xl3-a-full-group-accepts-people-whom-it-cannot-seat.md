@@ -17,7 +17,7 @@ Found by: the independent test of limits at `598afa08`. What follows is of that 
 - **Cause (read).** A reserved place costs nothing for the first 2,048 entries, and then a sixth of a seat (`protocol/src/roll.rs:113`). By that arithmetic an empty group takes about 198,000 people, and can seat 32,768.
 - **Rule.** A vacant place counts as a whole seat when somebody is added. Whenever a message passes a due device by, its sender and that device are told.
 
-**Fix.** A leader refuses a commit that puts anybody new on the roll, unless a seat is left for each vacant place. It hands out no such addition either. Members judge commits as before, so old ones agree. A commit that removes somebody is spared, so that this delays no removal.
+**Fix.** A leader refuses a commit that puts anybody new on the roll, unless a seat is left for each vacant place. It hands out no such addition either. Members judge commits as before, so old ones agree. So is one that also removes somebody ([YG1](yg1-an-addition-with-a-removal-overfills-a-group.md)).
 A member's further phone in a full group is still passed by in silence, which is [KA4](ka4-a-sender-is-not-told-when-a-confirmed-message.md).
 
 **Test.** `a_full_group_keeps_a_seat_for_each_place_and_a_message_waits_for_the_room_that_a_removal_makes`, and `audit/bugs/signal/xl3_a_full_group_takes_people_it_cannot_seat.py`.

@@ -4,7 +4,7 @@ Bug: XL9
 
 Found by: the independent test of limits at `598afa08`. What follows is of that commit.
 
-Open: A long addition starts again with every command.
+**How it showed.** A long addition starts again with every command.
 
 `xl9_a_long_addition_starts_again_with_every_command.py`. **Hang. Plain use.**
 
@@ -18,6 +18,7 @@ Open: A long addition starts again with every command.
   The work also grows faster than the list: 11 s for 8,000, 28 s for 16,000 and 105 s for 32,765, once each. `Claims::advance` scans all targets at every call (`claims.rs:67`).
 - **Rule.** Commit a long addition in batches, so that its progress is saved and seen. That would end XL1 too.
 
-**Fix.** None has been tried.
+**Fix.** Each [batch](../decisions/long-additions-go-in-batches.md) is in the log before the next is claimed, so a command that ends loses one batch's claims at most. Lookups, claims and batches count as a command's progress.
+A restart is still one commit. Its claims count as progress, but its upload does not, and they are made again if the command is killed.
 
-**Test.** `audit/bugs/signal/xl9_a_long_addition_starts_again_with_every_command.py`, expected to fail.
+**Tests.** `a_long_addition_goes_on_from_where_the_last_run_ended`, and `audit/bugs/signal/xl9_a_long_addition_starts_again_with_every_command.py`.

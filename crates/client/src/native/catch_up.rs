@@ -129,7 +129,14 @@ impl Trickle {
         let checks = device.groups().filter_map(|it| Some((it.id(), it.check_progress()?)));
         let seatings = device.groups().filter(GroupView::is_seating);
         let checks = checks.chain(seatings.filter_map(|it| Some((it.id(), it.epoch()?))));
-        checks.chain(behind.map(|it| (it.id(), it.progress().wrapping_add(self.count)))).collect()
+        let behind = behind.map(|it| (it.id(), it.progress().wrapping_add(self.count)));
+        let mut headway = BTreeMap::from_iter(checks.chain(behind));
+        for (id, added) in device.groups().filter_map(|it| Some((it.id(), it.addition_progress()?)))
+        {
+            let sum = headway.entry(id).or_default();
+            *sum = added.wrapping_add(*sum);
+        }
+        headway
     }
 }
 

@@ -30,7 +30,7 @@ pub struct State {
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
     /// For each group that this process is behind in, a number that changes as it takes a seat, reads a
-    /// record, saves commits, or receives part of a long frame. A change alone wakes nobody.
+    /// record, saves commits, or receives part of a long frame. It changes too as an addition goes on. A change alone wakes nobody.
     pub headway: BTreeMap<GroupId, u64>,
     /// How many groups' backlogs the timeline has only in part, whichever process is fetching them.
     pub partial_backlogs: usize,

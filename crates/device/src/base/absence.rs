@@ -52,6 +52,18 @@ pub(crate) fn add_failure(failures: &mut Option<Denial>, failure: Denial) {
     }
 }
 
+/// The same for one reason that is about all of these, if there are any.
+pub(crate) fn add_failure_of_all<'a>(
+    names: impl Iterator<Item = &'a String>,
+    failures: &mut Option<Denial>,
+    failure: &Denial,
+) {
+    let names = Vec::from_iter(names.map(String::as_str));
+    if !names.is_empty() {
+        add_failure_of(&names.join("\", \""), failures, failure);
+    }
+}
+
 /// The same for a reason that does not yet say whom it is about.
 pub(crate) fn add_failure_of(name: &str, failures: &mut Option<Denial>, failure: &Denial) {
     add_failure(failures, failure.reason.because(format!("\"{name}\": {failure}")));

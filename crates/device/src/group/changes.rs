@@ -2,6 +2,7 @@
 
 pub(super) mod agenda;
 pub(super) mod asked;
+mod batch;
 pub(super) mod claims;
 pub(super) mod edit;
 pub(super) mod intents;

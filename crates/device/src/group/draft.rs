@@ -198,6 +198,7 @@ impl Member {
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &data,
             skip_invalid_proposals: true,
+            omit_path: agenda.may_omit_path() && !turn.repair,
             welcome_extensions: name.add_to_welcome(welcome.clone(), rename, &self.roster, cx),
             ..CommitRequest::default()
         };
@@ -370,6 +371,8 @@ fn basis(agenda: &Agenda, turn: Option<&Turn>) -> [u8; 32] {
     let counts = [
         agenda.rotate.into(),
         agenda.alone.into(),
+        agenda.may_omit_path().into(),
+        agenda.reserve.len() as u64,
         agenda.add.len() as u64,
         agenda.remove.len() as u64,
     ];

@@ -4,7 +4,7 @@
 //! each device one proposal or one commit, and never a lost race.
 
 use hawser_mls::{Error, Extensions};
-use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn};
+use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn, Warrants};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::changes::agenda::Agenda;
@@ -223,6 +223,13 @@ impl Turns {
         let (policy, me) = (member.roster.policy().sparing_admins(), cx.device.identity.account());
         let impostors = member.unlisted.impostors().filter(|it| policy.may_remove(me, it.account));
         agenda.remove.extend(impostors.map(|it| it.device));
+        // The relay may refuse newcomers to a group that is nearly full, and no removal may fail with them.
+        let removes = !(agenda.remove.is_empty() && agenda.strike.is_empty())
+            || turn.as_ref().is_some_and(|it| it.warrants != Warrants::default());
+        let newcomers = agenda.newcomers();
+        if removes && newcomers > 0 && !member.roster.roll().has_spare_seats(newcomers) {
+            agenda.put_off_newcomers();
+        }
         // A Post would make the same offer, but none is made while a device that is going could read it.
         let volunteers =
             (has_messages && !member.revoked.is_empty()) || (awaits_departure && !is_departing);
@@ -250,6 +257,7 @@ impl Turns {
             && !has_departure
             && pending_commits.is_empty()
             && agenda.intents.len() == intents.begun().count();
+        let mut offered = 0;
         if let Some(turn) = turn {
             // A lost phone's replacement is seated by the commit after its removal.
             if let Some(offered_in) = self.summons.as_mut().filter(|_| !turn.remove.is_empty()) {
@@ -275,6 +283,7 @@ impl Turns {
                 false if !facts.may_reseat => Err(Pass::Idle),
                 false => member.reseat(name, &turn, pending_commits, cx),
             };
+            offered = if answer.is_ok() && turn.reseat.is_empty() { own.newcomers() } else { 0 };
             match answer {
                 // The commit says all that an Ask would, but for a leave.
                 Ok(()) if agenda.remove.contains(&cx.device.id) => {}
@@ -298,6 +307,7 @@ impl Turns {
                 self.collect = Some(epoch);
                 return Err(Setback::Unfit(devices));
             }
+            offered = agenda.newcomers();
         } else if collect {
             // This leaves the queue, so whatever needs a turn of its own is asked for again.
             cx.device
@@ -313,6 +323,7 @@ impl Turns {
         }
         self.held = if has_departure { facts.queued as u32 } else { 0 };
         self.ask(need, &agenda, additions, epoch, cx);
+        claims.batch_size.note_offer(offered, cx.device.now_ms);
         Ok(())
     }
 

@@ -152,6 +152,13 @@ impl<'a> GroupView<'a> {
         self.group.checks.progress()
     }
 
+    /// A number that changes as the user's additions go on, while there are any.
+    pub fn addition_progress(&self) -> Option<u64> {
+        let additions = self.group.intents.additions();
+        let left = additions.map(|it| ((it.people.len() as u64) << 40) + ((it.len() as u64) << 20));
+        Some(left.reduce(u64::wrapping_add)?.wrapping_add(self.group.claims.held() as u64))
+    }
+
     /// What it is for, which the relay does not know either. It may be empty.
     pub fn topic(&self) -> &'a str {
         self.group.name.label().topic

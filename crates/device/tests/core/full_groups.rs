@@ -130,6 +130,34 @@ fn a_full_group_keeps_a_seat_for_each_place_and_a_message_waits_for_the_room_tha
     assert_eq!(world.phones[new].heard(group), ["first"]);
 }
 
+/// Bug YG1. The removal frees one seat, and two people would need it.
+#[test]
+fn an_addition_that_is_queued_with_a_removal_takes_no_seat_that_is_kept_for_a_place() {
+    let (mut world, group, sleepers) = nearly_full();
+    let people = ["dana", "emeka", "femi"].map(String::from);
+    people.iter().for_each(|person| _ = invite(&mut world, person, 1));
+    // The lookups are answered while the removal's commit is kept back.
+    world.lose_changes();
+    let addition = world.request_change(0, group, Intent::AddPeople(people.into()));
+    let removal = world.request_change(0, group, Intent::Remove(vec![sleepers[0]]));
+    world.run(1000);
+    world.intercept = Box::new(|_| None);
+    world.run(60_000);
+    let [addition, removal] = [addition, removal].map(|it| world.phones[0].outcome(group, it));
+    assert!(matches!(removal, Some(Outcome::Done { epoch: 2 })), "{removal:?}");
+    let is_refused =
+        matches!(addition, Some(Outcome::Refused(it)) if it.reason == Reason::TooLarge);
+    assert!(is_refused, "{addition:?}");
+
+    // A long list is refused before anybody on it is looked up.
+    let (people, asked) = ((0..300).map(|n| format!("docker{n}")), world.requests.len());
+    let outcome = world.grant(0, group, Intent::AddPeople(people.collect()));
+    assert!(matches!(outcome, Outcome::Refused(it) if it.reason == Reason::TooLarge));
+    assert!(
+        !world.requests[asked..].iter().any(|(_, it)| matches!(it.kind, Some(Kind::Lookup(_))))
+    );
+}
+
 /// A gateway does this while a request of over 8 MiB waits, such as the tree of 20,000 members.
 #[test]
 fn a_group_is_founded_although_the_relay_refuses_whatever_is_just_behind_its_tree() {

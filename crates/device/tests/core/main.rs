@@ -6,6 +6,7 @@ mod additions;
 mod admins;
 mod aftermath;
 mod attestations;
+mod batches;
 mod cold_starts;
 mod connection;
 mod crashes;

@@ -1,7 +1,7 @@
-//! How each intent ended (P14), and that no message overtook its sender's earlier addition or
-//! removal.
+//! How each intent ended (P14), that no long addition starved, and that no message overtook its
+//! sender's earlier addition or removal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::{GroupEvent, Intent, Outcome};
 use hawser_protocol::wire::{Reason, record::Body};
@@ -12,6 +12,11 @@ use super::epochs::{Epochs, Path};
 use super::ledger::policies_in;
 use super::messages::{Fate, is_restricted, letters};
 use crate::violation::{Verdict, broken, ensure};
+
+/// An addition of more devices than this makes its commits smaller until one wins, which takes fewer
+/// epochs than the second.
+const LONG_ADDITION: usize = 32;
+const LOST_EPOCHS: usize = 10;
 
 /// One intent's time.
 #[derive(Clone, Copy)]
@@ -41,6 +46,12 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                     let holds = matches!(
                         intent,
                         Intent::Add(_) | Intent::Remove(_) | Intent::RemovePeople(_)
+                    );
+                    let lost = most_epochs_lost(epochs, diary, id, intent);
+                    ensure!(
+                        lost < LOST_EPOCHS,
+                        Answered,
+                        "addition {id} of phone {phone} in {group} lost {lost} epochs in a row"
                     );
                     let Some((ended_ms, outcome)) = outcomes.remove(&id) else {
                         unended |= holds;
@@ -81,6 +92,24 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
         }
     }
     Ok(())
+}
+
+/// The most epochs in a row for which a long addition was uploaded, and that added none of its devices.
+fn most_epochs_lost(epochs: &Epochs, diary: &Diary, id: u64, intent: &Intent) -> usize {
+    let devices = match intent {
+        Intent::Add(devices) if devices.len() > LONG_ADDITION => devices,
+        _ => return 0,
+    };
+    let offered = diary.seen_in(epochs.group).filter_map(|(_, event)| match event {
+        GroupEvent::Uploaded(upload) if upload.intents.contains(&id) => Some(upload.epoch),
+        _ => None,
+    });
+    let is_won = |epoch: &u64| {
+        let change = epochs.all.get(epoch).and_then(|it| it.change);
+        change.is_none_or(|it| it.added.iter().any(|it| devices.contains(it)))
+    };
+    let offered = Vec::from_iter(BTreeSet::from_iter(offered));
+    offered.split(is_won).map(<[u64]>::len).max().unwrap_or(0)
 }
 
 fn is_just(

@@ -5,6 +5,7 @@ mod brief_connections;
 mod earlier_history;
 mod edges;
 mod hung_threads;
+mod long_additions;
 mod restarts;
 mod roll;
 mod slow_disks;

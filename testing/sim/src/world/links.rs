@@ -105,6 +105,13 @@ impl World {
 
     pub(super) fn send_frame(&mut self, link: u64, frame: Bytes) {
         self.note::<DeviceFrame>(link, &frame);
+        if let Some(&Link { client: client @ Client::Phone(phone), server, up, .. }) =
+            self.links.get(&link)
+            && let Some(rate) = self.phones[phone].up_bytes_per_ms
+        {
+            let began = up.max(self.now() + self.one_way(client, server));
+            self.links.entry(link).and_modify(|it| it.up = began + ms(frame.len() as u64 / rate));
+        }
         self.send_up(link, ServerStep::Frame(link, frame));
     }
 

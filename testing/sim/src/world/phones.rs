@@ -24,6 +24,8 @@ pub(crate) struct Phone {
     pub(crate) online: bool,
     /// The most that its network delays a frame. If any, the server's socket fills up too.
     pub(crate) jitter: Duration,
+    /// The rate of its uplink, if that is slow.
+    pub(crate) up_bytes_per_ms: Option<u64>,
     /// The process dies after this many more steps of saving.
     pub(crate) dies_in: Option<usize>,
     /// Whether it gets no records, as if each connection ended before they came.
@@ -158,6 +160,7 @@ impl World {
             stays_behind: false,
             hangs_up_ms: None,
             jitter: Duration::ZERO,
+            up_bytes_per_ms: None,
             dies_in: None,
             tamper: None,
             program: None,

@@ -17,6 +17,10 @@ pub(in crate::group) struct Agenda<'a> {
     pub(in crate::group) rotate: bool,
     /// It takes a commit by this device, to take back an Addition or to settle a Reservation.
     pub(in crate::group) must_commit: bool,
+    /// A denied device's Addition is to be taken back, which takes a new leaf key.
+    pub(in crate::group) takes_back: bool,
+    /// What it adds is one of several [batches](super::batch).
+    pub(in crate::group) is_batch: bool,
     pub(in crate::group) add: BTreeMap<DeviceId, &'a KeyPackage>,
     /// A device that is leaving names itself.
     pub(in crate::group) remove: BTreeSet<DeviceId>,
@@ -30,6 +34,7 @@ pub(in crate::group) struct Agenda<'a> {
     /// The intents behind all this, and those behind the removals alone.
     pub(in crate::group) intents: Vec<IntentId>,
     pub(in crate::group) removals: Vec<IntentId>,
+    pub(in crate::group) additions: Vec<IntentId>,
     /// A commit that carried one of them was refused, so the next carries nothing else.
     pub(in crate::group) alone: bool,
     /// For a device that is rejoining: the epoch that it could not enter.
@@ -73,17 +78,26 @@ impl<'a> Agenda<'a> {
     /// Returns whether the intent is ready.
     fn take_on(&mut self, me: DeviceId, intent: &'a Pending, claims: &'a Claims) -> bool {
         match &intent.aim {
-            IntentKind::Add(targets) => match claims.packages(targets) {
-                Some(packages) => {
-                    self.add.extend(packages);
-                    self.reserve
-                        .extend(targets.reservations().filter(|_| intent.refusal.is_none()));
-                    self.must_commit |= targets.has_reservations();
-                    self.must_commit |=
-                        targets.devices.iter().any(|device| claims.is_denied(device));
+            IntentKind::Add(targets) => {
+                let Some((batch, packages)) = claims.ready(targets).filter(|_| intent.is_saved())
+                else {
+                    return false;
+                };
+                if self.newcomers() > 0 && self.newcomers() + batch.len() > claims.limit() {
+                    self.is_batch = true;
+                    return false;
                 }
-                None => return false,
-            },
+                self.is_batch |= batch.has_more || intent.is_partly_done();
+                // The last batch can do that for all, unless a removal may be waiting for it.
+                self.takes_back |=
+                    claims.has_denied(targets) && (!batch.has_more || targets.has_bars());
+                self.must_commit |= targets.has_reservations() || self.takes_back;
+                self.add.extend(packages);
+                if intent.refusal.is_none() {
+                    self.reserve.extend(batch.reservations);
+                }
+                self.additions.push(intent.id);
+            }
             IntentKind::Remove(targets) if targets.is_empty() => return false,
             IntentKind::Remove(targets) => {
                 self.remove.extend(&targets.devices);
@@ -103,12 +117,30 @@ impl<'a> Agenda<'a> {
         true
     }
 
+    /// How many devices and places it adds.
+    pub(in crate::group) fn newcomers(&self) -> usize {
+        self.add.len() + self.reserve.len()
+    }
+
+    /// Leaves its newcomers for the next commit.
+    pub(in crate::group) fn put_off_newcomers(&mut self) {
+        self.add.clear();
+        self.reserve.clear();
+        self.intents.retain(|it| !self.additions.contains(it));
+    }
+
+    /// Whether its commit may go without a path (RFC 9420 §12.4). A path is encrypted to each member
+    /// that the earlier batches added, so one in every batch would make the work quadratic.
+    pub(in crate::group) fn may_omit_path(&self) -> bool {
+        self.is_batch && !(self.rotate || self.takes_back)
+    }
+
     /// What to ask for, removals apart.
     pub(in crate::group) fn need(&self) -> Need {
         let by_commit = self.policy.is_some() || self.rename.is_some() || self.must_commit;
         if !by_commit && self.add.is_empty() && !self.rotate {
             Need::Nothing
-        } else if by_commit || self.add.len() >= DEVICE_PROPOSALS || self.alone {
+        } else if by_commit || self.is_batch || self.add.len() >= DEVICE_PROPOSALS || self.alone {
             Need::Turn
         } else {
             Need::Proposal

@@ -1,6 +1,7 @@
 //! Finding the devices that are to be added, and a key package for each.
 //!
-//! None of this is saved: after a crash the claims are made again, which only wastes packages.
+//! It asks for one [batch](super::batch) at a time. None of this is saved: after a crash that batch's
+//! claims are made again, which only wastes packages.
 //!
 //! With a claim goes a signed Addition, by which another member can finish if this device goes
 //! away. Only a new leaf key takes that back, so a device that cannot be added is first *denied*,
@@ -16,8 +17,10 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Addition, Certificate, Lookup, Reservation};
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
+use super::batch::{Batch, BatchSize};
 use super::intents::Intents;
 use super::targets::Entrants;
+use crate::base::event::Change;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
 use crate::trust::roster::Roster;
@@ -53,15 +56,26 @@ pub(in crate::group) struct Claims {
     revocations_known: BTreeMap<String, u64>,
     /// Whether the open questions have been put on this connection.
     sent: bool,
+    pub(in crate::group) batch_size: BatchSize,
+    /// Whether this is the founder's addition of devices to a group that has nobody else. It is one commit,
+    /// which has no rival: a restarted group's members must not write before all are back, and they
+    /// check only those who came with them.
+    is_founding: bool,
     pub(in crate::group) repeat: RetryTimer,
 }
 
 impl Claims {
     /// Asks for what the intents lack.
-    pub(in crate::group) fn advance(&mut self, intents: &Intents, cx: &mut Scope) {
+    pub(in crate::group) fn advance(&mut self, intents: &Intents, roster: &Roster, cx: &mut Scope) {
         if intents.additions().next().is_none() {
             *self = Self::default();
             return;
+        }
+        self.batch_size.begin(cx.device.link.has_slow_link);
+        self.is_founding = roster.public().member_count() == 1
+            && intents.additions().any(|it| it.named().is_empty());
+        if self.is_busy() && self.sent {
+            return cx.device.arm(&mut self.repeat);
         }
         // The device may have been away for months since it claimed these.
         self.packages.retain(|_, package| !has_expired(package, cx));
@@ -74,17 +88,18 @@ impl Claims {
             return;
         }
         let asked: BTreeSet<&Question> = self.open.values().collect();
-        let lacking = intents.additions().flat_map(|Entrants { devices, people, .. }| {
-            let unclaimed = devices.iter().filter(|device| !self.is_settled(device));
-            let people = people.iter().cloned().map(Question::Devices);
-            people.chain(unclaimed.copied().map(Question::Package))
+        let lacking = intents.additions().flat_map(|entrants| {
+            let Batch { people, devices, has_more, .. } = self.batch(entrants);
+            let unclaimed = devices.into_iter().filter(|device| !self.is_settled(device));
+            let people = people.into_iter().cloned().map(Question::Devices);
+            people.chain(unclaimed.map(Question::Package)).map(move |it| (it, has_more))
         });
-        let fresh = lacking.filter(|question| !asked.contains(question));
-        let fresh: BTreeSet<Question> = fresh.take(OPEN - self.open.len()).collect();
+        let fresh = lacking.filter(|(question, _)| !asked.contains(question));
+        let fresh: BTreeMap<Question, bool> = fresh.take(OPEN - self.open.len()).collect();
         if !std::mem::replace(&mut self.sent, true) {
             self.open.iter().for_each(|(id, question)| put(*id, question, cx));
         }
-        for question in fresh {
+        for (question, has_more) in fresh {
             let id = cx.device.rng.number();
             put(id, &question, cx);
             match &question {
@@ -93,8 +108,10 @@ impl Claims {
                     self.revocations_known.insert(person.clone(), cx.device.revoked.latest())
                 }
             };
+            // Another member could not finish a long list, and its commits would race the batches.
+            let may_delegate = !has_more && self.membership.len() < ASK_ADDITIONS;
             if let Question::Package(device) = question
-                && (self.membership.len() < ASK_ADDITIONS || self.membership.contains_key(&device))
+                && (may_delegate || self.membership.contains_key(&device))
             {
                 self.membership.insert(device, (id, false));
             }
@@ -103,6 +120,29 @@ impl Claims {
         if !self.open.is_empty() {
             cx.device.arm(&mut self.repeat);
         }
+    }
+
+    /// Whether the answers that are awaited keep the link busy, so that a long list need not be scanned.
+    fn is_busy(&self) -> bool {
+        self.open.len() > OPEN / 2
+    }
+
+    /// The most that one commit adds.
+    pub(super) fn limit(&self) -> usize {
+        if self.is_founding { usize::MAX } else { self.batch_size.get() }
+    }
+
+    fn batch<'a>(&self, entrants: &'a Entrants) -> Batch<'a> {
+        Batch::of(entrants, self.limit(), |it| self.is_denied(it))
+    }
+
+    /// How many packages it holds.
+    pub(in crate::group) fn held(&self) -> usize {
+        self.packages.len()
+    }
+
+    pub(in crate::group) fn is_looking_up(&self) -> bool {
+        self.open.values().any(|it| matches!(it, Question::Devices(_)))
     }
 
     pub(in crate::group) fn rewind(&mut self) {
@@ -151,6 +191,10 @@ impl Claims {
         self.denied.contains_key(device)
     }
 
+    pub(super) fn has_denied(&self, entrants: &Entrants) -> bool {
+        self.denied.keys().any(|it| entrants.devices.contains(it))
+    }
+
     /// The leaf key has been replaced, which voids every Addition. Returns the devices that were denied.
     pub(in crate::group) fn rekeyed(&mut self) -> BTreeMap<DeviceId, Option<Denial>> {
         self.membership.values_mut().for_each(|(_, told)| *told = false);
@@ -183,6 +227,13 @@ impl Claims {
         self.excused.insert(device)
     }
 
+    pub(in crate::group) fn note_commit(&mut self, change: &Change, cx: &Scope) {
+        let has_won = change.committer == cx.device.id
+            || change.added.iter().any(|it| self.packages.contains_key(it));
+        self.batch_size.end_epoch(has_won, cx.device.now_ms);
+        self.spend(&change.added);
+    }
+
     /// These devices' packages may have been used, so they must not be used again. That goes for
     /// one that has not come yet, as the relay may have given it to another member with an Addition.
     pub(in crate::group) fn spend(&mut self, devices: &[DeviceId]) {
@@ -196,15 +247,20 @@ impl Claims {
         }
     }
 
-    /// A package for each of the targets that is not denied, once there is one for all.
-    pub(in crate::group) fn packages<'a>(
+    /// An addition's next batch and a package for each of its devices, once all are at hand.
+    pub(super) fn ready<'a>(
         &'a self,
-        targets: &'a Entrants,
-    ) -> Option<impl Iterator<Item = (DeviceId, &'a KeyPackage)>> {
-        let held = |device: &DeviceId| Some((*device, self.packages.get(device)?));
-        let is_ready = |it| self.is_settled(it) && !self.unattested.contains(it);
-        let whole = targets.people.is_empty() && targets.devices.iter().all(is_ready);
-        whole.then(|| targets.devices.iter().filter_map(held))
+        entrants: &'a Entrants,
+    ) -> Option<(Batch<'a>, Vec<(DeviceId, &'a KeyPackage)>)> {
+        if self.is_busy() && entrants.len() > OPEN {
+            return None;
+        }
+        let batch = Some(self.batch(entrants)).filter(|it| it.people.is_empty())?;
+        let held = |it: &DeviceId| {
+            Some((*it, self.packages.get(it).filter(|_| !self.unattested.contains(it))?))
+        };
+        let packages = batch.devices.iter().map(held).collect::<Option<_>>()?;
+        Some((batch, packages))
     }
 
     fn is_settled(&self, device: &DeviceId) -> bool {

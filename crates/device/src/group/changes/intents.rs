@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use super::asked::Asked;
 use super::pending_removals::PendingRemovals;
 use super::targets::Entrants;
-use crate::base::absence::add_failure_of;
+use crate::base::absence::{add_failure_of, add_failure_of_all};
 use crate::base::event::{GroupEvent, MessageId};
 use crate::base::intent::{IntentId, Outcome};
 use crate::context::Scope;
@@ -81,6 +81,9 @@ pub(in crate::group) struct Pending {
     /// Whether it goes on after the seat that is ending, in case there is a later one.
     #[serde(skip)]
     outlasts_seat: bool,
+    /// Whether a long list has lookups' answers that are not in the store. Nothing is sent for it until they are.
+    #[serde(skip)]
+    has_unsaved_lookups: bool,
 }
 
 #[derive(Debug, Default)]
@@ -158,6 +161,7 @@ impl Intents {
             is_awaited: cx.device.config.awaits_intents,
             is_unchecked: true,
             outlasts_seat: false,
+            has_unsaved_lookups: false,
         });
         cx.touch(Part::Header);
         cx.touch(Part::Intent(id));
@@ -292,6 +296,7 @@ impl Intents {
                 && !intent.awaits_departure(grounds.roster, grounds.removals.departing(), succeeds)
             {
                 intent.refuse_if_stranding(grounds, cx);
+                intent.refuse_if_too_long(grounds.roster);
                 intent.begin(grounds.roster, grounds.keyed_epoch, cx);
             }
             match intent.outcome(earlier, grounds, cx) {
@@ -365,10 +370,13 @@ impl Intents {
                 IntentKind::Add(it) if carried == [intent.id] && it.devices.len() > room => STRIKES,
                 _ => carried.contains(&intent.id).into(),
             });
-            match &intent.aim {
+            match &mut intent.aim {
                 _ if intent.strikes < STRIKES => None,
                 IntentKind::Add(entrants) => {
                     hopeless.extend(&entrants.devices);
+                    let rest = std::mem::take(&mut entrants.people);
+                    add_failure_of_all(rest.iter(), &mut intent.partial_failure, denial);
+                    intent.has_unsaved_lookups |= !rest.is_empty();
                     intent.refusal = Some(denial.clone());
                     None
                 }

@@ -42,8 +42,7 @@ pub(in crate::group) fn is_worth_trying(
     let is_own =
         |it: &_| roster.peer(*it).is_none_or(|it| it.account == cx.device.identity.account());
     let own_leaf = roster.member(cx.device.id).map(|it| it.leaf());
-    let changes =
-        agenda.add.len() + agenda.reserve.len() + agenda.remove.len().max(agenda.strike.len());
+    let changes = agenda.newcomers() + agenda.remove.len().max(agenda.strike.len());
     (changes > 0 || agenda.rotate && has_messages)
         && changes <= DEVICES
         && !(agenda.alone || cx.device.link.has_slow_link)

@@ -56,6 +56,11 @@ impl Entrants {
         self.devices.is_empty() && self.people.is_empty() && !self.has_reservations()
     }
 
+    /// How many devices, Reservations and people to look up are left.
+    pub(in crate::group) fn len(&self) -> usize {
+        self.devices.len() + self.people.len() + self.reservations.len()
+    }
+
     pub(in crate::group) fn has_reservations(&self) -> bool {
         !self.reservations.is_empty()
     }
@@ -188,6 +193,10 @@ impl Entrants {
         !self.barred_people.is_empty()
             && self.devices.contains(device)
             && !self.owners.contains_key(device)
+    }
+
+    pub(in crate::group) fn owner(&self, device: &DeviceId) -> Option<&String> {
+        self.owners.get(device)
     }
 
     /// A device as a reason names it: by its owner, if that is known.

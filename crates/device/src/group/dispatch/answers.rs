@@ -428,8 +428,11 @@ impl Group {
         self.fail_held(cx);
         if self.answers().give_up_barred(cx) {
             self.review_intents(cx)
-        } else {
-            self.claims.advance(&self.intents, cx)
+        } else if let Some(roster) = self.standing.roster() {
+            self.claims.advance(&self.intents, roster, cx);
+            if !self.claims.is_looking_up() {
+                self.intents.save_lookups(cx);
+            }
         }
     }
 }

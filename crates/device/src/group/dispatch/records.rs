@@ -180,7 +180,7 @@ impl Group {
         }
         self.recovery.note_commit(verdict, body, &self.senders, cx);
         let exit = self.standing.exit();
-        self.claims.spend(&change.added);
+        self.claims.note_commit(change, cx);
         if change.policy.is_some() {
             // Whom this device may add was judged when each package came.
             self.claims = Claims::default();

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use hawser_protocol::rules::no_room;
 use hawser_protocol::wire::Reservation;
 use hawser_protocol::{AccountId, Denial, DeviceId};
 
-use super::{IntentKind, Intents};
+use super::{IntentKind, Intents, Pending};
 use crate::base::absence::{add_failure, add_failure_of};
 use crate::base::event::Peer;
+use crate::base::handle_set::HandleSet;
 use crate::context::Scope;
+use crate::group::changes::batch::{FIRST, MOST};
+use crate::group::changes::targets::Entrants;
 use crate::store::Part;
 use crate::trust::roster::Roster;
 
@@ -38,16 +42,30 @@ impl Intents {
                 if let Err(denial) = found {
                     add_failure(&mut intent.partial_failure, denial.clone());
                 }
+                // The whole list is written each time, so a long one is saved about once a batch.
+                let left = entrants.people.len();
+                intent.has_unsaved_lookups = left > MOST && !left.is_multiple_of(MOST);
+                if !intent.has_unsaved_lookups {
+                    cx.touch(Part::Intent(intent.id));
+                }
+            }
+        }
+    }
+
+    pub(in crate::group) fn save_lookups(&mut self, cx: &mut Scope) {
+        for intent in &mut self.pending {
+            if std::mem::take(&mut intent.has_unsaved_lookups) {
                 cx.touch(Part::Intent(intent.id));
             }
         }
     }
 
-    /// A key package has said whose a device is.
+    /// A key package has said whose a device is. A long list is not saved for that, as the next claim says it again.
     pub(in crate::group) fn learn_owner(&mut self, device: DeviceId, person: &str, cx: &mut Scope) {
         for intent in &mut self.pending {
             if let IntentKind::Add(entrants) = &mut intent.aim
                 && entrants.learn_owner(device, person)
+                && entrants.len() <= MOST
             {
                 cx.touch(Part::Intent(intent.id));
             }
@@ -110,6 +128,33 @@ impl Intents {
     pub(in crate::group) fn look_again_if_new(&mut self, roster: &Roster, cx: &mut Scope) {
         if std::mem::take(&mut self.looks_again) {
             self.look_again(roster, cx);
+        }
+    }
+}
+
+impl Pending {
+    /// Whether the store has all that a commit for it would carry.
+    pub(in crate::group) fn is_saved(&self) -> bool {
+        !self.has_unsaved_lookups
+    }
+
+    pub(in crate::group) fn is_partly_done(&self) -> bool {
+        self.done.is_some()
+    }
+
+    /// Refuses a long list that cannot fit, before its first batches fill the group.
+    pub(super) fn refuse_if_too_long(&mut self, roster: &Roster) {
+        let IntentKind::Add(entrants) = &mut self.aim else { return };
+        let room = roster.roll().room().unwrap_or(0);
+        if self.may_be_sent || entrants.len() <= room.max(FIRST) {
+            return;
+        }
+        let present = HandleSet::from_iter(roster.everyone().map(|it| it.person));
+        let people = entrants.people.iter().filter(|it| !present.contains(it));
+        let devices = entrants.devices.iter().filter(|it| !roster.contains(**it));
+        if people.count() + devices.count() > room {
+            *entrants = Entrants::default();
+            add_failure(&mut self.partial_failure, no_room());
         }
     }
 }

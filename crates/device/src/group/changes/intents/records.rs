@@ -169,6 +169,9 @@ impl Intents {
                     acted = strike_out(&mut entrants.devices, &change.added);
                     is_changed = entrants.barred().next().is_some() || entrants.has_reservations();
                     acted |= entrants.strike_out_reservations(after, &verdict.reservations);
+                    if acted && intent.refusal.is_none() {
+                        intent.strikes = 0;
+                    }
                     for person in entrants.drop_blockers() {
                         add_failure_of(&person, &mut intent.partial_failure, &Denial::blocked());
                     }

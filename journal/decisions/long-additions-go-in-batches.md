@@ -1,0 +1,26 @@
+# A long addition goes in batches
+
+## The problem
+
+One commit carried a whole addition. It outlasted its lease, so anybody's key change took the epoch ([XL1](../bugs/xl1-a-large-addition-does-not-end-while-others-change.md)), and nothing was kept until it won ([XL9](../bugs/xl9-a-long-addition-starts-again-with-every-command.md)).
+
+## The choice
+
+The device looks up, claims and commits one [batch](../../crates/device/src/group/changes/batch.rs) at a time. The first has 256 devices, or 32 if the round trip is long. A lost epoch halves it, down to 8. A quick win doubles it, up to 1,024, or adds a quarter once it has lost.
+No format or message changes, so it works with relays and members of 0.2.0.
+
+- **Batches have no path.** A path is encrypted to every member that the earlier batches added: 80 kB for 1,000, which no lease on 3G allows for, and quadratic work in all. A path goes in only if the commit needs one for another reason. The adder's key is therefore no newer after a long addition.
+- **A person's devices stay together.** Otherwise the first would make the rest due, and every member's messages would wait for them.
+- **Nothing is claimed ahead.** On a thin link the Turn would wait behind the answers, and lapse.
+- **Only the last batch is delegated.** Another member could add only 16, by a commit that would race the adder's.
+- **A long list is saved about once a batch,** and always before a commit leaves. It is written whole, and was written for every frame of answers.
+- **A list with more outsiders than seats is refused at once,** if it has over 256. A batch that is refused for good ends the addition, which names all who are left.
+
+## Not chosen
+
+None of these was built.
+
+- **A lease that grows with the holder's additions.** Any member could then hold up a group's key changes for as long as it claimed to need, and 8,000 on 3G do need minutes.
+- **Batches for a restart.** Members who came in the first could write before the others were back. And a member checks only those who came with it for people whom a restore has brought back, so a later batch would escape that. A founder's addition of devices to a group of one has no rival, and stays one commit.
+- **Letting the adder's later messages go between batches.** The aim for this work was that they wait for one batch at most. But a message can be read only by its epoch's members, so one that went after the first of eight batches would silently miss the people in the other seven.
+  The guides promise that a message waits for every addition that its sender asked for before it, and both cannot hold. We kept the promise. Her removals, her short additions, her other groups and everybody else's messages do not wait for the list.
