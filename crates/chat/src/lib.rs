@@ -15,6 +15,7 @@ mod display_names;
 pub mod earlier;
 pub mod history;
 mod history_limit;
+mod location;
 pub mod passphrase;
 pub mod people_list;
 mod plain_text;
@@ -30,6 +31,7 @@ pub mod view;
 
 pub use display_names::DisplayNames;
 pub use history_limit::Storage;
+pub use location::without_location;
 
 /// What `hawser-client` needs, and no program should. It may change in any release.
 #[doc(hidden)]

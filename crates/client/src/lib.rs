@@ -20,7 +20,7 @@ pub mod native;
 #[doc(inline)]
 pub use hawser_chat::{
     DisplayNames, Storage, action, backup, conversation, earlier, history, passphrase, people_list,
-    preferences, recorder, siblings, timeline, transcript, view,
+    preferences, recorder, siblings, timeline, transcript, view, without_location,
 };
 #[doc(inline)]
 pub use hawser_device::{

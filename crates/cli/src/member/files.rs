@@ -22,7 +22,7 @@ use crate::exit::{in_part, usage};
 /// Send a photo or any other file of up to 25 MiB, and wait until the relays have saved it
 ///
 /// It is encrypted here and queued like a message. Later messages to the group wait behind it.
-/// It goes as it is, so unlike one from the web app, a photo may still say where it was taken.
+/// A photo or a video goes without its location. To keep that, send it in an archive.
 #[derive(clap::Args)]
 pub(crate) struct Attach {
     #[command(flatten)]

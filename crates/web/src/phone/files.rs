@@ -108,6 +108,7 @@ impl Phone {
         thumbnail: Bytes,
         now_ms: u64,
     ) -> Result<(), Error> {
+        let file = hawser_client::without_location(file);
         let Sending { name, media_type, .. } = about;
         let [width, height] = [about.width, about.height].map(Option::unwrap_or_default);
         let group = self.device.moved_to(about.group.parse()?);

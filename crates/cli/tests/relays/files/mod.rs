@@ -240,3 +240,17 @@ fn a_file_lasts_thirty_days_from_its_message_and_then_frees_its_space() {
     chidi.fails(&["save", "Quay", &record, "/nowhere"], 3, "no longer have this file");
     assert!(save(&bram, &record) == bytes, "a device keeps its own copy");
 }
+
+/// Bug YF1.
+#[test]
+fn a_video_is_sent_without_its_location_and_a_repeat_is_known_for_one() {
+    let fleet = Fleet::init_in(1, 1, FORGETFUL).launched();
+    let [ada, bram] = crew(&fleet, ["ada", "bram"]);
+    let video =
+        |place: &[u8]| [b"\0\0\0\x28moov\0\0\0\x08mvhd\0\0\0\x18udta\0\0\0\x10", place].concat();
+    let path = fleet.dir.path().join("crane.mov");
+    fs::write(&path, video(b"\xa9xyz+53+009/")).unwrap();
+    let [first, repeat] = [(); 2].map(|()| attach(&ada, &path, &["--once", "crane"]));
+    assert_eq!(first[0]["record"], repeat[0]["record"]);
+    assert_eq!(save(&bram, &number(&bram)), video(b"free\0\0\0\0\0\0\0\0"));
+}

@@ -1,0 +1,137 @@
+//! Bug YF1. Each file is built twice, and must come out as the one that was built with no place.
+
+use super::*;
+
+const PLACE: &[u8; 24] = b"+53.5461+009.9661+012.0/";
+const PIXELS: &[u8] = b"\xff\xda\0\x02 the pixels \xff\xd9";
+
+fn assert_cleared(build: impl Fn(bool) -> Vec<u8>) {
+    assert_ne!(build(true), build(false));
+    assert_eq!(without_location(build(true).into()), build(false));
+    assert_eq!(without_location(build(false).into()), build(false));
+}
+
+/// With an orientation, and a latitude.
+fn tiff(is_little: bool, has_place: bool) -> Vec<u8> {
+    let short = |it: u16| if is_little { it.to_le_bytes() } else { it.to_be_bytes() };
+    let long = |it: u32| if is_little { it.to_le_bytes() } else { it.to_be_bytes() };
+    let entry = |tag, kind, count, value| {
+        [&short(tag)[..], &short(kind), &long(count), &long(value)].concat()
+    };
+    let first =
+        [&short(2)[..], &entry(0x112, 3, 1, 0x6_0006), &entry(0x8825, 4, 1, 38), &[0; 4]].concat();
+    let gps = [&short(1)[..], &entry(2, 5, 3, 56), &[0; 4], PLACE].concat();
+    let gps = if has_place { gps } else { vec![0; gps.len()] };
+    [exif::SIGNATURES[usize::from(!is_little)], &long(8), &first, &gps].concat()
+}
+
+fn segment(marker: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let contents = parts.concat();
+    [&[0xff, marker][..], &(contents.len() as u16 + 2).to_be_bytes(), &contents].concat()
+}
+
+fn jpeg(segment: &[u8]) -> Vec<u8> {
+    [b"\xff\xd8", segment, PIXELS].concat()
+}
+
+fn photo(has_place: bool) -> Vec<u8> {
+    jpeg(&segment(markers::APP1, &[b"Exif\0\0", &tiff(false, has_place)]))
+}
+
+fn boxed(name: &[u8; 4], parts: &[&[u8]]) -> Vec<u8> {
+    let body = parts.concat();
+    [&(body.len() as u32 + 8).to_be_bytes()[..], name, &body].concat()
+}
+
+/// As Android, 3GPP and Apple each write a place.
+fn video(has_place: bool) -> Vec<u8> {
+    let place = |name| if has_place { boxed(name, &[PLACE]) } else { boxed(b"free", &[&[0; 24]]) };
+    let keys = ["make", "location.ISO6709"]
+        .map(|it| boxed(b"mdta", &[b"com.apple.quicktime.", it.as_bytes()]));
+    let keys = boxed(b"keys", &[&2u64.to_be_bytes(), &keys.concat()]);
+    let items = boxed(b"ilst", &[&boxed(b"\0\0\0\x01", &[b"Apple"]), &place(b"\0\0\0\x02")]);
+    let (meta, udta) =
+        (boxed(b"meta", &[&keys, &items]), boxed(b"udta", &[&place(b"\xa9xyz"), &place(b"loci")]));
+    let movie = boxed(b"moov", &[&boxed(b"mvhd", &[]), &udta, &meta]);
+    [boxed(b"ftyp", &[b"qt  "]), boxed(b"mdat", &[b"loci and moov in the frames"]), movie].concat()
+}
+
+#[test]
+fn exif_loses_its_place_and_keeps_the_rest_in_any_container() {
+    for is_little in [false, true] {
+        let exif = |has_place| tiff(is_little, has_place);
+        assert_cleared(exif);
+        assert_cleared(|it| jpeg(&segment(markers::APP1, &[b"Exif\0\0", &exif(it)])));
+        assert_cleared(|it| {
+            [boxed(b"ftyp", &[b"heic"]), boxed(b"mdat", &[&[0; 4], &exif(it)])].concat()
+        });
+        assert_cleared(|it| [b"RIFF\0\0\0\0WEBPEXIF\x50\0\0\0", &exif(it)[..]].concat());
+    }
+}
+
+#[test]
+fn a_video_loses_its_place() {
+    assert_cleared(video);
+}
+
+#[test]
+fn so_do_a_second_picture_and_a_video_that_follow_a_photo() {
+    assert_cleared(|it| [photo(it), photo(it), video(it)].concat());
+}
+
+#[test]
+fn xmp_is_emptied_only_if_it_names_a_place() {
+    let (place, other) = (
+        b"<rdf:RDF exif:GPSLatitude='53,32N'></rdf:RDF>",
+        b"<rdf:RDF hdrgm:Version='1'></rdf:RDF>",
+    );
+    assert_cleared(|it| {
+        jpeg(&segment(markers::APP1, &[other, if it { place } else { &[b' '; 45] }, other]))
+    });
+}
+
+#[test]
+fn a_jpeg_loses_the_name_of_its_city() {
+    assert_cleared(|it| match it {
+        true => jpeg(&segment(markers::APP13, &[b"\x1c\x02\x5a\0\x07Hamburg"])),
+        false => jpeg(&segment(markers::COM, &[&[b' '; 12]])),
+    });
+}
+
+#[test]
+fn so_does_a_tiff() {
+    let head = b"MM\0*\0\0\0\x08\0\x01\x83\xbb\0\x04\0\0\0\x03\0\0\0\x1a\0\0\0\0";
+    assert_cleared(|it| {
+        [&head[..], if it { b"\x1c\x02\x5a\0\x07Hamburg" } else { &[0; 12] }].concat()
+    });
+}
+
+#[test]
+fn a_png_loses_its_place_and_keeps_sound_checksums() {
+    assert_cleared(|has_place| {
+        let text = has_place.then(|| (b"zTXt", b"Raw profile type exif\0\0 compressed".to_vec()));
+        let chunks =
+            text.into_iter().chain([(b"eXIf", tiff(true, has_place)), (b"IEND", Vec::new())]);
+        let chunks =
+            chunks.flat_map(|(kind, it)| PngChunk::new(*kind, it.into()).encoder().bytes());
+        b"\x89PNG\r\n\x1a\n".iter().copied().chain(chunks).collect()
+    });
+}
+
+#[test]
+fn an_archive_of_photos_is_unchanged() {
+    let archive = [b"PK\x03\x04", &photo(true)[..], &video(true)].concat();
+    assert_eq!(without_location(archive.clone().into()), archive);
+}
+
+#[test]
+fn a_damaged_file_keeps_its_length() {
+    let file = [photo(true), video(true)].concat();
+    for at in 0..file.len() {
+        assert_eq!(without_location(file[..at].to_vec().into()).len(), at);
+        for byte in [0, 8, 0xff] {
+            let damaged = [&file[..at], &[byte], &file[at + 1..]].concat();
+            assert_eq!(without_location(damaged.into()).len(), file.len());
+        }
+    }
+}
