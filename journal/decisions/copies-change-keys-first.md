@@ -31,7 +31,7 @@ shared with an unknown original. The device encrypts again in a group once a key
 That happens only when it has something to send there. Nothing rests on noticing a copy, or on the relay.
 
 `Device::resume` skips this. The native driver uses it if a digest in the store matches marks that are renewed before each save:
-a file's contents and kernel time of change, the boot's id, and a file in `XDG_RUNTIME_DIR`. Any mistake but a
+a file's contents and kernel time of change, the boot's id, and a file in memory, under `XDG_RUNTIME_DIR` or [else `/dev/shm`](../bugs/yf2-a-rollback-of-the-disk-could-reuse-a-key.md). Any mistake but a
 rollback of all three costs only a rotation. A browser has no such marks, and always rotates.
 
 ## What it costs
