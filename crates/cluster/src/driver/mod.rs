@@ -227,8 +227,7 @@ impl Driver {
     }
 
     /// The file by which the next process would keep this one's votes. A panic hook that ends the
-    /// process must first delete it: Raft panics on finding that it has forgotten entries, and the
-    /// log's engine does when a sync fails.
+    /// process must first delete it: the log's engine panics when a sync fails.
     pub fn restart_marker(&self) -> Option<&Path> {
         self.disk.restart_marker()
     }

@@ -304,9 +304,8 @@ impl Replica {
             }
             self.keep_early_ack(&mut message);
         }
-        if forgot && self.origin == Origin::Process(self.id()) {
-            let error = format!("shard {} lacks entries that it acknowledged", self.shard);
-            return self.halt(DiskError::Damaged(error), context);
+        if forgot {
+            return self.halt(DiskError::Resumed, context);
         }
         let (term, heartbeat) = (message.term, HeartbeatFields::read(&message));
         let response = HeartbeatResponseFields::read(&message);

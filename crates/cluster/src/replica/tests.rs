@@ -16,6 +16,7 @@ use crate::config::{Config, Timing};
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
+use crate::participation::Origin;
 use crate::promise::{Answer, Prefix};
 use crate::recovered::StoredShard;
 use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta};
@@ -189,5 +190,18 @@ fn a_leader_that_names_an_old_index_hides_nothing_that_the_reader_has_logged() {
         shard.written(&mut context);
         shard.advance(&mut context);
         assert_eq!(context.events.contains(&readable), commit == 2);
+    }
+}
+
+/// Bug KA22. Raft would panic.
+#[test]
+fn a_follower_halts_if_its_leader_commits_entries_that_it_has_forgotten() {
+    for origin in [Origin::Disk, Origin::Empty, Origin::Process(voter(0))] {
+        let (mut shard, mut context, _) = restarted(10);
+        shard.origin = origin;
+        for (commit, failure) in [(10, None), (11, Some(DiskError::Resumed))] {
+            shard.step(Message { commit, ..message(MessageType::MsgHeartbeat, 1) }, &mut context);
+            assert_eq!(context.failure, failure);
+        }
     }
 }

@@ -121,6 +121,7 @@ impl Chaos {
         while self.world.elapsed() < secs(25) {
             let (gap, fault) = (self.world.rng.u64(..pace), self.world.rng.choice(&faults));
             self.world.run(ms(gap));
+            self.assert_none_forgot();
             self.operate();
             match fault.filter(|_| self.world.rng.u64(..4000) < 400 + pace) {
                 Some(&fault) if self.inflict(fault).is_some() => {
@@ -130,11 +131,17 @@ impl Chaos {
             }
         }
         self.recover();
+        self.assert_none_forgot();
         (0..self.next_id)
             .for_each(|id| self.outcome.disks += self.world.hardware.disk(NodeId(id)).tally);
         let entries = self.world.histories.iter().map(|history| history.len()).sum();
         let (elections, frames) = (self.world.elections, self.world.hardware.sent().0);
         Outcome { entries, elections, frames, ..self.outcome }
+    }
+
+    /// No fault here puts a machine back with its memory.
+    fn assert_none_forgot(&self) {
+        assert_eq!(self.world.forgetful, [], "a node forgot what it had acknowledged");
     }
 
     /// Leaders are hit more often than their share.
@@ -402,11 +409,11 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Under random faults a living leader nearly always reaches the impostor first, and Raft asserts
-/// that it has forgotten entries. `scenarios` has the case in which the vote comes first.
+/// Under random faults a living leader nearly always reaches the impostor first, which halts on
+/// finding that it has forgotten entries. `scenarios` has the case in which the vote comes first.
 #[test]
 fn random_faults_expose_a_node_that_keeps_its_old_id() {
-    assert_caught(Plant::VoteUnderOldId, 0..100, "is out of range");
+    assert_caught(Plant::VoteUnderOldId, 0..100, "forgot what it had acknowledged");
 }
 
 #[test]

@@ -59,11 +59,14 @@ pub(crate) struct World {
     /// Whether nodes are left joining or leaving.
     pub(crate) holds_changes: bool,
     pub(crate) clock_offsets: BTreeMap<NodeId, Duration>,
+    pub(crate) clock_lags: BTreeMap<NodeId, Duration>,
     /// A planted bug: restart nodes under their old replica ids.
     pub(crate) reuses_ids: bool,
     ended: BTreeMap<NodeId, Process>,
     /// The nodes that have set their disks aside and started again, as a relay does.
     pub(crate) diverged: Vec<NodeId>,
+    /// The nodes that have halted on finding that they had forgotten what they promised.
+    pub(crate) forgetful: Vec<NodeId>,
     /// How many `Leading` events there have been.
     pub(crate) elections: u64,
     /// The longest that each shard has gone without a new entry, and when its last came.
@@ -98,9 +101,11 @@ impl World {
             padding: 0,
             holds_changes: false,
             clock_offsets: BTreeMap::new(),
+            clock_lags: BTreeMap::new(),
             reuses_ids: false,
             ended: BTreeMap::new(),
             diverged: Vec::new(),
+            forgetful: Vec::new(),
             elections: 0,
             stalls: vec![(Duration::ZERO, now); shards.into()],
             started: now,
@@ -261,6 +266,7 @@ impl World {
         if let Some((id, input)) = self.hardware.next(end.min(self.next_load)) {
             let (now, offset) = (self.hardware.clock(id), self.clock_offsets.get(&id).copied());
             let wall_clock = secs(1_800_000_000) + self.elapsed() + offset.unwrap_or_default();
+            let wall_clock = wall_clock - self.clock_lags.get(&id).copied().unwrap_or_default();
             self.cluster(id).handle_wall_clock(now, wall_clock);
             input.give_to(self.cluster(id), now);
             self.react(id);
@@ -315,6 +321,7 @@ impl World {
         self.hardware.collect(cluster);
         let Some(failure) = cluster.failure().cloned() else { return };
         self.stop(id);
+        self.forgetful.extend((failure == DiskError::Resumed).then_some(id));
         if failure == DiskError::Diverged {
             self.diverged.push(id);
             self.hardware.disk(id).restore(Backup::default());

@@ -168,3 +168,26 @@ fn a_hold_outlasts_its_leader_and_dates_the_cold_start_when_it_ends() {
     assert!(all.iter().all(|id| !world.cluster(*id).status().has_hold));
     assert_eq!(world.cluster(leader).last_cold_start(shard), hold);
 }
+
+/// Bug KA6. The operator has promised that those images will not run, and their list has expired.
+#[test]
+#[should_panic = "broken promise"]
+fn images_whose_clocks_went_back_with_them_start_no_second_cluster() {
+    let mut world = found(3, LIFETIME);
+    world.run(secs(1));
+    let (founders, imaged_at) = (world.config.nodes.clone(), world.elapsed());
+    let images =
+        Vec::from_iter(ids(0..3).into_iter().map(|id| (id, world.hardware.disk(id).backup())));
+    add(&mut world, 3..7);
+    promise_after_a_lifetime(&mut world, NodeId(0), NodeId(6));
+    world.drain(&ids(0..7), secs(10));
+    world.config.nodes = founders;
+    world.partition(&ids(0..3), true, true);
+    for (id, image) in images {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(image);
+        world.clock_lags.insert(id, world.elapsed() - imaged_at);
+    }
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+}
