@@ -15,4 +15,4 @@ When only the relay's time explains a gap, the device now asks them to attest th
 
 **Tests.** `a_device_whose_clock_stood_still_accuses_no_honest_relay`.
 
-That alarm has since been [deleted](je2-a-corrected-clock-accuses-the-relays.md).
+That alarm was later [deleted](je2-a-corrected-clock-accuses-the-relays.md), and then [put back](ka16-a-lying-relay-can-make-a-device-miss-messages.md).

@@ -16,4 +16,6 @@ The [question to the nodes](ja5-a-device-whose-clock-stood-still-accuses.md) wen
 **Tried.** Ignoring a note that lay over half the retention period in the future cured only clocks that had been very fast. Noting the earlier of its own time and the relay's passed the client's tests,
 but let a captured relay silence a true alarm just as well.
 
-**Tests.** `a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay`, `a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay` and `a_relay_that_excuses_a_gap_by_a_later_time_cannot_hide_the_gap`.
+**Tests.** `a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay` and `a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay`.
+
+The alarm has since been [put back](ka16-a-lying-relay-can-make-a-device-miss-messages.md), in a form that passes both.

@@ -158,6 +158,7 @@ impl Group {
         }
         let is_caught_up = self.is_caught_up();
         self.recovering().expire(is_caught_up, cx);
+        self.checks.gap.advance(cx);
         let idle = cx.device.connected && self.is_idle();
         self.breaker.review(self.feed.cursor(), idle, cx);
     }
@@ -178,6 +179,7 @@ impl Group {
         }
         self.prefetch.end_lookahead();
         self.feed.note_caught_up(cx);
+        self.checks.gap.note_caught_up(self.feed.current_ms(), cx);
         self.doubt.ask_user(self.standing.roster(), cx);
         if self.standing.skipped().is_none()
             && self.roster().is_some_and(|it| self.intents.need_fresh_roster(it))
@@ -252,6 +254,7 @@ impl Group {
     /// Whether nothing is needed from the relay.
     fn is_idle(&self) -> bool {
         !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back())
+            && !self.checks.gap.is_open()
             && self.seats.restart.as_ref().is_none_or(|it| !it.is_asking())
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
@@ -285,7 +288,7 @@ impl Group {
             _ => None,
         };
         let follow_ms = self.feed.put_off_ms(now_ms);
-        let gaps_ms = [self.recovery.retry_ms(now_ms), follow_ms];
+        let gaps_ms = [self.recovery.retry_ms(now_ms), self.checks.gap.deadline(now_ms), follow_ms];
         let member_ms = gaps_ms.into_iter().flatten().chain(member_ms).min();
         let query_ms = self.intents.queries().deadline().filter(|time_ms| *time_ms > now_ms);
         let seat_ms = self.prefetch.later_seat_deadline();

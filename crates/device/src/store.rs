@@ -181,6 +181,8 @@ pub(crate) enum Part {
     Vouchers,
     /// The restart that the user has asked for, or the group that it led to.
     Restart,
+    /// What tells whether a gap has come too early.
+    GapCheck,
 }
 
 /// The first byte of every key that a driver may

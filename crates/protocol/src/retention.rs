@@ -56,6 +56,15 @@ impl Retention {
         time_ms.saturating_sub(self.horizon_ms(time_ms))
     }
 
+    /// When a record of this time is first half as old as the period in force, and so long before it
+    /// can expire. `None` if it may have expired under a period that this no longer tells.
+    pub fn half_kept_ms(&self, record_ms: u64) -> Option<u64> {
+        let under = |days| record_ms.saturating_add(u64::from(days) * DAY_MS / 2);
+        let early_ms = Some(under(self.earlier_days)).filter(|it| *it < self.from_ms);
+        let time_ms = early_ms.unwrap_or(under(self.target_days()).max(self.from_ms));
+        (record_ms > self.floor_ms).then_some(time_ms)
+    }
+
     /// How often a device renews its [`Hold`](crate::wire::Hold).
     pub fn hold_step_ms(&self, time_ms: u64) -> u64 {
         u64::from(self.days_at(time_ms).min(self.target_days())) * DAY_MS / 30

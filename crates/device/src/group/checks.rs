@@ -2,6 +2,7 @@
 
 mod batches;
 pub(super) mod blame;
+mod early_gap;
 pub(super) mod ousted;
 mod pages;
 pub(super) mod provenance;
@@ -20,6 +21,7 @@ use hawser_protocol::wire::Found;
 use crate::context::Scope;
 use crate::store::{LoadError, Part, decode, encode};
 use crate::trust::roster::{Roster, Verdict};
+use early_gap::GapCheck;
 use ousted::Ousted;
 use provenance::{CHECKED_EXTENSION, Passed, Provenance};
 use recheck::Recheck;
@@ -32,6 +34,8 @@ pub(super) struct MemberChecks {
     provenance: Option<Box<Provenance>>,
     recheck: Recheck,
     ousted: Option<Ousted>,
+    /// A question of another kind, for which nothing waits.
+    pub(super) gap: GapCheck,
 }
 
 impl MemberChecks {
@@ -100,11 +104,13 @@ impl MemberChecks {
     /// Whether it still wants the answer to one of its [inquiries](Scope::inquire).
     pub(super) fn is_inquiring(&self, id: u64) -> bool {
         self.recheck.is_inquiring(id)
+            || self.gap.is_inquiring(id)
             || self.provenance.iter().any(|it| it.batches.is_inquiring(id))
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         self.recheck.handle_attested(found, cx);
+        self.gap.handle_attested(found, cx);
         self.provenance.iter_mut().for_each(|it| it.batches.handle_attested(found, cx));
     }
 
@@ -141,6 +147,7 @@ impl MemberChecks {
             Part::Attested(page) => self.provenance.as_ref()?.save_page(*page),
             Part::Vouchers => self.provenance.as_ref().map(|it| it.save_vouchers()),
             Part::Recheck => self.recheck.save(),
+            Part::GapCheck => self.gap.save(),
             Part::Ousted => self.ousted.as_ref().map(encode),
             _ => None,
         }
@@ -157,6 +164,7 @@ impl MemberChecks {
                 self.provenance.iter_mut().try_for_each(|it| it.load_vouchers(value))?
             }
             Part::Recheck => self.recheck = decode(value)?,
+            Part::GapCheck => self.gap = decode(value)?,
             Part::Ousted => self.ousted = Some(decode(value)?),
             _ => return Err(LoadError::Damaged),
         }

@@ -56,6 +56,7 @@ impl Group {
             | Part::Attested(_)
             | Part::Vouchers
             | Part::Recheck
+            | Part::GapCheck
             | Part::Ousted => self.checks.save(part),
 
             Part::Known => self.doubt.save(),
@@ -199,6 +200,7 @@ impl Group {
                 | Part::Attested(_)
                 | Part::Vouchers
                 | Part::Recheck
+                | Part::GapCheck
                 | Part::Ousted => group.checks.load(part, value)?,
                 Part::EarlyGap => {}
 

@@ -1,12 +1,13 @@
 //! Fewer than half of the nodes, with a dead credential, get nobody added to a group.
 
+mod early_gaps;
+
 use bytes::Bytes;
-use hawser_device::{Device, GroupEvent, Hold, Intent, Outcome, RelayMisbehaviour};
+use hawser_device::{Device, GroupEvent, Hold, Intent, Outcome};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
-    DeviceList, Gap, Invitation, Lookup, NodeCount, Notice, Policy, Reason, SignedCount, notice,
-    request,
+    DeviceList, Invitation, Lookup, NodeCount, Notice, Policy, Reason, SignedCount, notice, request,
 };
 use hawser_protocol::{Authority, Clerk, GroupId, Terms};
 use hawser_sequencer::Decree;
@@ -496,85 +497,5 @@ fn a_newcomers_check_of_all_members_goes_on_where_the_last_run_left_it() {
         world.run(2000);
         assert_eq!(world.phones[1].heard(group).len(), run / 4, "run {run}");
         world.crash(new);
-    }
-}
-
-fn early_gaps(world: &World, phone: usize, group: GroupId) -> usize {
-    let is_early = |it: &&GroupEvent| {
-        matches!(it, GroupEvent::Alarm { misbehaviour: RelayMisbehaviour::EarlyGap, .. })
-    };
-    world.phones[phone].events(group).filter(is_early).count()
-}
-
-/// Bug JA5.
-#[test]
-fn a_device_whose_clock_stood_still_accuses_no_honest_relay() {
-    let (mut world, group) = World::with_group(2);
-    world.go_offline(1);
-    world.send(0, group, "this expires");
-    world.skip_days(33);
-    world.phones[1].behind_ms = 33 * DAY_MS;
-    world.go_online(1);
-    world.run(120_000);
-    assert!(world.phones[1].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
-    assert_eq!(early_gaps(&world, 1, group), 0);
-}
-
-/// The device's clock is so many days fast when it leaves, and right when it returns after 33.
-fn return_with_a_corrected_clock(fast_days: u64) {
-    let (mut world, group) = World::with_group(2);
-    world.go_offline(1);
-    world.phones[1].device.handle_timeout(world.now_ms + fast_days * DAY_MS);
-    world.go_online(1);
-    world.run(5000);
-    world.go_offline(1);
-    world.send(0, group, "this expires");
-    world.skip_days(33);
-    world.crash(1);
-    world.go_online(1);
-    world.run(120_000);
-    assert!(world.phones[1].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
-    assert_eq!(early_gaps(&world, 1, group), 0, "it accuses the relays");
-}
-
-/// Bug JE2.
-#[test]
-fn a_device_whose_clock_was_a_year_fast_accuses_no_honest_relay() {
-    return_with_a_corrected_clock(365);
-}
-
-/// Bug JE2.
-#[test]
-fn a_device_whose_clock_was_fast_by_less_than_its_absence_accuses_no_honest_relay() {
-    return_with_a_corrected_clock(20);
-}
-
-#[test]
-fn a_relay_that_excuses_a_gap_by_a_later_time_cannot_hide_the_gap() {
-    for restarts in [false, true] {
-        let (mut world, group) = World::with_group(2);
-        world.attesters.captured = 4;
-        world.go_offline(1);
-        let first_kept = world.view(1, group).cursor() + 1;
-        let mut gap = Some(Gap { group, first_kept });
-        world.send(0, group, "this is dropped");
-        world.settle();
-        world.tamper = Box::new(move |_, mut notice| match &mut notice.kind {
-            Some(notice::Kind::Ready(ready)) if gap.is_some() => {
-                ready.time_ms += 33 * DAY_MS;
-                vec![notice, gap.take().unwrap().into()]
-            }
-            Some(notice::Kind::Record(record)) if record.number < first_kept => Vec::new(),
-            _ => vec![notice],
-        });
-        world.go_online(1);
-        world.run(1000);
-        if restarts {
-            world.crash(1);
-        }
-        world.run(60_000);
-        let is_gap = |it: &&GroupEvent| matches!(it, GroupEvent::Gap { .. });
-        assert_eq!(world.phones[1].events(group).filter(is_gap).count(), 1, "restarts: {restarts}");
-        assert!(world.phones[1].device.is_account_settled());
     }
 }

@@ -177,6 +177,9 @@ impl Group {
         if self.feed.rules_out_gap(cx) {
             return self.reject(from, RelayMisbehaviour::EarlyGap, cx);
         }
+        if self.feed.was_current(cx) {
+            self.checks.gap.doubt(from, self.feed.read_ms(), self.feed.current_ms(), cx);
+        }
         if first_kept > from && self.standing.reader().is_none_or(|it| !it.is_creating()) {
             self.prefetch.replay_until(first_kept);
             self.feed.fetch_again(None, cx);
