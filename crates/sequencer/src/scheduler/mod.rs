@@ -25,7 +25,7 @@ mod seat_gate;
 mod seat_offers;
 mod seatings;
 mod starved_senders;
-mod succession;
+pub(crate) mod succession;
 mod suspended_proposals;
 mod tree_search;
 mod turned_away;

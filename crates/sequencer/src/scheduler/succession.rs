@@ -4,15 +4,25 @@
 //! [successor](hawser_protocol::succession), as logs hold such commits. The relays take no more.
 //!
 //! Where release `f1688e7b` deferred a succession, the relays' copy of the policy spares admins and
-//! lists none. That is all that tells the group from one that was meant to have none.
+//! lists none. A program could found a group with that very policy, and only its tree shows that.
 
+use hawser_mls::PublicGroup;
 use hawser_protocol::Denial;
 use hawser_protocol::wire::{Policy, Reason, Who};
 
 use crate::state::Group;
 
-pub(super) fn is_deferred(policy: &Policy) -> bool {
+pub(crate) fn is_deferred(policy: &Policy) -> bool {
     policy.remove() == Who::AnyoneSparingAdmins && policy.admins.is_empty()
+}
+
+/// Takes that mark off a leader's copy of a group if the members' own policy has it, since no
+/// deferral leaves theirs so. With no admins, the two rules on removals are the same.
+pub(crate) fn rule_out_deferral(tip: &mut Group, public: &PublicGroup) {
+    if is_deferred(&tip.policy) && Policy::of(public.extensions()).is_ok_and(|it| is_deferred(&it))
+    {
+        tip.policy.set_remove(Who::Anyone);
+    }
 }
 
 /// The policy by which a new removal is judged. After a deferral, anybody may be the heir.

@@ -14,6 +14,7 @@ use super::seat_queries::list_seats;
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::owner::Candidate;
+use crate::scheduler::succession::{is_deferred, rule_out_deferral};
 use crate::scheduler::{Move, Task, TurnEnd, check_removal, check_targets, find_siblings, split};
 use crate::trees::Tree;
 
@@ -211,6 +212,7 @@ impl Sequencer {
         mut removal: Removal,
     ) -> Result<(), Denial> {
         let now = self.now;
+        let is_known = self.review_deferral(id)?;
         let (scheduler, state) = self.scheduler_and_state(id)?;
         find_siblings(&mut removal, &scheduler.tip);
         // A device that is on its way out removes nobody: of two that name each other, one stays.
@@ -230,12 +232,29 @@ impl Sequencer {
             return Err(forged());
         }
         check_targets(&removal, &scheduler.tip)?;
-        check_removal(&removal, &scheduler.tip, state)?;
+        let loading = || Reason::Unavailable.because("the leader has yet to load the group's tree");
+        let verdict = check_removal(&removal, &scheduler.tip, state);
+        verdict.map_err(|denial| if is_known { denial } else { loading() })?;
         if !removal.is_signed_by(id, &state.certificate(state.vouched(asker)?)) {
             return Err(forged());
         }
         scheduler.check_may_remove(&removal, state, now)?;
         scheduler.take_removal(removal, state, now.instant)
+    }
+
+    /// Returns whether the leader knows if this group awaits a successor. If not, it soon will.
+    fn review_deferral(&mut self, id: GroupId) -> Result<bool, Denial> {
+        if !is_deferred(&self.scheduler(id)?.tip.policy) {
+            return Ok(true);
+        }
+        let epoch = self.state.group(id).map_or(0, |it| it.epoch());
+        let tree = self.trees.nearest(id, epoch, self.now.instant);
+        match &tree {
+            Some(tree) => rule_out_deferral(&mut self.scheduler(id)?.tip, &tree.public),
+            None if self.lacks_tree(id) => self.with_tree(id, epoch, Operation::Inspect),
+            None => {}
+        }
+        Ok(tree.is_some())
     }
 
     /// A member does not know that its group is over: the departures expired before it read them.

@@ -272,3 +272,22 @@ fn where_an_earlier_release_let_anyone_remove_the_last_admin_is_spared_and_succe
     let next = policy_of(&dock, 3);
     assert_eq!((next.admins.len(), next.post()), (1, Who::Admins));
 }
+
+/// Bug XK5. The relays' copy of that policy is also the mark of a deferred succession.
+#[test]
+fn anyone_is_removed_from_a_group_that_was_founded_to_spare_admins_and_has_none() {
+    let policy = Policy { remove: Who::AnyoneSparingAdmins.into(), ..Policy::open() };
+    let mut dock = Dock::under(4, &policy);
+    dock.node.fail_over();
+    let ask = dock.removal(0, 3);
+    assert_eq!(dock.refusal(0, ask), Some(Reason::Unavailable));
+    dock.ask_to_remove(0, 3);
+    let turn = dock.only_turn();
+    dock.take(turn);
+    assert_eq!(dock.members(), [0, 1, 2]);
+
+    dock.node.fail_over();
+    dock.node.wait(Duration::from_secs(10));
+    dock.commit(1, vec![dock.phones[1].remove(dock.id(2))]);
+    assert_eq!(dock.members(), [0, 1]);
+}

@@ -73,12 +73,22 @@ impl Dock {
     pub(crate) fn new(members: usize, who: Who) -> Self {
         let mut dock = Self::enrolled(members);
         let create = dock.phones[0].found(GROUP, who);
-        dock.send(0, create);
+        dock.gather(create)
+    }
 
-        let adds = (1..members).map(|phone| dock.add(phone)).collect();
-        dock.commit(0, adds);
-        (1..members).for_each(|phone| dock.join(phone));
-        dock
+    pub(crate) fn under(members: usize, policy: &Policy) -> Self {
+        let mut dock = Self::enrolled(members);
+        let create = dock.phones[0].found_under(GROUP, policy);
+        dock.gather(create)
+    }
+
+    fn gather(mut self, create: Create) -> Self {
+        self.send(0, create);
+        let others = 1..self.phones.len();
+        let adds = others.clone().map(|phone| self.add(phone)).collect();
+        self.commit(0, adds);
+        others.for_each(|phone| self.join(phone));
+        self
     }
 
     /// Replaces the node with an empty one. Returns the steps that restore a backup of the old.

@@ -47,9 +47,13 @@ impl Phone {
 
     /// Makes a group with its owner as the admin, in place of the one that it had.
     pub(crate) fn found(&mut self, id: GroupId, who: Who) -> Create {
+        let (who, admins) = (who.into(), vec![self.identity.account()]);
+        self.found_under(id, &Policy { add: who, remove: who, post: who, admins })
+    }
+
+    pub(crate) fn found_under(&mut self, id: GroupId, policy: &Policy) -> Create {
         let Self { identity, trust, rng, .. } = self;
-        let (who, admins) = (who.into(), vec![identity.account()]);
-        let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
+        let extensions = policy.to_extensions();
         let group = Group::create(&id.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
         let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
         self.group = Some(group);
