@@ -85,9 +85,9 @@ fn describe(sizes: &Sizes) -> String {
     let [scrub, rebuild, recode] = [sizes.scrub_s, sizes.rebuild_s, sizes.recode_s].map(time);
     format!(
         "History    {history} with files, at {record} bytes a message. Each node holds {share}.\n\
-         Disk       {disk}, to lose {lost_nodes} of the nodes for good and still outlast a minority of the rest.\n\
+         Disk       {disk}, to lose any minority for good and still outlast a minority of the rest.\n\
          Memory     {memory}, with every cache and backlog full.\n\
-         Processor  {cores:.1} cores busy at the peak after that loss.\n\
+         Processor  {cores:.1} cores busy at the peak after losing {lost_nodes} of the nodes.\n\
          Network    {whole} out of a leader at the peak, and {reduced} after that loss.\n\
          Wide area  {wide_area} between regions at the peak, and {month} a month.\n\
          Keeper     {keeper} of that disk, for each region to keep 16 hours. An hour of the peak takes {keeper_hour}.\n\

@@ -80,9 +80,9 @@ pub struct Sizes {
     pub history: f64,
     /// One node's fragments of that.
     pub share: f64,
-    /// The nodes whose loss is allowed for: the largest region, but no more than a minority.
+    /// The nodes whose loss the memory, processor and network allow for: the largest region, but no more than a minority.
     pub lost_nodes: usize,
-    /// The least disk on which history outlasts a further minority after that loss.
+    /// The least disk on which history outlasts a further minority after the largest has been lost.
     pub disk: f64,
     /// Memory, with every cache and backlog at its limit.
     pub memory: f64,
@@ -140,8 +140,9 @@ impl Demand {
         let keys = self.devices * daily_keys * key_days;
         let history = self.mean_sends * record * kept_s + keys + self.file_bytes;
         let share = history / fragments_needed(nodes) as f64;
+        let left = nodes / 2 + 1;
         // Any majority of the nodes that are left must hold enough fragments.
-        let needed = fragments_needed(nodes).min((nodes - lost_nodes) / 2 + 1);
+        let needed = fragments_needed(nodes).min(left / 2 + 1);
         let keeper_hour = self.peak_sends * record * 3600.0 / smallest as f64;
         // No part of a day has more than the whole. Fragments that are whole segments need no keeper.
         let day = self.mean_sends * record * DAY_S / smallest as f64;
@@ -271,6 +272,28 @@ impl Demand {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug YF3.
+    #[test]
+    fn a_disk_has_room_for_what_any_majority_must_hold_after_the_largest_minority_is_lost() {
+        for (regions, holders) in [(vec![14, 13, 13], 11), (vec![3, 3, 3], 3), (vec![1; 7], 3)] {
+            let demand = Demand {
+                regions,
+                edges: Vec::new(),
+                devices: 1.0,
+                page_loads: 0.0,
+                connections: 1.0,
+                peak_sends: 1000.0,
+                mean_sends: 1000.0,
+                message_bytes: 100.0,
+                recipients: 1.0,
+                retention: Duration::from_hours(30 * 24),
+                file_bytes: 0.0,
+            };
+            let Sizes { history, disk, .. } = demand.sizes();
+            assert!(disk >= space_to_fit(history as u64, holders) as f64, "{:?}", demand.regions);
+        }
+    }
 
     /// Bug SD6.
     #[test]
