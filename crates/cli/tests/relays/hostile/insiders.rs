@@ -526,6 +526,11 @@ fn a_gap_that_does_not_fit_in_its_victims_memory_waits_in_its_store() {
     quay.settle();
     let stored = quay.handsets[2].disk.values().map(Vec::len).sum::<usize>();
     assert!(stored >= flood.concat().len() && count(&quay, 2) == 0, "it holds {stored} bytes");
+    // All but the pages is in memory. One sender's share of that is 2 MiB.
+    let disk =
+        quay.handsets[2].disk.iter().filter(|it| it.0[0] != hawser_client::page_key_prefix());
+    let resident = disk.map(|(_, value)| value.len()).sum::<usize>();
+    assert!(resident < 3 << 20, "it holds {resident} bytes in memory");
     fail_over(&mut quay);
     quay.set_online(0, true);
     for step in 1..=7 {
