@@ -4,6 +4,7 @@
 //! gives the same answers. An order does not wait for its effect: each command repeats its order
 //! until the account shows it.
 
+use std::cell::RefCell;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -32,7 +33,8 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// The directory, as one up-to-date node has it.
 pub(crate) struct Accounts {
     pub(super) console: Console,
-    node: Member,
+    /// It is left for another if it falls out of touch while an order waits.
+    node: RefCell<Member>,
 }
 
 /// What `hawser invite` is asked for.
@@ -53,7 +55,7 @@ impl Accounts {
             let (node, status) =
                 survey.best().context("accounts are kept by the running cluster")?;
             if status.takes_devices() {
-                return Ok(Self { node: node.clone(), console });
+                return Ok(Self { node: node.clone().into(), console });
             }
             console.check_deadline().context("no node is ready, so no account has been changed")?;
             ensure!(began.elapsed() < TIMEOUT, "no node is ready; see `hawser admin status`");
@@ -62,11 +64,11 @@ impl Accounts {
     }
 
     pub(super) fn at(console: Console, node: Member) -> Self {
-        Self { console, node }
+        Self { console, node: node.into() }
     }
 
     pub(super) fn phase(&self) -> Result<Phase> {
-        Ok(self.console.order::<Status>(&self.node, &Order::Status)?.phase)
+        Ok(self.console.order::<Status>(&self.node.borrow(), &Order::Status)?.phase)
     }
 
     /// Waits for a restore, if one is awaited or under way, and says so.
@@ -110,7 +112,7 @@ impl Accounts {
             }
         };
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
-        let view: Status = self.console.order(&self.node, &Order::Status)?;
+        let view: Status = self.console.order(&self.node.borrow(), &Order::Status)?;
         let terms = Terms {
             enrol_within_ms: millis(invitee.expires_in),
             term_ms: millis(invitee.valid_for),
@@ -298,7 +300,7 @@ impl Accounts {
     }
 
     fn query(&self, query: &AccountQuery) -> Result<Vec<AccountReport>> {
-        Ok(self.console.order(&self.node, &Order::Accounts(query.clone()))?)
+        Ok(self.console.order(&self.node.borrow(), &Order::Accounts(query.clone()))?)
     }
 
     fn find(&self, query: &AccountQuery) -> Result<Option<AccountReport>> {
@@ -366,6 +368,15 @@ impl Accounts {
         self.carry_out(&order, &AccountQuery::Id(account), is_done)
     }
 
+    fn leave_a_stalled_node(&self) {
+        let status = self.console.order::<Status>(&self.node.borrow(), &Order::Status);
+        if !status.is_ok_and(|it| it.takes_devices())
+            && let Ok(node) = self.console.ready_node()
+        {
+            self.node.replace(node);
+        }
+    }
+
     fn carry_out(
         &self,
         order: &Order,
@@ -376,7 +387,10 @@ impl Accounts {
         let mut pause = POLL_INTERVAL;
         while began.elapsed() < TIMEOUT {
             if resend_at <= Instant::now() {
-                self.console.order::<()>(&self.node, order)?;
+                if began.elapsed() >= RESEND_INTERVAL {
+                    self.leave_a_stalled_node();
+                }
+                self.console.order::<()>(&self.node.borrow(), order)?;
                 resend_at = Instant::now() + RESEND_INTERVAL;
             }
             sleep(pause);
