@@ -421,12 +421,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA11: A browser can delete a device when its disk is full, or lose words if it is killed just after Send](bugs/ka11-a-browser-can-delete-a-device-when-its-disk.md)
 - [KA14: A decline on one device undoes an acceptance on another that has yet to reach the relays](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
 - [KA15: A contact who uses a group's name first gets what is sent to that name](bugs/ka15-a-contact-who-uses-a-groups-name-first-gets.md)
-- [KA16: A lying relay can make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
 - [KA17: A captured relay can end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
 - [KA18: Where `f1688e7b` deferred a succession, a later joiner can post against the rule, or displace the heir](bugs/ka18-where-f1688e7b-deferred-a-succession-a-later-joiner-can.md)
 - [KA20: Where anyone may remove, a large group's restart waits for every device](bugs/ka20-where-anyone-may-remove-a-large-groups-restart-waits.md)
 - [KA21: One false report can keep people out of a restarted group, or stop its restart](bugs/ka21-one-false-report-can-keep-people-out-of-a.md)
-- [KA22: A relay that is resumed with its memory can panic](bugs/ka22-a-relay-that-is-resumed-with-its-memory-can.md)
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
 - [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
 - [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
@@ -471,7 +469,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
 - [XK2: `hawser start` and `resume` confirm their own machine's clock, and a wrong one expires unread messages](bugs/xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
-- [XK5: Nobody can be removed from a group that a program of an earlier release founded without admins](bugs/xk5-nobody-can-be-removed-from-a-group-that-a.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
 - [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
@@ -526,6 +523,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 - [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
+- [YF4: After a power cut, recovery codes wait for the operator](bugs/yf4-a-power-cut-stops-recovery-codes.md)
+- [YF5: A relay that is cut off keeps a revoked device's connection](bugs/yf5-a-relay-that-is-cut-off-keeps-a-revoked-device.md)
 
 ### Fixed
 
@@ -1466,3 +1465,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
 - [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
 - [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
+- [KA16: A lying relay could make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
+- [KA22: A relay that was resumed with its memory could panic](bugs/ka22-a-relay-that-is-resumed-with-its-memory-can.md)
+- [XK5: Nobody could be removed from a group that a program of an earlier release founded without admins](bugs/xk5-nobody-can-be-removed-from-a-group-that-a.md)
+- [YF1: A video, and a photo from the command line, said where it was taken](bugs/yf1-a-photo-kept-its-location.md)
+- [YF2: Without `XDG_RUNTIME_DIR`, a rollback of the disk could reuse a key](bugs/yf2-a-rollback-of-the-disk-could-reuse-a-key.md)
+- [YF3: Disks were sized for the loss of a region, and not of any minority](bugs/yf3-disks-were-sized-for-a-region-only.md)
+- [YF6: An order about a person stayed with a relay that was cut off](bugs/yf6-an-order-stayed-with-a-relay-that-was-cut-off.md)

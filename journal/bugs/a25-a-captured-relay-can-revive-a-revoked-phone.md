@@ -107,3 +107,15 @@ A period between a second and a day was not tried. It would only narrow the wind
 (`with_one_node_of_three_down_for_days_devices_still_send_and_add_people`). It was undone.
 
 **Not built.** On forty nodes that quorum is today's, and what is lacking is that a node remember each revocation that it has logged, through a restart or the loss of its disk.
+
+**Where each case stands.**
+
+| Case | State |
+|---|---|
+| The day between a sender's checks, on any number of nodes | A sender that does not ask before each message cannot know. Asking was tried, and stopped every group for one shard's trouble |
+| A captured leader, and an odd list | Proved. For 2f + 1 nodes, let B and C each stand for f. Forty are 39 once one is declared dead, and 41 once one is added |
+| Two captured nodes, and an even list | Proved likewise, as two majorities may share only those |
+| One captured leader, and an even list | **Not proved, and not fixed.** One honest node of the second majority has logged the revocation, and may have forgotten it |
+
+For the last, a node would have to keep each revocation that it has logged through a restart. After the loss of its disk, it would have to fetch them from a majority of the *other* nodes before it attests, and not from its leader.
+`devices revoke` would also have to wait for a majority's signatures, as it now takes one relay's word that it is saved. None of that has been built.

@@ -20,9 +20,13 @@ The list does not say when nodes left, so the warning also comes where it is nee
 
 **Checked independently.** This is a trade-off, and no proof. The phone could also take the count from an operator's certificate, which three captured nodes cannot make.
 
-**Tried,** in `c9d087f2`. Without the authority's key, `resume` signed the count with the operator's, and the nodes passed that on with her certificate. Only a device that had never had a signed count took it, after checking it against the TLS root.
+**Tried,** in [a patch](../tried/an-operator-signs-the-count.patch) on `b5bc3c81`. Without the authority's key, `resume` signed the count with the operator's, and the nodes passed that on with her certificate. Only a device that had never had a signed count took it, after checking it against the TLS root.
 It was a prototype, for native devices only, and the count was not yet in snapshots. It cured the first case: on real relays upgraded from `414cbc76`, at 80 ms, the sleeper made its group in 1.0 s.
 
 But it let a thief in. With one node of three and an operator's key that had been revoked, such a device added a revoked phone, on a cluster that had never shrunk.
 `a_revoked_operator_with_one_node_of_three_fools_no_device_that_has_no_count_yet` shows that on real relays, and passes without the change. A sleeper cannot be told that a key is revoked, as the captured node is all that it hears.
 So every upgraded device would be exposed, in order to spare a few a wait that one command ends. By reading, the certificate is also the operator's pass to the places that no flood can take, and every device would have been sent it. The change was undone.
+
+**The proof, with that case.** Whatever the upgraded cluster can sign without the authority's key, it signs with the three nodes' keys or an operator's. SECURITY.md trusts neither with device lists: only a majority of the nodes, which for this phone is four.
+So three captured nodes and an operator's key, even a revoked one, can send the phone all that the honest cluster can. It must refuse them (P15), and so must refuse the honest cluster too.
+That leaves the authority's signature, which is what `resume` gives. Every shrink under a later release signs its count as it goes.

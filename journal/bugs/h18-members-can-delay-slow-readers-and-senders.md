@@ -90,4 +90,12 @@ to be suspended, so there is never a moment at which no honest member is rejoini
 Four colluders once delayed an addition past 10 s, in seed 91200579. That seed passed even before these fixes, and nothing like it was found again. People take turns, so each colluder can still add
 a lease and a second's pause to another person's wait.
 
-[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that this proves only that a gap needs a limit.
+## How far the proof goes
+
+[An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof above shows only that a gap needs a limit. No other design avoids one.
+
+A sender with a round trip of R hears of a commit, encrypts, and reaches the gate R after that commit. The gate may take the message only if no removal has been committed meanwhile, as the removed device could read it (P6).
+So in a stream of removals, the sender is heard only if one of them waits for R. Meanwhile the others' messages either wait too, or are read by the device that is going.
+A member can claim any R, by waiting before it posts. So whatever bound is put on a removal's delay, a sender that is slower than that starves while the stream lasts.
+
+That the bound is 5 s is a choice. Each second more is one for which any member can silence a group during a removal.

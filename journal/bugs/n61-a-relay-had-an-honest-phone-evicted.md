@@ -50,5 +50,14 @@ Only someone who knows who holds which phone can decide, as the operator does wi
 
 **Checked independently.** It shows that nobody can tell who the thief is, and not that no fix exists. The false revocation was never acknowledged, and a majority attests the phone, so taking it back would break nothing in the brief. The case of a restore is real, and its remedy was not built.
 
-**Tried,** in `73f93bdd`. A device forgot a revocation if a majority then attested the phone as valid, nothing showed that its signer had a say in the account, and the nodes signed that no restore could have lost it. The expected failure passed.
+**Tried,** in [a patch](../tried/forget-an-unfounded-revocation.patch) on `8c198bde`. A device forgot a revocation if a majority then attested the phone as valid, nothing showed that its signer had a say in the account, and the nodes signed that no restore could have lost it. The expected failure passed.
 But nodes do not always know of a restore, so on honest relays a revoked phone read a new message ([GE5](ge5-a-member-forgot-a-true-revocation.md)). A captured relay could also have a true revocation forgotten. It was undone.
+
+**Proof that any fix needs a person.** A member holds a revocation of X by Y, and a majority's list in which X is valid and Y is absent. Two runs give it just that, and give every honest node the same log.
+
+1. Y is the thief's, in a fork that one captured relay keeps. X is honest. This is the bug.
+2. Y is Ana's new phone, and X is stolen. One captured relay has told Y that its enrolment and its revocation are saved, has passed neither on, and has shown the member the revocation.
+
+A rule that takes X back in the first run writes to the thief in the second, after the member has seen him revoked. `a_revocation_by_a_phone_that_a_captured_relay_has_hidden_is_believed` forbids that, and both attempts failed on it or on GE5.
+No restore is needed, so no record of restores helps, and nor does the number of nodes. The runs differ only in who holds which phone, so somebody who knows that must speak.
+The operator can today, by a new invitation, after which X's groups follow its owner. A statement that clears X would save that enrolment, and would leave X shut out until she made it.

@@ -33,3 +33,5 @@ test, and its successor has the same crowd and bound. No honest device was locke
 their invited rejoins refused, which weakens it, so `rejoins_on_turns_that_were_given_for_them_do_not_starve_a_sender` holds those that are taken to the same bounds, a removal's included.
 
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof does not cover additions.
+None is likely to. A leader can check an Addition, so it could refuse every commit that leaves an overdue one out, and invite twice as many holders each time that a turn lapses.
+That would not help where the colluders may not add, and has not been built.

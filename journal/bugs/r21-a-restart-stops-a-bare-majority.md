@@ -33,7 +33,7 @@ up, and a [cold start](../decisions/cold-starts-are-unanimous.md) waits for ever
 So the systemd unit keeps the directory only through a restart, and `systemctl stop` empties it. A restart used to cure such a node. Now it halts and destroys its witness when a leader's heartbeat shows
 that it has forgotten entries. If its vote is asked for first, it can fork a shard, [as before](n44-a-relay-resumed-with-its-memory.md). The guide says to boot from such a snapshot's disk.
 
-**Tried.** `491ef2fd` had two fixes. Both were undone, as an independent test showed that they could lose messages and fork a group, which is worse than this bug.
+**Tried.** [A patch](../tried/votes-outlast-a-stop-or-an-even-list.patch) on `18537e5b` had two fixes, among other changes. Both were undone, as an independent test showed that they could lose messages and fork a group, which is worse than this bug.
 
 - A node that could not be spared [left its votes with a peer](../decisions/a-clean-stop-leaves-its-votes.md) as it stopped. That caused GC1 and GC7.
 - An even list started cold without the missing nodes, if every majority had to have a node that was present and had lost nothing. That caused GC3 and GC5, and widened GC2.
@@ -71,11 +71,20 @@ A and B could agree that every quorum needs both, after which either could vouch
 
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed-again.md) found that the proof holds only for an odd number of nodes.
 
+**Proof, for a minority that has long been down,** on an odd list. A and B are up, and C has been down for days. Suppose that A and B go on after B has rebooted, which takes a time T.
+
+1. In one run, that is all that happens.
+2. In the other, C returns just as A is cut off. B and C confirm an entry within T. Then C is cut off, and B reboots onto its disk from before that entry.
+
+A and B end with the same disks, and A has heard the same silence of T. So they go on in the second run too, and lose that entry, although only one disk was lost.
+Hence a cluster that outlasts B's reboot must keep B and C from confirming anything for T after they lose A. That is the same stall, with a majority up, and it comes with no reboot at all.
+For 2f + 1 nodes, let A and C each stand for f. So agreeing that every quorum needs both A and B would move the stall, and not end it.
+
 **Where each case stands.**
 
 | Case | State |
 |---|---|
 | An odd list: a reboot just as the last spare node is lost, or a power cut to all | Proved to have no fix, unless a counter outside the disk is trusted. None was built |
-| An even list | Not proved. One fix was built, forked groups (GC3, GC5), and was undone. No second was tried |
-| A clean stop | Not proved. One fix was built, lost messages or forked groups (GC1, GC7), and was undone. No second was tried |
-| A reboot while the minority has long been down | Not proved, and nothing was built |
+| An even list | No proof is possible, as half of the nodes share one with every majority. One fix was built, forked groups (GC3, GC5), and was undone. No second was tried |
+| A clean stop | No proof is likely, as a peer can vouch for the disk. One fix was built, lost messages or forked groups (GC1, GC7), and was undone. No second was tried |
+| An odd list: a reboot while the minority has long been down | Proved only to move the stall |

@@ -215,3 +215,6 @@ overtakes one is kept with it, and applied again when it comes.
 `a_later_member_can_answer_for_the_epochs_after_its_adder_left` is the expected failure.
 
 **Checked independently.** The limits hold, but the last only for today's trees. Two fixes that change the format have not been built.
+
+**A cheaper form of the first,** which has not been built. A leaf could hold the end of a hash chain, whose owner erases one link as it enters each epoch. A victim would show the link for its gap, which no later thief has, and any member could check that against the leaf.
+It would cost 40 bytes in each leaf, and a few thousand hashes at each change of key. But a chain must name its first epoch, and a key package cannot, so it would not cover a member until its first change of key.

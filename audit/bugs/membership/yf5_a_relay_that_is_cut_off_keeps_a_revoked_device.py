@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""YF5: a relay that is cut off keeps a revoked device's connection. The phone is frozen, as a thief's would not leave."""
+
+import signal
+import time
+
+from kit import THREE, expect, main, note, within
+
+
+def revoke(make, is_cut_off):
+    world = make(THREE, islands=1).start()
+    relay = world.islands[0]
+    [phone] = world.enrol("ana", region=THREE[-1])
+    online = phone.online()
+    assert within(30, lambda: relay.connections() == 1)
+    time.sleep(2)
+    online.send_signal(signal.SIGSTOP)
+    if is_cut_off:
+        world.cut()
+    world.order("revoke", phone.device)
+    since = time.monotonic()
+    has_ended = within(5, lambda: relay.connections() == 0)
+    within(30, lambda: relay.connections() == 0)
+    note(f"the connection lasted for {time.monotonic() - since:.1f} s")
+    world.heal()
+    expect("YF5", f"a revoked device is cut off within 5 s (its relay is {'' if is_cut_off else 'not '}cut off)", has_ended)
+
+
+def control(make):
+    revoke(make, False)
+
+
+def cut_off(make):
+    revoke(make, True)
+
+
+main(control, cut_off)
