@@ -6,7 +6,7 @@ Found by: the review of what the guides admit, at `598afa08`.
 
 **How it showed.** Only the web app removed a location, by drawing a picture afresh. Videos, photos that the browser could not decode, and all that the command line and the bindings sent went as they were.
 
-**Fix.** Every driver passes a file through [`without_location`](../../crates/chat/src/location.rs). It overwrites a location where it lies, so pixels, orientation and offsets stay, and a file with none is unchanged.
+**Fix.** Every driver passes a file through [`without_location`](../../crates/chat/src/location.rs). It overwrites a location where it lies, so pixels, orientation and offsets stay.
 `img-parts` takes JPEG and PNG apart. Exif, XMP and a movie's boxes are found by their signatures, as one photo may hold a second picture and a video.
 
 | Other option | Why not |
@@ -19,7 +19,7 @@ Found by: the review of what the guides admit, at `598afa08`.
 **Checked.** `exiftool` and `ffmpeg` put a location in 13 files: JPEG, PNG, GIF, WebP, TIFF, HEIC, AVIF, a motion photo, and five forms of MP4, QuickTime and 3GP. Each went through `attach` and `save` on real relays.
 `exiftool` then found no place and gave no warning, and each decoded to the same pixels. The first try had missed a TIFF's IPTC records. No file came from a real camera, and raw formats were not tried.
 
-**Cost.** `attach` no longer sends every file byte for byte. An XMP packet that names a place is emptied whole, as are a JPEG's IPTC records, and a PNG's XMP.
+**Cost.** `attach` no longer sends every file byte for byte. An XMP packet that names a place is emptied whole, as are IPTC records. A PNG loses any metadata that it has compressed.
 
 **What is left.** A maker's own notes, an action camera's track of positions, Matroska and AVI, and what is inside an archive or a document.
 

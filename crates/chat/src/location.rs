@@ -23,7 +23,7 @@ const PLACE_NAMES: [&str; 5] = [":GPS", ":Gps", ":City", "Location", "Latitude"]
 /// IPTC's datasets for a city, a sublocation, a province, a country and a location's name.
 const IPTC_PLACES: [u8; 5] = [90, 92, 95, 101, 27];
 
-/// The file without its location. Any other kind of file, or one that has none, is unchanged.
+/// The file without its location. Any other kind of file is unchanged.
 pub fn without_location(file: Bytes) -> Bytes {
     if !is_media(&file) {
         return file;
@@ -83,19 +83,23 @@ fn clear_jpeg(file: &Bytes) -> Option<Bytes> {
 fn clear_png(file: &Bytes) -> Option<Bytes> {
     let original = Png::from_bytes(file.clone()).ok()?;
     let mut png = original.clone();
-    png.chunks_mut().retain(|chunk| {
-        let text = chunk.contents();
-        let is_profile =
-            text.starts_with(b"Raw profile type") || text.starts_with(b"XML:com.adobe.xmp");
-        !(matches!(&chunk.kind(), b"tEXt" | b"zTXt" | b"iTXt")
-            && (is_profile || names_a_place(text)))
-    });
+    png.chunks_mut().retain(|chunk| !may_name_a_place(chunk));
     for chunk in png.chunks_mut().iter_mut().filter(|it| it.kind() == *b"eXIf") {
         let mut contents = chunk.contents().to_vec();
         exif::clear(&mut contents);
         *chunk = PngChunk::new(chunk.kind(), contents.into());
     }
     (png != original).then(|| png.encoder().bytes())
+}
+
+/// Metadata that is compressed, or written in hexadecimal, is not read to find out.
+fn may_name_a_place(chunk: &PngChunk) -> bool {
+    let (kind, text) = (&chunk.kind(), chunk.contents());
+    let is_opaque = match text.strip_prefix(b"XML:com.adobe.xmp\0") {
+        Some(rest) => kind == b"zTXt" || rest.starts_with(&[1]),
+        None => text.strip_prefix(b"Raw profile type ").is_some_and(|it| !it.starts_with(b"ic")),
+    };
+    matches!(kind, b"tEXt" | b"zTXt" | b"iTXt") && (is_opaque || names_a_place(text))
 }
 
 /// Turns each packet that names a place into the white space with which XMP is padded.
