@@ -254,8 +254,8 @@ impl Group {
     /// Whether nothing is needed from the relay.
     fn is_idle(&self) -> bool {
         !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back())
-            && !self.checks.gap.is_open()
             && self.seats.restart.as_ref().is_none_or(|it| !it.is_asking())
+            && !self.checks.gap.is_open()
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.awaits_direct_seat() => true,

@@ -45,7 +45,7 @@ impl Tiff<'_> {
         let entries = Vec::from_iter(self.entries(directory)?.take(GPS_ENTRIES));
         let end = directory + 2 + entries.len() * ENTRY_BYTES + 4;
         let values = entries.into_iter().filter_map(|entry| self.value(entry));
-        Some(values.chain([directory..end.min(self.0.len())]).collect())
+        Some(values.chain(std::iter::once(directory..end.min(self.0.len()))).collect())
     }
 
     fn iptc_ranges(&self) -> Option<Vec<Range<usize>>> {

@@ -3,7 +3,7 @@
 mod early_gaps;
 
 use bytes::Bytes;
-use hawser_device::{Device, GroupEvent, Hold, Intent, Outcome};
+use hawser_device::{Device, Hold, Intent, Outcome};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
