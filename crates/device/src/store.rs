@@ -185,6 +185,8 @@ pub(crate) enum Part {
     LastRoll,
     /// In a restarted group, those whom the user has yet to answer for.
     Suspects,
+    /// What tells whether a gap has come too early.
+    GapCheck,
 }
 
 /// The first byte of every key that a driver may

@@ -56,6 +56,7 @@ impl Group {
             | Part::Attested(_)
             | Part::Vouchers
             | Part::Recheck
+            | Part::GapCheck
             | Part::Ousted => self.checks.save(part),
 
             Part::Known => self.doubt.save(),
@@ -201,6 +202,7 @@ impl Group {
                 | Part::Attested(_)
                 | Part::Vouchers
                 | Part::Recheck
+                | Part::GapCheck
                 | Part::Ousted => group.checks.load(part, value)?,
                 Part::EarlyGap => {}
 
