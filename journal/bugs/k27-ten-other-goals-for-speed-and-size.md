@@ -4,7 +4,7 @@ Bug: K27
 
 Found by: the review of the project's own records at `414cbc76`.
 
-Open: Fourteen other goals for speed and size are missed.
+Open: Fifteen other goals for speed and size are missed.
 
 **Not reached.** No fix has been tried.
 
@@ -25,5 +25,7 @@ These ten rows are matters of speed or size alone, so they have measurements and
 
 Four more are the old limits of tests that had been eased. Each is now an expected failure at its old limit: `a_node_keeps_up_on_a_link_with_a_tenth_to_spare` (2.0 s, against 0.7),
 `it_does_so_even_if_all_beyond_the_ideal_is_put_down_to_its_return` (1.68 crossings, against 1.6), `sharing_frames_halves_a_large_clusters_packets` (2,037 a second, against 2,000) and `at_any_overload_the_log_idles_for_under_two_percent`.
+
+So is `nor_does_it_delay_them_before_an_entry_is_logged` (41 ms, against 10).
 
 The fixes since `414cbc76` added one more: [harbor-day's excess p99](../runs/what-the-fixes-cost.md#the-fixes-after-414cbc76) was 103 ms, against 100. That one is [met again](../../docs/performance.md#the-main-job-on-one-machine).

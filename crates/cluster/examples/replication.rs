@@ -41,13 +41,14 @@ fn main() {
             packets_per_s,
             interface_busy,
             excess,
+            logged_excess,
             whole_excess,
             quorum,
         } = relays.run(Duration::from_secs(3), fault);
         println!(
             "{name:6} crossings {crossings:.2}, copies {copies:.2}, busiest {busiest_over_mean:.2}, \
              packets/s {packets_per_s:.0?}, interface {interface_busy:.2?}, excess {excess:.1?}, \
-             from the first node {whole_excess:.1?}, quorum {quorum:.1?}"
+             from logging {logged_excess:.1?}, from the first node {whole_excess:.1?}, quorum {quorum:.1?}"
         );
     }
 }

@@ -21,7 +21,7 @@ const ENTRY_BYTES: usize = 55_000;
 /// What happened to one node during a run.
 #[derive(Clone, Default)]
 struct Record {
-    /// From logging to applying, for each entry.
+    /// From proposing to applying, for each entry.
     waits: Vec<Duration>,
     sent_bytes: u64,
     wide_area_bytes: u64,
@@ -70,9 +70,7 @@ pub(crate) struct CappedLinks {
     config: Config,
     rng: fastrand::Rng,
     capacities: [f64; 40],
-    /// For each node, the entries that it has proposed and not yet logged.
-    reserved: Vec<Vec<(ShardId, u64)>>,
-    logged: BTreeMap<(ShardId, u64), Instant>,
+    proposed: BTreeMap<(ShardId, u64), Instant>,
     zeros: Bytes,
     outcome: Outcome,
 }
@@ -99,8 +97,7 @@ impl CappedLinks {
             },
             rng: fastrand::Rng::with_seed(seed),
             capacities: [capacity; 40],
-            reserved: vec![Vec::new(); 40],
-            logged: BTreeMap::new(),
+            proposed: BTreeMap::new(),
             zeros: vec![0; 20 << 20].into(),
             outcome: Outcome { records: vec![Record::default(); 40], log_bytes: 0, elections: 0 },
         };
@@ -121,7 +118,6 @@ impl CappedLinks {
 
     pub(crate) fn cut_power(&mut self, id: u16) {
         self.clusters.remove(&id);
-        self.reserved[usize::from(id)].clear();
         self.hardware.cut_power(NodeId(id));
     }
 
@@ -168,7 +164,7 @@ impl CappedLinks {
         for shard in cluster.shards() {
             let len = self.rng.usize(ENTRY_BYTES * 3 / 4..ENTRY_BYTES * 5 / 4);
             if let Ok(index) = cluster.propose(shard, self.zeros.slice(..len)) {
-                self.reserved[usize::from(id)].push((shard, index));
+                self.proposed.insert((shard, index), self.hardware.now());
                 self.outcome.log_bytes += len;
             }
         }
@@ -188,7 +184,7 @@ impl CappedLinks {
         while let Some(event) = cluster.poll_event() {
             self.outcome.elections += usize::from(matches!(event, Event::Leading(_)));
             let Event::Applied { shard, index, .. } = event else { continue };
-            record.waits.extend(self.logged.get(&(shard, index)).map(|at| now - *at));
+            record.waits.extend(self.proposed.get(&(shard, index)).map(|at| now - *at));
             let (interval, bytes) = self.snapshots;
             let phase = interval * u64::from(shard.0) / self.config.homes.len() as u64;
             if index % interval == phase {
@@ -198,9 +194,6 @@ impl CappedLinks {
         let before = cluster.peer_traffic();
         self.hardware.collect(cluster);
         let after = cluster.peer_traffic();
-        let is_logged = |it: &mut (ShardId, u64)| it.1 <= cluster.last_index(it.0);
-        let logged = self.reserved[usize::from(id)].extract_if(.., is_logged);
-        self.logged.extend(logged.map(|it| (it, now)));
         record.sent_bytes += after.all.bytes - before.all.bytes;
         record.wide_area_bytes += after.wide_area.bytes - before.wide_area.bytes;
         record.frames += after.all.frames - before.all.frames;

@@ -61,9 +61,11 @@ pub(crate) struct Figures {
     pub(crate) packets_per_s: [f64; 2],
     /// The share of its time for which a node's interface was busy: the mean, and the most.
     pub(crate) interface_busy: [f64; 2],
-    /// From logging to applying, less the distance, where neither node has the fault: the median,
+    /// From proposing to applying, less the distance, where neither node has the fault: the median,
     /// p99 and the most.
     pub(crate) excess: [Duration; 3],
+    /// The same from the leader's logging, which leaves out any wait for confirmation.
+    pub(crate) logged_excess: [Duration; 3],
     /// The same from a message's arrival at its first node, on every node.
     pub(crate) whole_excess: [Duration; 3],
     /// The mean time from proposing an entry until its leader applies it.
@@ -98,6 +100,7 @@ pub(crate) struct Relays {
     log_bytes: usize,
     faulty: &'static [u16],
     excess: Vec<Duration>,
+    logged_excess: Vec<Duration>,
     whole_excess: Vec<Duration>,
     quorum: Vec<Duration>,
 }
@@ -133,7 +136,7 @@ impl Relays {
         let (batches, started) =
             (vec![vec![Batch::default(); shards]; nodes.len()], hardware.now());
         let reserved = vec![Vec::new(); nodes.len()];
-        let (proposed, logged, log_bytes, faulty, excess, whole_excess, quorum) =
+        let (proposed, logged, log_bytes, faulty, excess, logged_excess, whole_excess, quorum) =
             Default::default();
         let mut relays = Self {
             load,
@@ -151,6 +154,7 @@ impl Relays {
             log_bytes,
             faulty,
             excess,
+            logged_excess,
             whole_excess,
             quorum,
         };
@@ -163,7 +167,8 @@ impl Relays {
 
     pub(crate) fn run(&mut self, time: Duration, fault: Fault) -> Figures {
         let (start, before) = (self.hardware.now(), self.counters());
-        (self.log_bytes, self.excess, self.whole_excess, self.quorum) = Default::default();
+        (self.log_bytes, self.excess, self.logged_excess, self.whole_excess, self.quorum) =
+            Default::default();
         self.shared_until = start;
         if let Fault::Paused(nodes) | Fault::Slow(nodes) = fault {
             self.faulty = nodes;
@@ -203,6 +208,7 @@ impl Relays {
             packets_per_s: packets,
             interface_busy: busy,
             excess: percentiles(&mut self.excess),
+            logged_excess: percentiles(&mut self.logged_excess),
             whole_excess: percentiles(&mut self.whole_excess),
             quorum: self.quorum.iter().sum::<Duration>() / self.quorum.len() as u32,
         }
@@ -346,7 +352,8 @@ impl Relays {
             let mut delays = Vec::from_iter(self.regions.iter().map(|other| delay(home, *other)));
             let floor = delays[node] + 2 * *delays.select_nth_unstable(self.regions.len() / 2).1;
             let (now, (proposed, batch)) = (self.hardware.now(), &self.proposed[&place]);
-            self.excess.push((now - self.logged[&place]).saturating_sub(floor));
+            self.excess.push((now - *proposed).saturating_sub(floor));
+            self.logged_excess.push((now - self.logged[&place]).saturating_sub(floor));
             // Each node samples another of the messages.
             let due = batch.due[(node * 7919 + place.1 as usize) % batch.due.len()];
             self.whole_excess.push((now - due).saturating_sub(floor));

@@ -201,6 +201,11 @@ impl WideArea {
         }
     }
 
+    /// Since the last measurement began.
+    pub(crate) fn longest_excess(&self) -> Duration {
+        self.excess.iter().copied().max().unwrap_or_default()
+    }
+
     fn counters(&mut self) -> [u64; 3] {
         let syncs = self.layout.nodes().map(|it| self.hardware.disk(it).tally.writes).sum();
         [self.hardware.sent().0, self.hardware.sent().1, syncs]

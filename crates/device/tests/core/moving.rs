@@ -36,8 +36,11 @@ fn a_device_that_loses_its_refuge_does_not_try_its_silent_region_first() {
         // A dial to its own region would now win.
         [Health::Dead, Health::Up].into_iter().for_each(|it| strike_region(&mut world, 0, it));
         world.set_health(refuge, Health::Silent);
+        let dials = world.phones[0].dials;
         world.send(0, group, "again");
         world.run(2000);
+        // A second relay is dialled if the first is slow to answer.
+        assert!(world.phones[0].dials <= dials + 2, "seed {seed}");
         let relay = world.phones[0].device.relay().unwrap();
         assert!(relay >= 3 && relay != refuge, "seed {seed}");
     }

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use hawser_mls::{ContentType, Epoch, PrivateMessage, SigningKey};
 use hawser_protocol::limits::{
     ASK_REMOVALS, BLOCKS, COMMIT_BYTES, DEVICE_PROPOSALS, FREE_LIST_ENTRIES, GAP_NOTE_BYTES,
-    HANDLE_BYTES, KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES, PERSON_GROUPS,
-    PROPOSAL_BYTES, RANGE_BYTES, ROLL_ENTRIES, SLICE_BYTES, STOCK_PACKAGES, TREE_BYTES,
+    GROUP_MEMBERS, HANDLE_BYTES, KEY_PACKAGE_BYTES, MESSAGE_BYTES, PART_BYTES, PERSON_DEVICES,
+    PERSON_GROUPS, PROPOSAL_BYTES, RANGE_BYTES, ROLL_ENTRIES, SLICE_BYTES, STOCK_PACKAGES,
+    TREE_BYTES,
 };
 use hawser_protocol::push::{GROUPS, URL_BYTES};
 use hawser_protocol::restart::Fact;
@@ -396,13 +397,20 @@ fn flood(kind: &Kind, eve: &[Identity], ana: &Identity, snapshot: &[u8]) -> (&'s
     let (bystander, owner) = (relay.greeted(ana), relay.greeted(&eve[0]));
     let mut sessions = Vec::from_iter(eve[1..SPARE].iter().map(|it| relay.greeted(it)));
     let (name, count, _) = costliest(kind, eve, 0, 0);
-    for (place, session) in (1..).zip(sessions.clone()) {
-        if let Kind::Hello(_) = kind {
-            sessions.extend((0..2).map(|_| relay.rig.dial(&eve[place], cursors(), PLENTY)));
+    // No person may have a whole allowance of Claims waiting, so those come in waves.
+    let waves = if let Kind::Claim(_) = kind { 12 } else { 1 };
+    for wave in 0..waves {
+        if wave > 0 {
+            relay.serve();
         }
-        let requests = (0..count).map(|nth| costliest(kind, eve, place, nth).2).collect();
-        let frame = DeviceFrame { requests }.encode_to_vec();
-        relay.rig.gateway.handle_frame(relay.rig.now, session, &frame);
+        for (place, session) in (1..).zip(sessions.clone()) {
+            if let Kind::Hello(_) = kind {
+                sessions.extend((0..2).map(|_| relay.rig.dial(&eve[place], cursors(), PLENTY)));
+            }
+            let requests = (0..count).map(|nth| costliest(kind, eve, place, nth).2).collect();
+            let frame = DeviceFrame { requests }.encode_to_vec();
+            relay.rig.gateway.handle_frame(relay.rig.now, session, &frame);
+        }
     }
     // Both come while the flood waits for the node, and are judged while its jobs are unfinished.
     relay.rig.send(bystander, post(GROUP, ana.device(), 100));
@@ -412,6 +420,7 @@ fn flood(kind: &Kind, eve: &[Identity], ana: &Identity, snapshot: &[u8]) -> (&'s
     relay.drain();
     assert!(relay.host.sequencer.owner(spare).is_err(), "{name} kept out a revocation");
     assert_eq!(relay.host.sequencer.head(GROUP), Some(2), "{name} kept out a bystander");
+    assert!(waves == 1 || relay.cost.operations >= GROUP_MEMBERS, "too few: {:?}", relay.cost);
     relay.cost.held += unread_bytes(&mut relay.rig, sessions);
     (name, relay.cost)
 }

@@ -1,9 +1,12 @@
 //! Nodes that are slow or have been away: what feeding them costs, and whom they delay.
 
 use std::num::NonZeroU8;
+use std::sync::LazyLock;
 
 use super::*;
 use crate::capped_links::{CappedLinks, Outcome, REGIONS};
+
+const KEPT_UP: Duration = ms(700);
 
 fn all_serve(links: &CappedLinks) -> bool {
     links.clusters.values().all(Cluster::serving)
@@ -11,7 +14,8 @@ fn all_serve(links: &CappedLinks) -> bool {
 
 #[test]
 fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
-    let (mut links, outcome) = check_thin_links(1, [(9, 0.7), (22, 1.5), (36, 1.3)]);
+    let (mut links, outcome) = thin_links(1, [(9, 0.7), (22, 1.5), (36, 1.3)]);
+    assert!(thin_p99(&outcome) < KEPT_UP, "the thin links fell behind");
     links.set_capacity(9, 3.0);
     links.run(secs(3));
     let later = links.take_outcome();
@@ -21,14 +25,31 @@ fn nodes_on_thin_links_delay_nobody_else_and_catch_up_from_their_neighbours() {
     }
 }
 
-/// Bug K27. It keeps up on some seeds.
+/// How many of eight seeds leave the thin links behind.
+static BEHIND_WITH_A_TENTH_TO_SPARE: LazyLock<usize> = LazyLock::new(|| {
+    let p99 = |seed| thin_p99(&thin_links(seed, [(9, 0.7), (22, 1.3), (36, 1.1)]).1);
+    (1..=8).filter(|seed| p99(*seed) >= KEPT_UP).count()
+});
+
+/// Bug K27.
 #[test]
 #[should_panic(expected = "the thin links fell behind")]
 fn a_node_keeps_up_on_a_link_with_a_tenth_to_spare() {
-    (1..=8).for_each(|seed| _ = check_thin_links(seed, [(9, 0.7), (22, 1.3), (36, 1.1)]));
+    assert_eq!(*BEHIND_WITH_A_TENTH_TO_SPARE, 0, "the thin links fell behind");
 }
 
-fn check_thin_links(seed: u64, thin: [(u16, f64); 3]) -> (CappedLinks, Outcome) {
+#[test]
+fn it_does_on_at_least_three_seeds_of_eight() {
+    assert!(*BEHIND_WITH_A_TENTH_TO_SPARE <= 5, "{} fell behind", *BEHIND_WITH_A_TENTH_TO_SPARE);
+}
+
+/// These links carry the log only if their nodes neither forward it nor get any of it twice.
+fn thin_p99(outcome: &Outcome) -> Duration {
+    outcome.waits(|id| [22, 36].contains(&id))[1]
+}
+
+/// Checks that they delay nobody else.
+fn thin_links(seed: u64, thin: [(u16, f64); 3]) -> (CappedLinks, Outcome) {
     let mut links = CappedLinks::new(seed, 6, 3.0);
     let is_healthy = |id| thin.iter().all(|it| it.0 != id);
     thin.into_iter().for_each(|(id, capacity)| links.set_capacity(id, capacity));
@@ -38,9 +59,6 @@ fn check_thin_links(seed: u64, thin: [(u16, f64); 3]) -> (CappedLinks, Outcome) 
     let outcome = links.take_outcome();
     let waits = outcome.waits(is_healthy);
     assert!(waits[1] < ms(350), "{waits:?}");
-    // These links carry the log only if their nodes neither forward it nor get any of it twice.
-    let waits = outcome.waits(|id| [22, 36].contains(&id));
-    assert!(waits[1] < ms(700), "the thin links fell behind: {waits:?}");
     (links, outcome)
 }
 

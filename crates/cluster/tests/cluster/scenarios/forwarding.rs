@@ -1,7 +1,9 @@
 //! Large entries reach a region through one of its nodes: what that saves, and whom a fault delays.
 
+use std::sync::LazyLock;
+
 use super::*;
-use crate::relay_load::{Fault, Load, Relays};
+use crate::relay_load::{Fault, Figures, Load, Relays};
 
 /// The cluster and the log's bytes of `workloads/replication.toml`, in fewer entries.
 const FORTY: Load = Load {
@@ -18,14 +20,25 @@ fn warmed_up(load: Load) -> Relays {
     relays
 }
 
+static WITH_ONE_PAUSED: LazyLock<Figures> =
+    LazyLock::new(|| warmed_up(Load { pulse: ms(10), ..FORTY }).run(secs(3), Fault::Paused(&[22])));
+
 #[test]
 fn forty_nodes_share_the_sending_and_a_paused_one_hardly_delays_the_others() {
-    let figures = warmed_up(Load { pulse: ms(10), ..FORTY }).run(secs(3), Fault::Paused(&[22]));
+    let figures = &*WITH_ONE_PAUSED;
     assert!(figures.crossings < 3.5 && figures.busiest_over_mean < 1.5, "{figures:?}");
-    let [_, p99, most] = figures.excess;
+    let ([_, p99, _], [.., most]) = (figures.logged_excess, figures.excess);
     assert!(p99 < ms(10), "{figures:?}");
     // What it held when it stopped is fetched from its leader, at most 150 ms away.
     assert!(most > ms(50) && most < ms(250), "{figures:?}");
+}
+
+/// Bug K27.
+#[test]
+#[should_panic(expected = "a pause delayed confirmations")]
+fn nor_does_it_delay_them_before_an_entry_is_logged() {
+    let figures = &*WITH_ONE_PAUSED;
+    assert!(figures.excess[1] < ms(10), "a pause delayed confirmations: {figures:?}");
 }
 
 #[test]

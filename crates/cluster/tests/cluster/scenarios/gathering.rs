@@ -72,7 +72,7 @@ fn a_sole_leaders_shards_fail_over_together_and_come_back() {
 }
 
 /// Every node's link falls to four fifths of what a sole leader has been sending, and nobody sends less.
-fn assert_thin_links_cost_no_more_than_if_spread(seed: u64, entry_bytes: usize) {
+fn assert_thin_links_cost_no_more_than_if_spread(seed: u64, entry_bytes: usize, p99: Duration) {
     let mut world = gathered(seed);
     world.entry_bytes = entry_bytes;
     let sent = |world: &WideArea| world.clusters[&NodeId(0)].peer_traffic().all.bytes;
@@ -87,11 +87,13 @@ fn assert_thin_links_cost_no_more_than_if_spread(seed: u64, entry_bytes: usize) 
         }
         for _ in 0..40 {
             world.run(ms(100));
+            assert!(world.longest_excess() < secs(1), "{:?}", world.longest_excess());
             assert!(world.clusters.values().all(Cluster::serving));
         }
         assert_eq!(leaders(&world).len(), SHARDS);
         world.measure(secs(2))
     });
+    assert!(spread.excess[1] < p99, "{spread:?}");
     let limit = spread.excess[1] * 5 / 4 + ms(10);
     assert!(figures.excess[1] < limit, "{figures:?} against {spread:?}");
 }
@@ -99,10 +101,10 @@ fn assert_thin_links_cost_no_more_than_if_spread(seed: u64, entry_bytes: usize) 
 /// Forwarders relieve the link at once, but only until it has not been full for a while.
 #[test]
 fn a_link_that_is_too_thin_for_a_sole_leaders_entries_spreads_the_shards() {
-    assert_thin_links_cost_no_more_than_if_spread(1, 600);
+    assert_thin_links_cost_no_more_than_if_spread(1, 600, ms(15));
 }
 
 #[test]
 fn so_does_one_that_is_too_thin_for_entries_that_no_forwarder_would_take() {
-    assert_thin_links_cost_no_more_than_if_spread(2, 40);
+    assert_thin_links_cost_no_more_than_if_spread(2, 40, ms(300));
 }
