@@ -36,7 +36,7 @@ setup:
 # Tests of real processes mostly wait, so a large machine runs the rest beside them, at a priority
 # that cannot starve them. A small one takes the lanes in turn.
 LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 8 || echo 1)
-TEST_LANES := lane-runs lane-relays lane-cluster lane-units lane-rest lane-bindings lane-browser lane-lint lane-alerts
+TEST_LANES := lane-runs lane-relays lane-cluster lane-units lane-rest lane-bindings lane-browser lane-lint lane-alerts lane-audit
 .PHONY: test-build setup-bindings $(TEST_LANES)
 # Every lane selects all crates, as fewer would be built again with other features. Cargo must not
 # take the number of lanes for its own limit.
@@ -78,6 +78,9 @@ lane-browser: web lane-relays setup-bindings
 # Clippy locks the build directory, so it lets the other lanes start first.
 lane-lint: lane-relays
 	@MAKEFLAGS= nice -n 19 $(MAKE) lint
+
+lane-audit: lane-bindings
+	python3 -B audit/forgeries.py
 
 # Two lanes must not run the package manager at once.
 lane-alerts: lane-browser
