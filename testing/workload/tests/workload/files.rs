@@ -1,5 +1,6 @@
 //! Reading, overriding and scaling.
 
+use std::path::Path;
 use std::time::Duration;
 
 use hawser_workload::{FaultKind, Region, Workload};
@@ -8,12 +9,14 @@ use crate::load;
 
 #[test]
 fn every_shipped_workload_parses() {
-    for name in
-        "ailments blackout catch-up decay edges failover flapping harbor-day minority minority-worst \
-        morning peak smoke storm huge-groups tiny-groups short-connections storm-24k decay-24k catch-up-24k"
-            .split(' ')
-    {
-        load(name, &[]).unwrap();
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let files = [folder.join("machines"), folder].into_iter().flat_map(|it| it.read_dir().unwrap());
+    let paths = files.map(|it| it.unwrap().path());
+    let workloads =
+        Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "toml")));
+    assert!(workloads.len() > 20);
+    for path in workloads {
+        Workload::load(&path, &[]).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
     }
 }
 
