@@ -48,9 +48,6 @@ const FRESHNESS: &str = "freshness";
 const LASTING_MARK: &str = "lasting mark";
 /// The note that is 1 from when that mark is found changed, until every group has caught up.
 pub(super) const RESTORED: &str = "restored";
-/// The note that holds the first position after the migration, and 0 from the next save on. Until then
-/// a process of release 0.1.0 may still run the device, and append entries that it does not index.
-const UNINDEXED: &str = "unindexed";
 /// The note that holds about how much counts towards the [limit](hawser_chat::Storage).
 const HISTORY_BYTES: &str = "history bytes";
 /// The note that holds the time before which the relays may have dropped a message's file.
@@ -211,10 +208,6 @@ impl Store {
                 Some(value) => put(&tx, &key, self.seal.seal(&key, &value))?,
                 None => delete(&tx, &key)?,
             }
-        }
-        if let Some(first @ 1..) = self.note(UNINDEXED)? {
-            self.index_released(first, me)?;
-            self.set_note(UNINDEXED, 0)?;
         }
         let mut editor = TimelineEditor::new(self);
         editor.append(entries, me, clock)?;

@@ -1,9 +1,10 @@
 //! Converting the databases of earlier releases.
 
 use hawser_chat::preferences::Continuation;
+use hawser_chat::timeline::Position;
 
 use super::timeline::is_spared;
-use super::{PAGE, RELEASED_VERSION, ROW_BYTES, Store, UNINDEXED, VERSION, preferences, version};
+use super::{PAGE, RELEASED_VERSION, ROW_BYTES, Store, VERSION, preferences, version};
 use crate::native::Error;
 
 impl Store {
@@ -12,11 +13,8 @@ impl Store {
         let tx = self.transaction()?;
         let found = version(&tx)?;
         tx.execute_batch(include_str!("schema.sql"))?;
-        if found == RELEASED_VERSION {
-            if self.newest()? > 0 {
-                self.index_released(0, self.device()?.person())?;
-            }
-            self.set_note(UNINDEXED, self.newest()? + 1)?;
+        if found == RELEASED_VERSION && self.newest()? > 0 {
+            self.index_released(0, self.device()?.person())?;
         }
         if found < 4 {
             self.discount_spared()?;
@@ -30,6 +28,9 @@ impl Store {
         if found < 5 {
             self.copy_all_timers()?;
         }
+        if let Some(first) = self.take_unindexed()? {
+            self.index_released(first, self.device()?.person())?;
+        }
         if found < 6 && !self.is_empty()? {
             preferences::migrate(self, Continuation::all(&self.device()?))?;
         }
@@ -37,6 +38,14 @@ impl Store {
             tx.pragma_update(None, "user_version", VERSION)?;
         }
         Ok(tx.commit()?)
+    }
+
+    /// The first entry that a process of 0.1.0 appended after an earlier release's migration, unless
+    /// that release has indexed it since.
+    pub(super) fn take_unindexed(&self) -> Result<Option<Position>, Error> {
+        let (first, newest) = (self.note("unindexed")?, self.newest()?);
+        self.db.execute("DELETE FROM notes WHERE name = 'unindexed'", [])?;
+        Ok(first.filter(|it| (1..=newest).contains(it)))
     }
 
     /// Before format 4, the outcomes that are never trimmed counted towards the limit.

@@ -154,10 +154,9 @@ fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
 
 /// Bug N412.
 #[test]
-fn what_a_running_release_0_1_0_appends_after_the_migration_is_indexed_by_the_next_save() {
+fn what_release_0_1_0_appended_after_an_earlier_migration_is_indexed_by_this_one() {
     let ((_dir, mut store), [group, _]) = (new_store(), GROUPS);
-    store.db.pragma_update(None, "user_version", RELEASED_VERSION).unwrap();
-    store.migrate().unwrap();
+    store.set_note("unindexed", 1).unwrap();
     let said = |record, payload| entry(group, 1000, message("eve", record, payload));
     for position in [1u64, 2] {
         let entry = said(position, text("secret".into(), 0));
@@ -165,6 +164,8 @@ fn what_a_running_release_0_1_0_appends_after_the_migration_is_indexed_by_the_ne
         let row = params![position, group.to_bytes(), seed, sealed];
         store.db.execute("INSERT INTO timeline VALUES (?, ?, NULL, ?, ?)", row).unwrap();
     }
+    store.index_released(store.take_unindexed().unwrap().unwrap(), ME).unwrap();
+    assert_eq!(store.take_unindexed().unwrap(), None);
     append(&mut store, vec![said(3, Payload::deletion(1))], 1000);
     append(&mut store, Vec::new(), 1000);
     assert_eq!(timeline(&store, group, 0)[0].1, said(1, Payload::deletion(1)));
