@@ -372,6 +372,7 @@ Measurements, soaks and independent checks.
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 - [The fixes to clocks, rosters and restarts did not land](runs/clocks-rosters-and-restarts-did-not-land.md)
 - [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
+- [Restoring the eased checks](runs/restoring-the-eased-checks.md)
 
 ## Bugs
 

@@ -3,3 +3,38 @@
 **The question.** At `598afa08`, [losing 19 of 40 relays at the peak](the-peak-with-failures.md) starved the log, and sends waited for 130 s. XP1 to XP4 now hold on one machine. Does `peak-loss.toml` keep every promise at full size, with no send over 10 s after the region's cut, or 20 s after the 19?
 
 One machine cannot answer: the collapse took 150,000 records a second, 170,000 devices that move at once, and a quorum of every survivor.
+
+## The first run, at `3cd4e0b6`
+
+It had the earlier run's seed, machines and settings, over WebSocket. Each fault was a partition and, a second later, a power cut, at the workload's time. The 19 were 7, 6 and 6 of the regions, with shuffled names. Unsynced writes were not dropped.
+
+**The collapse is gone, but P2 and P14 still break.** Nothing was lost or forked, and nothing was owed at the limit, so P12 now holds.
+
+| | Must | `598afa08` | Now |
+|---|---|---|---|
+| Records a second, in the 20 s after the 19 were lost | | 34,000, and then 12,000 | 90,000 to 132,000 |
+| The longest send after the region's cut: the median part; the worst | 10 s | 8.4 s; 26 s | **48 s; 133 s** |
+| After the 19 | 20 s | 130 s | **43 s; 50 s** |
+| The drain's deliveries have ended | 550 s | 510 s for 99.9% | About 420 s |
+| Wait p50 with no fault; after the 19 | | 0.33 s; 29 s | 0.59 s; 4.5 s |
+
+**The hosts were busier,** and no control was run on them: they withheld 1.7 cores from the median relay, against 0.4. Two load machines were 14 and 27 s late to act at p99, and the second had the send of 133 s. Most others were under 50 ms late. So this run's p99 is no measure of the relays.
+
+| Of the 21 survivors, with no fault; and from 135 to 155 s | The limit | Half | 90% | Last |
+|---|---|---|---|---|
+| Cores computing | | 1.6; 2.1 | 1.8; 2.4 | 2.0; 2.5 |
+| Cores in the kernel | | 2.2; 2.3 | 2.4; 2.5 | 2.5; 2.6 |
+| Cores withheld by the host | | 1.7; 1.1 | 2.5; 2.1 | 3.9; 3.8 |
+| Cores idle | | 2.3; 2.3 | 3.7; 3.0 | 4.0; 3.7 |
+| The node's thread, % running | | 63; 79 | 72; 83 | 79; 85 |
+| And waiting for a core | | 11; 13 | 14; 16 | 16; 18 |
+| The link's thread, % running | | 88; 89 | 95; 94 | 98; 95 |
+| The disk, % busy | | 24; 21 | 30; 26 | 34; 31 |
+| Mean wait for a quorum, ms | 70 to 80; 80 to 150 | 231; 807 | 255; 937 | 309; 939 |
+| In the gateway | | 85; 1,499 | 151; 4,058 | 178; 4,635 |
+
+Load machines dealt keys in 96, 115 and 144 s, enrolled in 79, 134 and 138 s, and created groups in 81, 84 and 85 s.
+
+**Why the last were last.**
+- After the region's cut, five leaders on slow hosts refused 3,500 to 9,700 posts a second for their node's thread, averaged over 90 s, and kept their shards. That is XP30.
+- After the 19, a typical slow sender was accepted by a survivor within 3 s, was never brought up to date there, and dialled again 35 s later. Survivors were full of connections, and their deliveries lagged by 1.5 to 9 s.
