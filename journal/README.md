@@ -371,6 +371,7 @@ Measurements, soaks and independent checks.
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 - [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
+- [Restoring the eased checks](runs/restoring-the-eased-checks.md)
 
 ## Bugs
 
