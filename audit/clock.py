@@ -14,8 +14,6 @@ class Clock:
             subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", library, source, "-ldl"], check=True)
         self.file.write_bytes(bytes(8))
         self.environment = os.environ | {"LD_PRELOAD": str(library), "AUDIT_CLOCK": str(self.file)}
-        # Scenes skip days with no operator to confirm that. One that tests the default sets this to "no".
-        self.environment.setdefault("HAWSER_FOLLOW_CLOCK_LEAPS", "yes")
 
     def set(self, days):
         with open(self.file, "r+b") as file:

@@ -152,7 +152,7 @@ class Relays:
         subprocess.run([hawser, "init", federation, *options], check=True, capture_output=True)
         self.all = [Relay(hawser, federation, name, host) for name, _, host in nodes]
         self.clock = Clock(federation, "operator")
-        self.operator, self.stopping = None, threading.Event()
+        self.operator, self.timekeeper, self.stopping = None, None, threading.Event()
         # Each relay's process when all were last ready.
         self.last_ready = {}
         self.resumptions, self.needless_waits = 0, set()
@@ -232,8 +232,20 @@ class Relays:
         self.cable = subprocess.Popen([sys.executable, cable.__file__, str(delay), *addresses])
 
     def set_clocks(self, days):
+        """From now on the operator confirms each leap that her own clock bears out.
+
+        A scene that plays that part itself sets HAWSER_FOLLOW_CLOCK_LEAPS.
+        """
         for it in [self, *self.all]:
             it.clock.set(days)
+        if not self.timekeeper and "HAWSER_FOLLOW_CLOCK_LEAPS" not in self.clock.environment:
+            self.timekeeper = threading.Thread(target=self.confirm_leaps, daemon=True)
+            self.timekeeper.start()
+
+    def confirm_leaps(self):
+        while not self.stopping.wait(0.1):
+            if any(json.loads(relay.fetch("/status") or "{}").get("unconfirmed_leap_ms") for relay in list(self.all) if relay.process):
+                self.admin("confirm-time", seconds=10)
 
     def mend(self):
         """Brings back every relay. None is struck again before all are ready, as the promise asks."""

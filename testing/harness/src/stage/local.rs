@@ -13,7 +13,8 @@ use hawser_checker::{Footprint, RelayUse};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_relay::Layout;
-use hawser_relay::federation::{self, NodePlan};
+use hawser_relay::admin::{Operator, Order};
+use hawser_relay::federation::{self, Directory, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
 
 use super::edges::{self, EdgeOptions, Edges};
@@ -207,10 +208,16 @@ impl Stage {
     /// Nodes go by the median of their clocks, and so follow a leap only after a heartbeat. This
     /// waits for them whenever they might be more than [`slack`] behind.
     pub(crate) fn set_clock_back(&mut self, by: Duration) -> anyhow::Result<()> {
-        self.launcher.shim.set_clock_back(by)?;
+        self.step_clock(by)?;
         if self.known_behind > by + slack(by) {
             let earliest = SystemTime::UNIX_EPOCH.elapsed()? - by - Duration::from_secs(1);
-            self.await_all(|status| u128::from(status.time_ms) >= earliest.as_millis())?;
+            self.await_all(|status| {
+                let has_followed = u128::from(status.time_ms) >= earliest.as_millis();
+                if !has_followed && status.unconfirmed_leap_ms > 0 {
+                    drop(self.confirm_time(by));
+                }
+                has_followed
+            })?;
             self.known_behind = by;
         }
         Ok(())
@@ -218,7 +225,23 @@ impl Stage {
 
     /// Like [`Self::set_clock_back`], but without waiting for the nodes to follow.
     pub(crate) fn step_clock(&self, back_by: Duration) -> std::io::Result<()> {
-        self.launcher.shim.set_clock_back(back_by)
+        self.launcher.shim.set_clock_back(back_by)?;
+        if self.launcher.move_clock { self.confirm_time(back_by) } else { Ok(()) }
+    }
+
+    /// Does what `hawser admin confirm-time` does, without waiting for a node that is down.
+    fn confirm_time(&self, back_by: Duration) -> std::io::Result<()> {
+        let directory = Directory::open(&self.home).map_err(std::io::Error::other)?;
+        let operator = Arc::new(Operator::load(&directory).map_err(std::io::Error::other)?);
+        for node in directory.federation.nodes {
+            let operator = operator.clone();
+            thread::spawn(move || {
+                let time =
+                    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(back_by);
+                drop(operator.order::<()>(&node, &Order::ConfirmTime(time.as_millis() as u64)));
+            });
+        }
+        Ok(())
     }
 
     /// What the nodes hold just now.

@@ -93,7 +93,6 @@ impl Shim {
     /// Makes the process follow [`Self::set_clock_back`].
     pub(super) fn follow_clock(&self, command: &mut Command) {
         command.env("LD_PRELOAD", &self.library).env("HAWSER_SHIM_CLOCK", &self.clock_path);
-        command.env("HAWSER_FOLLOW_CLOCK_LEAPS", "yes");
     }
 
     /// Makes the process follow [`Ailment::set`]. Only a watched disk can ail.

@@ -15,6 +15,8 @@ pub(super) struct Status {
     pub(super) ready: bool,
     /// The time on which the nodes' clocks agree.
     pub(super) time_ms: u64,
+    #[serde(default)]
+    pub(super) unconfirmed_leap_ms: u64,
     pub(super) shards: Vec<Shard>,
 }
 

@@ -256,8 +256,6 @@ impl World {
         }
         let (consensus, handle) = Consensus::new(self.clock(server), cluster);
         let mut node = Node::new(self.clock(server), settings, handle, self.dice.number());
-        // Scenes skip days by putting every clock forward.
-        node.follow_clock_leaps();
         node.take_unpublished();
         let history = HistoryThread::new(&node, self.servers[server].run);
         let porters = self.new_porters(server, self.shape.gateways);
@@ -506,7 +504,7 @@ impl World {
             self.wake_node(server);
             return Ok(());
         }
-        let (now, latest_ms) = (self.clock(server), self.latest_ms());
+        let (now, latest_ms, true_ms) = (self.clock(server), self.latest_ms(), self.true_ms());
         let (true_now, &Server { request_time, record_time, round_time, .. }) =
             (self.now(), &self.servers[server]);
         let limit = self.shape.connections;
@@ -534,6 +532,10 @@ impl World {
                 return Ok(());
             }
             Err(error) => return self.exit_with(server, error),
+        }
+        // Scenes skip days by putting every clock forward, and the operator confirms the true time.
+        if !node.unconfirmed_leap().is_zero() {
+            node.confirm_time(true_ms);
         }
         let ahead_ms = node.time_ms().saturating_sub(latest_ms);
         ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");
