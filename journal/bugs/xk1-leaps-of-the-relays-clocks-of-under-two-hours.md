@@ -4,8 +4,6 @@ Bug: XK1, KA7
 
 Found by: the independent test of keys and clocks at `598afa08`. What follows is of that commit.
 
-Open: Each restart of the relays lets their clocks leap two more hours unasked, which expires messages early.
-
 **As XK1.**
 
 `xk1_small_leaps_of_the_clocks_expire_messages.py`. **Loss. Rare fault: a time server that runs away.** This is the first half of KA7.
@@ -27,6 +25,8 @@ Open: Each restart of the relays lets their clocks leap two more hours unasked, 
 
 **Fix.** Leaps count together against the monotonic clock, in a token bucket of two hours that regains a thousandth of the time that passes. What another leader has followed counts too. See [the decision](../decisions/a-leap-waits-for-the-operator.md). KA7's other half is [XK2](xk2-hawser-start-and-resume-confirm-their-own-machines-clock.md).
 
-**What is left.** Clocks that gain under a thousandth look like time passing: 43 minutes in 30 days. A relay that restarts has a full bucket again, as its monotonic clock begins anew.
+**Restarts.** A relay that restarts has a full bucket again, as its monotonic clock begins anew. So until an operator has confirmed the time to that process, each leap that it follows, and the gap between its logs and the clocks at its start, is logged as skipped, and ages no history. An idle cluster thus keeps history up to two hours longer for each restart.
 
-**Tests.** `small_leaps_count_together` on real relays, `small_leaps_count_together_until_a_person_confirms_the_time`, and `audit/bugs/membership/xk1_small_leaps_of_the_clocks_expire_messages.py`.
+**What no fix can end.** Clocks that gain under a thousandth look like time passing: 43 minutes in 30 days.
+
+**Tests.** `small_leaps_count_together` on real relays, `small_leaps_count_together_until_a_person_confirms_the_time`, `the_leaps_that_each_restart_allows_are_all_reported_as_unmeasured`, and `audit/bugs/membership/xk1_small_leaps_of_the_clocks_expire_messages.py`.

@@ -48,7 +48,7 @@ Terms cannot be treated so, as devices check them by the log's dates. So an offe
 ## What it gives up
 
 - After a true leap with no cold start, messages are dated early and credentials expire late, until the operator acts on the alert.
-- Leaps of two hours in all are followed, and two more after each restart. The logs of an idle cluster may be an hour old, so the margin cannot be much less.
+- Leaps of two hours in all are followed, and two more after each restart, though history does not age by those. The logs of an idle cluster may be an hour old, so the margin cannot be much less.
 - A wrong clock that is offered still puts the log's time ahead for good, and ends invitations and key packages early.
 - A federation that `hawser start` runs for an hour a day keeps history for 24 times as long.
 - Until the upgrade is finished no span can be logged, so an offer is taken only for under a day, and history ages by it. `hawser start` [goes by the log's stops](../bugs/zh5-start-on-a-folder-of-0-2-0-dates-messages-early.md) instead.

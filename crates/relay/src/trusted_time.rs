@@ -3,10 +3,12 @@
 //! One bad time server can put most clocks ahead. A log's time never goes back, and everything expires
 //! by it, so a node follows no leap that it cannot account for. Its time runs on from the last that it
 //! trusted, by its monotonic clock, until the clocks come back or an operator confirms the leap.
-//! Small leaps are followed, but count together against the monotonic clock, as a token bucket.
+//! Small leaps are followed, but count together against the monotonic clock, as a token bucket. Each
+//! restart fills that, so until a person has confirmed the time they age no history.
 //!
 //! The logs are evidence, so a restart forgets no doubt, and all nodes follow once one leader has.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// The size of the bucket. A running shard logs an entry every hour, so the logs of a restarted node
@@ -32,6 +34,9 @@ pub(crate) struct TrustedTime {
     /// Whether the logs had a time. A node that has applied no entry has nothing to judge by.
     has_logs: bool,
     leap_ms: u64,
+    is_confirmed: bool,
+    /// A small leap that it has just followed, on nobody's word.
+    unmeasured: Option<Range<u64>>,
 }
 
 impl TrustedTime {
@@ -60,6 +65,9 @@ impl TrustedTime {
             return self.latest_ms();
         }
         if self.has_logs {
+            if leap_ms >= REPORTED_MS && !self.is_confirmed && !self.follows_leaps {
+                self.unmeasured = Some(self.latest_ms()..agreed_ms);
+            }
             self.leap_to(agreed_ms);
         }
         // Among a bare majority the slowest clock wins, but the logs may already show a later time.
@@ -91,7 +99,12 @@ impl TrustedTime {
     /// The same on a person's word, which answers for the leaps so far too.
     pub(crate) fn confirm(&mut self, time_ms: u64) {
         self.trust(time_ms);
-        self.full_at_ms = 0;
+        (self.full_at_ms, self.is_confirmed) = (0, true);
+    }
+
+    /// The span by which history is not to age, if the last call of [`Self::follow`] leapt over one.
+    pub(crate) fn take_unmeasured(&mut self) -> Option<Range<u64>> {
+        self.unmeasured.take()
     }
 
     /// The machine has been suspended for so long since the node started. No time server changes that.
@@ -183,6 +196,21 @@ mod tests {
             let next_ms = START_MS + 501 * STEP_MS;
             assert_eq!(time.follow(next_ms, logged_ms, 501 * SECOND), next_ms);
         }
+    }
+
+    /// Bug XK1. The clocks leap while the node is down, and again once it is up.
+    #[test]
+    fn the_leaps_that_each_restart_allows_are_all_reported_as_unmeasured() {
+        const STEP_MS: u64 = 50 * 60_000;
+        let (mut logged_ms, mut unmeasured_ms) = (START_MS, 0);
+        for _ in 0..500 {
+            let mut time = TrustedTime::default();
+            for _ in ["down", "up"] {
+                logged_ms = time.follow(logged_ms + STEP_MS, logged_ms, Duration::ZERO);
+                unmeasured_ms += time.take_unmeasured().map_or(0, |it| it.end - it.start);
+            }
+        }
+        assert_eq!([logged_ms - START_MS, unmeasured_ms], [1000 * STEP_MS; 2]);
     }
 
     #[test]

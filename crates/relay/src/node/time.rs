@@ -54,6 +54,9 @@ impl Node {
         let agreed_ms = self.cluster.wall_time().as_millis() as u64;
         self.now.wall_ms =
             self.trusted_time.follow(agreed_ms, self.logged_ms(), self.clock.awake());
+        if let Some(span) = self.trusted_time.take_unmeasured() {
+            self.sequencer.skip_time(span);
+        }
     }
 
     fn review_offers(&mut self) {
