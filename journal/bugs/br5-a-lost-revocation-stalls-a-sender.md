@@ -4,10 +4,10 @@ Bug: BR5
 
 Found by: the independent test of backups at `1804ba25`.
 
-Open: If a restore loses a revocation, that person's next phone can stall senders who had read it.
-
 **How it shows.** Ben revokes a phone after the backup, and Ana reads that. After the restore, before anybody has revoked it again, he enrols another. Ana's device takes that one for an impostor, and her messages wait. They go if his first phone had connected before the enrolment. While the revocation is lost, her restart of their direct conversation also fails, saying that he has no device.
 
-**Likely cause.** Her copy of his device list is longer than the relays', and then differs from it.
+**Cause.** Her device believes no list that shows a revoked phone as valid, and nobody put the list right.
 
-**Test.** `a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody` is expected to fail. Its scene once passed, on a busy machine, against 25 runs that showed the bug, so it is played up to three times. Why it passed is not known.
+**Fix.** She gives the revocation back. See [the decision](../decisions/devices-give-revocations-back.md), and [YR2](yr2-a-revocation-whose-signer-is-lost-stays-lost.md) for where she cannot.
+
+**Test.** `a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody` plays the scene three times.

@@ -11,6 +11,6 @@ Open: One false report can keep people out of a restarted group, or stop its res
 - **Recorded in.** The same entry, line 26. No guide
 - **Evidence.** Inferred
 
-**Fix.** None has been tried.
+**Why it stays.** A member says that a later epoch lacks the admin. If that is true, a device which can never answer may have removed her, and then everybody else holds the same bytes as if it were false. Believing the admin lets a removed admin take the group, so the restart is refused. The remedy is a new group by hand. A false report lets nobody in.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `a_members_false_roll_does_not_stop_a_restart` is expected to fail.

@@ -4,8 +4,6 @@ Bug: KA8
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
-Open: Somebody who had declined a frozen group may have to be added twice after its restart.
-
 - **What.** A decline that is queued in a frozen group is forgotten at its restart. She is seated in the new group
 - **Harm.** Broken promise
 - **Recorded in.** Only a note at the release. No entry and no test
@@ -13,6 +11,6 @@ Open: Somebody who had declined a frozen group may have to be added twice after 
 
 **Fix.** A device that a restart seats leaves at once if it had declined or left the old group, or had gone unknown to the founder. An addition after the restart's first commit stands.
 
-**What is left.** If the founder was alone in the new group, her first addition looks like the restart's own. Somebody who had declined must then be added twice.
+A founder who has nobody to add replaces her key, so that her first addition does not look like the restart's own.
 
-**Tests.** `a_leave_or_a_decline_that_the_restart_never_heard_of_holds_in_the_new_group`.
+**Tests.** `a_leave_or_a_decline_that_the_restart_never_heard_of_holds_in_the_new_group`, and `the_first_addition_to_a_group_that_was_restarted_alone_is_not_taken_for_the_restarts_own`.

@@ -4,8 +4,6 @@ Bug: XB1, KA33
 
 Found by: the independent test of the web app at `598afa08`. What follows is of that commit.
 
-Open: A message that was queued in a frozen group can end as "perhaps sent".
-
 **As XB1.**
 
 - Screen: the old group, after the restart.
@@ -22,6 +20,6 @@ Open: A message that was queued in a frozen group can end as "perhaps sent".
 - **Recorded in.** Only a comment: `testing/sim/src/run/scenes/restarts.rs:193`
 - **Evidence.** Read: `seats.rs:504-511`
 
-**Fix.** None has been tried.
+**Fix.** A reloaded app may be a copy of another, which might have sent the message. In a frozen group that no longer counts, so a message that this device never encrypted is refused, to be sent again. One that it had posted before the loss, and never saw confirmed, is still of unknown fate, as members may have read it.
 
-**Test.** None yet: it has only the steps above.
+**Test.** `stale_admins_who_restart_at_once_get_one_group_with_nobody_who_was_removed` asks again for the refusal of the held message, on phones that crash.

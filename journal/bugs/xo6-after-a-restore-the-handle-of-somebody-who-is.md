@@ -4,8 +4,6 @@ Bug: XO6
 
 Found by: the independent test of the operator's tools at `598afa08`. What follows is of that commit.
 
-Open: After a restore, the handle of somebody who is invited again goes on meaning her lost account.
-
 - **Steps.** Eight people enrol after the backup and exchange direct messages with Ana. She blocks a ninth, Sam. After the restore all are invited again under their handles, as the command says. Ana writes to each with `send @PERSON`, and each answers.
 - **Got.** For about half of them, by the order of ids:
   - `read @PERSON` shows the frozen conversation, and not the answer.
@@ -15,6 +13,6 @@ Open: After a restore, the handle of somebody who is invited again goes on meani
 - **Cause.** crates/device/src/device/direct.rs:65-68 picks by handle, and a frozen conversation does not count as ended. Blocks are kept by account and shown by handle.
 - **Rule.** When a lookup gives a known handle another account, end or carry over all that the device keeps for the old one, and tell the user.
 
-**Fix.** None has been tried.
+**Fix.** Of several accounts with one handle, `@PERSON` means the one whose conversation is not frozen, and then the one read last. On a cluster that has lost entries, the relays also refuse an adder whose handle is on the block list. Blocking her again replaces the old entry.
 
-**Test.** `audit/bugs/restores/xo6_a_reinvited_persons_handle_means_her_lost_account.py`, expected to fail.
+**Tests.** `a_handle_that_is_invited_again_means_the_new_account_and_stays_blocked`, and `audit/bugs/restores/xo6_a_reinvited_persons_handle_means_her_lost_account.py`.

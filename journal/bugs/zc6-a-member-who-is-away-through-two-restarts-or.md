@@ -4,8 +4,6 @@ Bug: ZC6
 
 Found by: the independent test of the fixes that followed `598afa08`.
 
-Open: A member who had left, and is added again only after two restarts, loses his `disappear` and `mute` there, and `--once` sends again.
-
 - **Harm:** words meant to disappear stay, with no warning. A keyed message is doubled, and a mute is lost.
 - **Takes:** a member who is offline through two restores and restarts, or who had left before a restart and is added again.
 - **Steps:** Ben runs `send --once k`, `disappear 1h` and `mute`. After either story he sends to the new group's id, and repeats the key.
@@ -17,6 +15,6 @@ Open: A member who had left, and is added again only after two restarts, loses h
 
 **Fix.** As for [XO7](xo7-a-member-who-missed-a-promotion-never-takes-up.md). A device that had left asks the relays too, when it enters a group whose id binds the old one.
 
-**What is left.** A member who had left, and is added again only after two restarts, is not linked.
+One who is added again only after two restarts is linked by the Entry, as in [ZH3](zh3-settings-are-lost-once-the-restarter-has-gone.md).
 
 **Tests.** `a_members_settings_go_on_whatever_he_has_missed`, and `audit/bugs/device/zc6_a_missed_restart_turns_off_disappearing.py`.

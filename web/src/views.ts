@@ -497,7 +497,7 @@ thumbnail: string | null, };
 /**
  * Anything but a message. Each `by` and `from` is a handle, and each `reason` is fit to show.
  */
-export type Notice = { "kind": "founded" } | { "kind": "added", by: string | null, } | { "kind": "rejoined" } | { "kind": "change" } & Change | { "kind": "removed", by: string | null, } | { "kind": "renamed", by: string, name: string, topic: string, } | { "kind": "failed" } & Unsent | { "kind": "unknown" } & Unsent | { "kind": "partial", reason: string, } | { "kind": "overtaken", count: number, } | { "kind": "undecryptable", from: string, } | { "kind": "gap", reason: string, } | { "kind": "delayed", reason: string, } | { "kind": "unconfirmed", } | { "kind": "alarm", reason: string, };
+export type Notice = { "kind": "founded" } | { "kind": "added", by: string | null, } | { "kind": "rejoined" } | { "kind": "change" } & Change | { "kind": "removed", by: string | null, } | { "kind": "renamed", by: string, name: string, topic: string, } | { "kind": "failed" } & Unsent | { "kind": "unknown" } & Unsent | { "kind": "partial", reason: string, } | { "kind": "overtaken", count: number, } | { "kind": "undecryptable", from: string, } | { "kind": "gap", reason: string, } | { "kind": "delayed", reason: string, } | { "kind": "unconfirmed", } | { "kind": "alarm", reason: string, is_loss: boolean, };
 
 /**
  * What one commit did to a group's people and rules.

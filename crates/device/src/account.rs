@@ -356,7 +356,7 @@ impl OwnAccount {
         if let Some(list) = list {
             // Other accounts' lists may have crowded out what the old one showed.
             if !cx.revoked.lists.remembers(list.id()) {
-                cx.revoked.lists.take(&self.list, &mut cx.output);
+                cx.revoked.lists.take(&self.list, &BTreeSet::new(), &mut cx.output);
             }
             self.list = list;
             self.learn(0, true, cx);
@@ -370,7 +370,10 @@ impl OwnAccount {
     /// user has asked it to. An expiry is only the relay's word, and a revocation by a dead credential
     /// only the thief's, so neither is made again.
     fn learn(&mut self, from: u64, is_attested: bool, cx: &mut Context) {
-        let impostors = cx.revoked.learn_from(&self.list, from, is_attested, &mut cx.output).proved;
+        let impostors = cx
+            .revoked
+            .learn_from(&self.list, from, is_attested, cx.log_ms(), &mut cx.output)
+            .proved;
         let was_revoked =
             |id| cx.revoked.lists.has_revoked(self.list.id(), id) || cx.revoked.was_asked_for(id);
         let valid = self.list.valid_devices().map(|it| it.id);
@@ -442,11 +445,11 @@ impl OwnAccount {
                 self.refused.push((device, denial.clone()));
                 // That the list lacks it is only the relay's word. An id ends as its account's does.
                 if device.partition() == self.list.id().partition() {
-                    cx.revoked.learn(device, None, &mut cx.output);
+                    cx.revoked.learn(device, None, cx.log_ms(), &mut cx.output);
                 }
             } else {
                 self.confirmed.insert(device);
-                cx.revoked.learn(device, None, &mut cx.output);
+                cx.revoked.learn(device, None, cx.log_ms(), &mut cx.output);
                 if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
                     self.ask_for_list(cx);
                 }

@@ -1,5 +1,6 @@
 //! Looking people up.
 
+pub(crate) mod lost_revocations;
 pub(crate) mod shelf;
 pub(crate) mod submissions;
 
@@ -14,6 +15,7 @@ use crate::base::absence::Absence;
 use crate::base::event::{Event, Listing, LookupId, Peer, Person};
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Context;
+use crate::directory::lost_revocations::LostRevocations;
 use crate::directory::submissions::Submissions;
 use crate::trust::attested::NeverDue;
 use crate::trust::lists::Suspicion;
@@ -39,11 +41,12 @@ pub(crate) struct Directory {
     inquiries: BTreeMap<LookupId, GroupId>,
     pub(crate) repeat: RetryTimer,
     pub(crate) submissions: Submissions,
+    pub(crate) lost_revocations: LostRevocations,
 }
 
 impl Directory {
     pub(crate) fn is_waiting(&self) -> bool {
-        !self.lookups.is_empty()
+        !self.lookups.is_empty() || self.lost_revocations.is_waiting()
     }
 
     pub(crate) fn look_up(&mut self, handle: &str, prefix: bool, cx: &mut Context) -> LookupId {
@@ -73,6 +76,7 @@ impl Directory {
 
     pub(crate) fn rewind(&mut self) {
         self.lookups.values_mut().for_each(|(_, sent)| *sent = false);
+        self.lost_revocations.rewind();
     }
 
     /// Some nodes have answered a Lookup. If it names a range of members and they dispute it, the
@@ -106,6 +110,7 @@ impl Directory {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.lost_revocations.advance(cx);
         for (group, lookup) in std::mem::take(&mut cx.inquiries) {
             self.inquiries.insert(lookup.id, group);
             self.lookups.insert(lookup.id, (lookup, false));
@@ -298,11 +303,14 @@ fn weigh(list: &Account, prefix: bool, cx: &mut Context) -> (bool, BTreeSet<Devi
     if !prefix {
         cx.revoked.acquit(list, &mut cx.output);
     }
-    let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
+    let revived = list.valid_devices().map(|it| it.id).filter(|it| cx.revoked.contains(it));
+    let revived = Vec::from_iter(revived);
+    let revives = !revived.is_empty();
+    cx.revoked.to_send_back.extend(revived.into_iter().filter(|_| !prefix));
     // A search shows many accounts that the user has nothing to do with.
     let fork = match prefix || revives {
-        true => cx.revoked.lists.judge(list),
-        false => cx.revoked.learn_from(list, 0, true, &mut cx.output),
+        true => cx.revoked.judge(list),
+        false => cx.revoked.learn_from(list, 0, true, cx.log_ms(), &mut cx.output),
     };
     for device in list.devices().iter().filter(|_| !prefix) {
         let is_dead = fork.impostors.contains(&device.id) || cx.revoked.contains(&device.id);

@@ -42,7 +42,7 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
-pub(crate) use membership::restart::Named;
+pub(crate) use membership::restart::{Named, Origin};
 use membership::seats::Seats;
 use membership::{Membership, Standing};
 use recovery::EpochRecovery;
@@ -203,6 +203,7 @@ impl Group {
                 self.outbox.rewind();
             }
             self.check_members(cx);
+            self.advance_unadded(cx);
             self.review_intents(cx);
         }
         if self.post_messages(cx) {
@@ -258,6 +259,7 @@ impl Group {
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.awaits_direct_seat() => true,
+                Membership::Member(_) if self.is_completing_restart() => false,
                 Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
                     false
                 }

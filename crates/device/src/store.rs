@@ -185,6 +185,9 @@ pub(crate) enum Part {
     LastRoll,
     /// In a restarted group, those whom the user has yet to answer for.
     Suspects,
+    /// There, what the relays said of its past, or else those whom this device has yet to carry into it.
+    Origin,
+    Unadded,
 }
 
 /// The first byte of every key that a driver may

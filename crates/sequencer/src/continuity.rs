@@ -259,6 +259,11 @@ impl Continuity {
         self.losses().map(|it| it.until_ms).max()
     }
 
+    /// When the earliest of those began.
+    pub(crate) fn lost_from_ms(&self) -> Option<u64> {
+        self.losses().map(|it| it.from_ms).min()
+    }
+
     fn losses(&self) -> impl Iterator<Item = &Interval> {
         let forks = self.branches.taken.iter().map(|it| &it.fork);
         self.intervals.iter().chain(forks).filter(|it| it.loss != Loss::NotProven)

@@ -158,7 +158,7 @@ export function notice(row: Notice): string {
     case "delayed":
       return `Messages are delayed until a member that has their keys is online: ${row.reason}`;
     case "alarm":
-      return `A relay misbehaved: ${row.reason}`;
+      return `${row.is_loss ? "Frozen" : "A relay misbehaved"}: ${row.reason}`;
   }
 }
 

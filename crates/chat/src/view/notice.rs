@@ -47,8 +47,8 @@ pub enum Notice {
         #[serde(skip)]
         strangers: Vec<Peer>,
     },
-    /// A relay misbehaved.
-    Alarm { reason: String },
+    /// A relay misbehaved, or else the relays have lost records.
+    Alarm { reason: String, is_loss: bool },
 }
 
 /// What one commit did to a group's people and rules.
@@ -198,7 +198,10 @@ impl Notice {
             Kind::Gap { reason, .. } => Self::Gap { reason: reason.clone() },
             Kind::Delayed { reason, .. } => Self::Delayed { reason: reason.clone() },
             Kind::Unconfirmed { strangers } => Self::Unconfirmed { strangers: strangers.clone() },
-            Kind::Alarm { reason, .. } => Self::Alarm { reason: reason.clone() },
+            Kind::Alarm { reason, .. } => {
+                let is_loss = *reason == hawser_device::RelayMisbehaviour::RolledBack.to_string();
+                Self::Alarm { reason: reason.clone(), is_loss }
+            }
             Kind::Message(_)
             | Kind::Reapplied(_)
             | Kind::Done { .. }

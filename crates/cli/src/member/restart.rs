@@ -1,11 +1,10 @@
 //! `hawser restart`.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
-use hawser_client::native::{Error, Ticket};
+use hawser_client::native::{CatchUp, Error, Ticket};
 use hawser_client::timeline::Operation;
 use hawser_client::{CommandError, Device, GroupView, RestartState};
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
 use super::json as shape;
@@ -33,18 +32,17 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     // Once that is done, the name is the new group's.
     let predecessor = move |me: &Device| {
         let leads_here = |it: &GroupView| it.restart().and_then(|it| it.successor()) == Some(group);
-        me.group(group).filter(|it| !it.is_rolled_back())?;
+        me.group(group).filter(|it| !it.is_rolled_back() && !it.has_ended())?;
         me.groups().find(leads_here).map(|it| it.id())
     };
     let group = session.client.inspect(predecessor).await?.unwrap_or(group);
-    let expected = session.view(group, people_to_carry_on).await?;
     let mut state = session.finish(session.client.restart_group(group)).await?;
     let plan = session.view(group, |it| it.restart_plan().cloned()).await?;
     if let Some(plan) = plan.as_ref().filter(|it| Some(it.number) == args.confirm) {
         state = session.finish(session.client.confirm_restart(group, plan.number)).await?;
     }
-    let (successor, left_out) = match &state {
-        RestartState::Done { successor, left_out } => (*successor, left_out),
+    let successor = match &state {
+        RestartState::Done { successor, .. } => *successor,
         RestartState::Refused(_) => {
             let refusal = Reason::Forbidden.because(line(&state.to_string()));
             return Err(Error::from(CommandError::from(refusal)).into());
@@ -67,17 +65,15 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             return Err(anyhow::Error::from(Stop::Queued).context(why));
         }
     };
+    // That one may have been lost and restarted in its turn.
+    let last = move |me: &Device| {
+        let next = |it: &GroupId| me.group(*it)?.restart()?.successor();
+        std::iter::successors(Some(successor), next).take(me.groups().count()).last()
+    };
+    let successor = session.client.inspect(last).await?.unwrap_or(successor);
     session.named.set(Some(successor));
-    for id in session.view(successor, |it| Vec::from_iter(it.intents())).await? {
-        let ticket = Ticket { group: successor, operation: Operation::Intent(id) };
-        // An addition may have ended already, so only the roll says who is in.
-        session.finish(async { Ok::<_, Error>(session.outcome(ticket).await.is_ok()) }).await?;
-    }
-    let me = session.client.inspect(|it| it.account()).await?;
-    let is_founder = group.is_direct() || successor.continues(group, me).is_some();
-    let seated = session.view(successor, people).await?;
-    let missing = expected.difference(&seated).filter(|it| is_founder && !left_out.contains(it));
-    let missing = Vec::from_iter(missing);
+    await_additions(successor, session).await?;
+    let missing = session.view(successor, |it| it.unadded()).await?;
     let mut object = session.view(successor, shape::group).await?;
     object["continues"] = session.view(group, shape::group).await?;
     let (new, old) = (short(successor), group);
@@ -89,18 +85,21 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     if missing.is_empty() {
         return Ok(());
     }
-    let why = format!("the group is restarted, but without {}", names(missing));
+    session.client.dismiss_unadded(successor).await?;
+    let why = format!("the group is restarted, but without {}", names(&missing));
     Err(anyhow::Error::from(Stop::Partial).context(why))
 }
 
-/// The handles of all who have a place in a group.
-fn people(group: GroupView) -> BTreeSet<String> {
-    let seated = group.members().into_iter().map(|it| it.person);
-    seated.chain(group.awaited().into_iter().map(|it| it.person)).collect()
-}
-
-/// The same, or nobody if it has been restarted already, as people may have gone since.
-fn people_to_carry_on(group: GroupView) -> BTreeSet<String> {
-    let is_done = group.restart().is_some_and(|it| it.successor().is_some());
-    if is_done { BTreeSet::new() } else { people(group) }
+/// Waits for the additions of a restart that this device has made. It tries by device, and then by name.
+async fn await_additions(group: GroupId, session: &Session) -> Result<()> {
+    for _ in 0..2 {
+        for id in session.view(group, |it| Vec::from_iter(it.intents())).await? {
+            let ticket = Ticket { group, operation: Operation::Intent(id) };
+            session.finish(async { Ok::<_, Error>(session.outcome(ticket).await.is_ok()) }).await?;
+        }
+        if session.view(group, |it| it.is_completing_restart()).await? {
+            session.finish(session.client.catch_up_on(CatchUp::Group(group))).await?;
+        }
+    }
+    Ok(())
 }

@@ -155,7 +155,8 @@ fn notice(notice: &Notice, is_direct: bool) -> Option<(Style, String)> {
             let why = "! Nobody you knew here has vouched for this group, so nothing is sent";
             format!("{why}. New to you: {}. See `hawser confirm`.", strangers(new))
         }
-        Notice::Alarm { reason } => format!("! A relay misbehaved: {}", line(reason)),
+        Notice::Alarm { reason, is_loss: true } => format!("! Frozen: {}", line(reason)),
+        Notice::Alarm { reason, .. } => format!("! A relay misbehaved: {}", line(reason)),
     };
     Some((ALERT, alert))
 }

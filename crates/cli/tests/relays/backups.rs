@@ -293,31 +293,6 @@ fn a_second_phone_that_left_or_was_revoked_stays_out_of_the_restarted_group() {
     assert_eq!([left, stolen, later].map(|it| members.contains(&it)), [false, false, true]);
 }
 
-/// Open bug BR5.
-#[test]
-#[should_panic(expected = "her message waits")]
-fn a_phone_that_enrols_in_the_place_of_a_lost_revocation_holds_up_nobody() {
-    // The bug does not show in quite every run.
-    (0..3).for_each(|_| enrol_in_the_place_of_a_lost_revocation());
-}
-
-fn enrol_in_the_place_of_a_lost_revocation() {
-    let mut fleet = Fleet::start(1, "");
-    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
-    let (_, stolen) = enrol(&fleet, "ben-2", &fleet.invite(&["ben"]).to_code());
-    ana.ok(&["create", "Dock", "ben"]);
-    fleet.admin(&["backup", "people"]);
-    ben.ok(&["devices", "revoke", &stolen]);
-    ana.ok(&["send", "Dock", "before"]);
-    lose_and_restore(&mut fleet, "people");
-    ana.ok(&["restart", "Dock"]);
-    enrol(&fleet, "ben-3", &fleet.invite(&["ben"]).to_code());
-    ana.ok(&["status"]);
-    let sent = ana.command(&["send", "Dock", "after", "--timeout=8s"]).output().unwrap();
-    let told = String::from_utf8_lossy(&sent.stderr);
-    assert!(sent.status.success() || !told.contains("has been revoked"), "her message waits");
-}
-
 /// Bug BR4.
 #[test]
 fn a_direct_conversation_can_be_begun_without_a_lookup_after_a_restore() {

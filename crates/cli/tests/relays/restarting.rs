@@ -221,7 +221,8 @@ fn a_member_who_saw_somebody_go_is_told_who_is_back_and_sends_nothing_until_she_
     lose_and_restore(&mut fleet, "later");
     fleet.admin(&["revoke", &lost]);
     let confirm = plan(&ana, "ben", "ana, ben, cy, eve");
-    ana.fails(&["restart", "Dock", &confirm], 10, "without ben");
+    ana.ok(&["restart", "Dock", &confirm]);
+    assert_eq!(ana.ok(&["show", "Dock"])[0]["awaited"][0]["person"], "ben");
     for words in ["the code", "the code again"] {
         cy.fails(&["send", "Dock", words, "--timeout=4s"], 4, "eve was no longer in this group");
     }
@@ -291,10 +292,16 @@ fn a_device_does_not_revoke_itself_while_only_it_can_restart_a_group() {
     ana.fails(&["devices", "revoke-this"], 3, "Dock");
 }
 
-/// Bugs XO7 and ZC6.
+/// Bugs XO7, ZC6 and ZH3.
 #[test]
 fn a_members_settings_go_on_whatever_he_has_missed() {
-    for story in ["a promotion", "a restart", "the restart, as he had left"] {
+    for story in [
+        "a promotion",
+        "a restart",
+        "the restart, as he had left",
+        "a restart and the next, as he had left",
+        "the restarter, who has gone since he left",
+    ] {
         let mut fleet = Fleet::start(1, "");
         let [ana, ben, cy] = dock_of_one_admin(&fleet);
         cy.ok(&["disappear", "Dock", "1h"]);
@@ -303,7 +310,7 @@ fn a_members_settings_go_on_whatever_he_has_missed() {
             cy.ok(&["leave", "Dock"]);
         }
         ana.ok(&["policy", "Dock", "--promote=ben"]);
-        for backup in &["first", "second"][..if story == "a restart" { 2 } else { 1 }] {
+        for backup in &["first", "second"][..if story.starts_with("a restart") { 2 } else { 1 }] {
             ben.ok(&["status"]);
             fleet.admin(&["backup", backup]);
             lose_and_restore(&mut fleet, backup);
@@ -312,12 +319,15 @@ fn a_members_settings_go_on_whatever_he_has_missed() {
             ana.ok(&["status"]);
         }
         if story.ends_with("left") {
-            ben.ok(&["add", "Dock", "cy"]);
+            if story.starts_with("the restarter") {
+                ana.ok(&["remove", "Dock", "ben"]);
+            }
+            ana.ok(&["add", "Dock", "cy"]);
             cy.ok(&["accept", "Dock"]);
         }
         cy.ok(&["status"]);
         cy.ok(&["send", "Dock", "brief"]);
-        let read = ben.ok(&["read", "Dock"]);
+        let read = ana.ok(&["read", "Dock"]);
         assert_eq!(
             read.iter().find(|it| it["text"] == "brief").unwrap()["lifetime_s"],
             3600,
@@ -327,10 +337,9 @@ fn a_members_settings_go_on_whatever_he_has_missed() {
     }
 }
 
-/// Open bug KA10. Only Ana has read the revocation, and the relay offers the phone to Cy.
+/// Bug KA10. Only Ana has read the revocation, and the relay offers the phone to Cy.
 #[test]
 #[cfg(feature = "planted-bugs")]
-#[should_panic(expected = "the stolen phone is back")]
 fn members_seat_no_phone_that_a_restart_has_left_out_whatever_the_relay_offers() {
     let mut fleet = Fleet::init(1, "");
     fleet.environment.push(("HAWSER_PLANT", "seats_after_restart".into()));
@@ -348,4 +357,157 @@ fn members_seat_no_phone_that_a_restart_has_left_out_whatever_the_relay_offers()
     cy.ok(&["send", "Dock", "after"]);
     let members = cy.ok(&["show", "Dock"])[0]["members"].to_string();
     assert!(!members.contains(&stolen), "the stolen phone is back");
+}
+
+/// Bug KA8.
+#[test]
+fn the_first_addition_to_a_group_that_was_restarted_alone_is_not_taken_for_the_restarts_own() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben"]);
+    ben.ok(&["accept", &ana.id("Dock")]);
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    ben.ok(&["decline", &ana.id("Dock")]);
+    ana.ok(&["restart", "Dock"]);
+    assert_eq!(people(&ana, "Dock"), "ana");
+    ana.ok(&["add", "Dock", "ben"]);
+    ana.ok(&["send", "Dock", "welcome back"]);
+    assert!(has_read(&ben, "welcome back"));
+}
+
+/// Bug YR3. Dora's handle has since been given to another account, and Eve's other phone had left.
+#[test]
+fn a_restart_keeps_the_place_of_whoever_has_changed_phones_and_of_nobody_else() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy, eve] = ["ana", "ben", "cy", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    let (tablet, _) = enrol(&fleet, "tablet", &fleet.invite(&["eve"]).to_code());
+    ana.ok(&["create", "Dock", "ben", "cy", "eve"]);
+    let old = ana.id("Dock");
+    ["accept", "leave"].iter().for_each(|it| drop(tablet.ok(&[it, &old])));
+    let lost = [&ben, &cy, &eve].map(device);
+    fleet.admin(&["backup", "people"]);
+    Member::enrol(&fleet, "dora", 0);
+    ana.ok(&["add", "Dock", "dora"]);
+    lose_and_restore(&mut fleet, "people");
+    lost.iter().for_each(|it| drop(fleet.admin(&["revoke", it])));
+    let new = |person| enrol(&fleet, &format!("{person}-2"), &fleet.invite(&[person]).to_code()).0;
+    let (ben, dora) = (new("ben"), new("dora"));
+    ana.fails(&["restart", "Dock"], 10, "restarted, but without dora, eve");
+    assert_eq!(people(&ana, "Dock"), "ana ben cy");
+    let cy = new("cy");
+    ana.ok(&["send", "Dock", "after"]);
+    assert_eq!(
+        [ben, cy, dora, tablet].map(|it| has_read(&it, "after")),
+        [true, true, false, false]
+    );
+}
+
+/// Bugs ZA2 and KA32. Another command finishes the restart.
+#[test]
+fn a_restart_that_had_to_wait_names_whom_it_could_not_add_and_blames_no_relay() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    ben.ok(&["status"]);
+    Member::enrol(&fleet, "dora", 0);
+    ana.ok(&["add", "Dock", "dora"]);
+    let old = ana.id("Dock");
+    lose_and_restore(&mut fleet, "people");
+    ana.fails(&["restart", "Dock"], 4, "ben");
+    [&ben, &ana, &ana].iter().for_each(|it| drop(it.ok(&["status"])));
+    ana.fails(&["restart", "Dock"], 10, "restarted, but without dora");
+    let shown = |group| {
+        String::from_utf8(ana.plain(&["read", group, "--all"]).output().unwrap().stdout).unwrap()
+    };
+    assert!(shown("Dock").contains("dora"), "{}", shown("Dock"));
+    assert!(shown(&old).contains("! Frozen: ") && !shown(&old).contains("misbehaved"));
+}
+
+/// Bug XO12.
+#[test]
+fn a_repeated_restart_gives_the_last_group_of_the_conversation() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ..] = dock_of_one_admin(&fleet);
+    let mut ids = vec![ana.id("Dock")];
+    for backup in ["first", "second"] {
+        fleet.admin(&["backup", backup]);
+        lose_and_restore(&mut fleet, backup);
+        ids.push(text(&ana.ok(&["restart", "Dock"])[0]["group"]).into());
+    }
+    ids.iter().for_each(|it| assert_eq!(ana.ok(&["restart", it])[0]["group"], ids[2]));
+}
+
+/// Bug RS3. Ben never entered the first successor, in which Ana removed Eve.
+#[test]
+fn a_second_restore_of_one_backup_learns_of_the_restart_that_it_has_lost() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    let old = ana.id("Dock");
+    ben.ok(&["accept", &old]);
+    lose_and_restore(&mut fleet, "people");
+    ben.ok(&["status"]);
+    ana.ok(&["restart", "Dock"]);
+    ana.ok(&["remove", "Dock", "eve"]);
+    lose_and_restore(&mut fleet, "people");
+    ben.fails(&["restart", &old], 4, "ana");
+    ana.ok(&["status"]);
+    assert_eq!(ben.ok(&["restart", &old])[0]["restart"]["state"], "without_seat");
+    ana.fails(&["restart", "Dock"], 4, "ben");
+    ben.ok(&["status"]);
+    ana.ok(&["restart", "Dock"]);
+    ben.ok(&["status"]);
+    ben.ok(&["send", "Dock", "after"]);
+    ana.expect("Dock", &["ben: after"]);
+    assert_eq!(people(&ben, "Dock"), "ana ben");
+}
+
+/// Bug XO6. Which conversation came first went by their ids, so there are several such people.
+#[test]
+fn a_handle_that_is_invited_again_means_the_new_account_and_stays_blocked() {
+    const NAMES: [&str; 5] = ["bea", "cy", "di", "ed", "flo"];
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    fleet.admin(&["backup", "people"]);
+    for name in NAMES {
+        Member::enrol(&fleet, name, 0);
+        ana.ok(&["send", &format!("@{name}"), "before"]);
+    }
+    Member::enrol(&fleet, "sam", 0);
+    ana.ok(&["block", "sam"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["status"]);
+    let again = |name| enrol(&fleet, &format!("{name}-2"), &fleet.invite(&[name]).to_code()).0;
+    for name in NAMES {
+        let (other, at) = (again(name), format!("@{name}"));
+        ana.ok(&["send", &at, "back?"]);
+        other.ok(&["send", "@ana", "yes"]);
+        assert_eq!(said(&ana.ok(&["read", &at])), ["ana: back?".into(), format!("{name}: yes")]);
+    }
+    let sam = again("sam");
+    sam.fails(&["send", "@ana", "me again"], 3, "blocked");
+    ana.ok(&["block", "sam"]);
+    assert_eq!(ana.ok(&["blocked"]).len(), 1);
+    ana.ok(&["unblock", "sam"]);
+    sam.ok(&["send", "@ana", "me again"]);
+}
+
+/// Bug XB5.
+#[test]
+fn a_file_from_before_a_restore_is_said_to_be_gone() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock_of_one_admin(&fleet);
+    let (old, file) = (ana.id("Dock"), fleet.dir.path().join("rota.txt"));
+    let copy = file.with_extension("copy");
+    std::fs::write(&file, "nights").unwrap();
+    let record = ana.ok(&["attach", "Dock", file.to_str().unwrap()])[0]["record"].to_string();
+    ben.ok(&["status"]);
+    lose_and_restore(&mut fleet, "people");
+    for _ in ["frozen", "restarted"] {
+        ben.fails(
+            &["save", &old, &record, copy.to_str().unwrap(), "--timeout=20s"],
+            3,
+            "no longer have this file",
+        );
+        ana.ok(&["restart", &old]);
+    }
 }

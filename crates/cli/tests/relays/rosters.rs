@@ -411,3 +411,26 @@ fn after_a_restart_a_roster_brings_back_only_those_whom_the_restore_lost() {
     hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 4 rows");
     assert_eq!(crate::backups::people(&hr, "Quay"), "gil hr");
 }
+
+/// Bug ZH2. Hr has yet to fetch the group when it is lost, or else misses its last changes.
+#[test]
+fn a_clerk_who_did_not_see_a_restarted_groups_past_brings_nobody_back() {
+    for has_fetched in [false, true] {
+        let mut fleet = Fleet::start(1, "");
+        let [ana, hr, _] = ["ana", "hr", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+        ana.ok(&["create", "Quay", "hr"]);
+        if has_fetched {
+            hr.ok(&["accept", &ana.id("Quay")]);
+        }
+        ana.ok(&["add", "Quay", "eve"]);
+        ana.ok(&["remove", "Quay", "eve"]);
+        fleet.admin(&["backup", "people"]);
+        lose_and_restore(&mut fleet, "people");
+        let new = text(&ana.ok(&["restart", "Quay"])[0]["group"]).to_owned();
+        ana.ok(&["policy", "Quay", "--promote=hr"]);
+        hr.ok(&["accept", &new]);
+        let file = write(&fleet, "crew.csv", "handle,group\neve,Quay\n");
+        hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+        assert_eq!(crate::backups::people(&ana, "Quay"), "ana hr");
+    }
+}

@@ -24,6 +24,11 @@ impl Client {
         self.restart_answer(group).await
     }
 
+    /// See [`Device::dismiss_unadded`](crate::Device::dismiss_unadded).
+    pub async fn dismiss_unadded(&self, group: GroupId) -> Result<(), Error> {
+        self.run(move |device, now| device.dismiss_unadded(group, now)).await
+    }
+
     async fn restart_answer(&self, group: GroupId) -> Result<RestartState, Error> {
         self.catch_up_on(CatchUp::Group(group)).await?;
         let state = self.inspect_group(group, |it| it.restart()).await?;

@@ -118,7 +118,8 @@ impl Blocks {
         while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
             id += 1;
         }
-        let earlier = self.list.entries.iter().filter(|it| it.account == account && it.id > 0);
+        let is_hers = |it: &&Block| it.account == account || is_named(it, &handle);
+        let earlier = self.list.entries.iter().filter(is_hers).filter(|it| it.id > 0);
         let lifted = earlier.map(Block::lift).collect();
         let entries =
             vec![cx.identity.sign_block(Block { account, handle, id, ..Block::default() })];
@@ -266,6 +267,11 @@ impl Blocks {
         self.refresh_shown();
         Ok(())
     }
+}
+
+/// Whether this blocks a person with this handle. A restore may have given that to another account.
+fn is_named(entry: &Block, handle: &str) -> bool {
+    entry.blocked().is_some() && !handle.is_empty() && entry.handle == handle
 }
 
 fn only(answer: Answer) -> BlockList {

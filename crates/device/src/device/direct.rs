@@ -1,5 +1,6 @@
 //! Finding and starting direct conversations.
 
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 
 use hawser_protocol::handle::selects;
@@ -126,13 +127,25 @@ impl Device {
     pub fn direct_with(&self, handle: &str) -> Option<GroupView<'_>> {
         let is_theirs =
             |it: &GroupView| it.direct_peer().is_some_and(|it| selects(handle, &it.person));
-        self.groups().filter(is_theirs).min_by_key(has_ended)
+        let all = Vec::from_iter(self.groups().filter(is_theirs));
+        // If a restore has lost her account, she may have been invited again under that handle.
+        let account = all.iter().min_by_key(|it| self.staleness(it))?.direct_peer()?.account;
+        let is_hers = |it: &GroupView| it.direct_peer().is_some_and(|it| it.account == account);
+        all.into_iter().filter(is_hers).min_by_key(has_ended)
+    }
+
+    /// Sorts first a group that the relays still have, and then the one that was read last.
+    fn staleness(&self, group: &GroupView) -> (bool, Reverse<u64>) {
+        let group = &self.groups[&group.id()];
+        (group.is_frozen(), Reverse(if group.is_blank() { u64::MAX } else { group.read_ms() }))
     }
 
     /// The person whom this name selects, if the device knows her without a lookup. It takes O(members).
     pub fn known_person(&self, handle: &str) -> Option<Person> {
         let member = || {
-            let mut members = self.groups().flat_map(|group| group.members());
+            let mut groups = Vec::from_iter(self.groups());
+            groups.sort_by_key(|it| self.staleness(it));
+            let mut members = groups.into_iter().flat_map(|group| group.members());
             let peer = members.find(|it| selects(handle, &it.person))?;
             Some(Person { account: peer.account, person: peer.person })
         };

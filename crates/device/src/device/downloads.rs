@@ -32,7 +32,9 @@ pub(crate) struct Downloads {
 struct Download {
     id: FetchId,
     group: GroupId,
+    /// How far the device had read the group, and that record's time.
     cursor: u64,
+    read_ms: u64,
     attachment: Attachment,
     /// Those that are wanted, from the one with this index.
     parts: Vec<Part>,
@@ -104,7 +106,7 @@ impl Downloads {
     pub(crate) fn push(
         &mut self,
         group: GroupId,
-        cursor: u64,
+        (cursor, read_ms): (u64, u64),
         attachment: Attachment,
         wanted: Range<usize>,
         cx: &mut Context,
@@ -118,8 +120,16 @@ impl Downloads {
             opened: None,
         };
         let parts = attachment.parts().take(wanted.end).skip(wanted.start).map(part).collect();
-        let download =
-            Download { id, group, cursor, attachment, parts, first: wanted.start, alterations: 0 };
+        let download = Download {
+            id,
+            group,
+            cursor,
+            read_ms,
+            attachment,
+            parts,
+            first: wanted.start,
+            alterations: 0,
+        };
         match download.file() {
             Some(empty) => cx.output.event(Event::Fetched { id, result: Ok(empty) }),
             None => self.files.push(download),
@@ -153,16 +163,16 @@ impl Downloads {
         if self.files.is_empty() {
             return self.repeat.reset();
         }
-        for Download { group, cursor, parts, .. } in
+        for Download { group, cursor, read_ms, parts, .. } in
             self.files.iter_mut().filter(|_| !self.repeat.is_barred())
         {
+            // A node waits until it has come as far as the cursor, and never will if that record is lost.
+            let cursor = if *read_ms < cx.revoked.lost_until_ms() { 0 } else { *cursor };
             for part in parts {
                 while part.asked < part.length && self.flight.has_room() {
                     if part.awaits(part.asked) {
                         let (digest, offset) = (part.digest.clone(), part.asked as u32);
-                        cx.output.request(
-                            Fetch { group: *group, digest, offset, cursor: *cursor }.into(),
-                        );
+                        cx.output.request(Fetch { group: *group, digest, offset, cursor }.into());
                         self.flight.sent(cx.now_ms);
                     }
                     part.asked += SLICE_BYTES;

@@ -133,11 +133,13 @@ impl Device {
         now_ms: u64,
     ) -> Result<FetchId, CommandError> {
         self.set_time(now_ms);
-        let cursor = self.group(group).ok_or(CommandError::UnknownGroup)?.cursor();
+        let view = self.group(group).ok_or(CommandError::UnknownGroup)?;
+        let read_ms = self.groups.get(&view.id()).map_or(0, |it| it.read_ms());
+        let read = (if view.is_rolled_back() { 0 } else { view.cursor() }, read_ms);
         if !file.is_sound() {
             return Err(Reason::Malformed.because("this describes no file").into());
         }
-        let id = self.downloads.push(group, cursor, file, parts, &mut self.cx);
+        let id = self.downloads.push(group, read, file, parts, &mut self.cx);
         self.hurry();
         Ok(id)
     }

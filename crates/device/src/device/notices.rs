@@ -136,7 +136,7 @@ impl Device {
             Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => {
                 self.handle_entry(&entry);
-                self.take_up_restart(entry.group, entry.epoch);
+                self.take_up_restart(&entry);
             }
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))
@@ -158,7 +158,10 @@ impl Device {
             }
             Kind::Hold(hold) => self.inbox.hold.handle_answer(hold, &self.cx),
             Kind::BlockList(list) => self.handle_block_list(list),
-            Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
+            Kind::DeviceList(list) => {
+                self.directory.lost_revocations.handle_list(list.account, &mut self.cx);
+                self.account.handle_list(&list, &mut self.cx);
+            }
             Kind::Found(found) => self.handle_found(found),
             Kind::Attestation(attestation) => self.handle_attestation(&attestation),
             Kind::Revoked(revoked) => {
@@ -166,6 +169,7 @@ impl Device {
                     self.abandon_work(&Reason::Revoked.because("this device has been revoked"));
                 }
                 self.directory.submissions.handle_revoked(revoked.device);
+                self.directory.lost_revocations.handle_revoked(revoked.device, &mut self.cx);
                 self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
             }
             Kind::Retention(retention) => self.cx.learn_retention(Some(retention)),
@@ -323,6 +327,8 @@ impl Device {
         self.inbox.backlog.handle_ready(ready.offers_id);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
+        let lost = ready.lost_from_ms..ready.lost_until_ms;
+        self.cx.revoked.handle_ready(ready.time_ms, lost, &mut self.cx.output);
         self.account.handle_ready(&ready.list, &mut self.cx);
         self.blocks.is_on_edge = self.connection.edge().is_some();
         ready.block_list.into_iter().for_each(|list| self.handle_block_list(list));
@@ -358,7 +364,13 @@ impl Device {
         let reason = refusal.reason();
         let of_device = refusal.subject() == Subject::Hello
             || matches!(reason, Reason::Revoked | Reason::Expired);
-        if reason.is_final() && of_device && self.connection.is_current(link) {
+        let is_final = reason.is_final() && of_device && self.connection.is_current(link);
+        // That relay may be an old image, with the true cluster running on the others.
+        let is_passed_by = is_final
+            && reason == Reason::Held
+            && self.account.list().device(self.cx.id).is_some()
+            && self.presence.note_hold(self.federation.relays.len());
+        if is_final && !is_passed_by {
             self.presence.go_offline();
             self.connection.stop();
             self.notice_disconnection();
@@ -403,7 +415,10 @@ impl Device {
             Subject::Hold => return self.inbox.hold.handle_refusal(refusal, &mut self.cx),
             Subject::BlockList => return self.blocks.handle_refusal(refusal, &mut self.cx),
             Subject::Amend if self.directory.submissions.handle_refusal(refusal) => return,
-            Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
+            Subject::Amend => {
+                self.directory.lost_revocations.handle_refusal(refusal, &mut self.cx);
+                return self.account.handle_refusal(refusal, &mut self.cx);
+            }
             Subject::Lookup if self.account.is_asking(refusal.number) => {
                 return self.account.handle_refusal(refusal, &mut self.cx);
             }

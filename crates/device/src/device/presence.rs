@@ -9,6 +9,8 @@ pub(super) struct Presence {
     is_identity_unsaved: bool,
     is_expectant: bool,
     rejection: Option<Denial>,
+    /// How many relays have held it back since it was last accepted or rejected.
+    holds: usize,
 }
 
 impl Presence {
@@ -54,11 +56,19 @@ impl Presence {
     }
 
     pub(super) fn note_rejection(&mut self, denial: Denial) -> &Denial {
+        self.holds = 0;
         self.rejection.insert(denial)
+    }
+
+    /// A relay has held it back. Returns whether any of so many is still to be tried.
+    pub(super) fn note_hold(&mut self, relays: usize) -> bool {
+        self.holds += 1;
+        self.holds < relays
     }
 
     /// Returns whether it had been rejected.
     pub(super) fn note_acceptance(&mut self) -> bool {
+        self.holds = 0;
         self.rejection.take().is_some()
     }
 }

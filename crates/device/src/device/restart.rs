@@ -2,15 +2,15 @@
 
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::frozen::{Awaiting, State};
-use hawser_protocol::wire::{Frozen, LastKnown, RestartPermit};
+use hawser_protocol::wire::{Entry, Frozen, LastKnown, Lineage, RestartPermit};
 
 use super::Device;
 use crate::base::consent::Consent;
 use crate::base::error::CommandError;
-use crate::base::intent::Intent;
+use crate::base::event::GroupEvent;
 use crate::base::label::Label;
 use crate::base::restart::RestartPlan;
-use crate::group::{Group, Named};
+use crate::group::{Group, GroupView, Named, Origin};
 
 impl Device {
     /// Continues a group that the relays lost with their disks, as a new one with its name, members and
@@ -29,12 +29,26 @@ impl Device {
         self.command(id, now_ms, Group::want_restart)
     }
 
+    /// The user has been told of those whom a restart [could not add](crate::GroupView::unadded).
+    pub fn dismiss_unadded(&mut self, id: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.command(id, now_ms, |group, cx| {
+            group.dismiss_unadded(cx);
+            Ok(())
+        })
+    }
+
+    /// The last group of a conversation that has gone on from this one, or else this one.
+    fn last_successor(&self, id: GroupId) -> GroupId {
+        self.cx.conversations.predecessors.successors(id).last().unwrap_or(id)
+    }
+
     pub(super) fn handle_frozen(&mut self, frozen: Frozen) {
         let Frozen { group: id, state, later, is_by_heir } = frozen;
         let named = |successor| {
             let first = Named { id: successor, predecessor: id, is_by_heir };
             later.iter().fold(first, |last, id| Named { id: *id, predecessor: last.id, ..last })
         };
+        let is_continued = |it: GroupView| !id.is_direct() && it.has_ended();
         match state {
             Some(State::AskAgain(_)) if !self.groups.contains_key(&id) => {
                 let known = LastKnown { group: id, roll: Some(Box::default()), ..<_>::default() };
@@ -43,6 +57,13 @@ impl Device {
             // Whoever has named this device as a witness must not learn the roll of a live group.
             Some(State::AskAgain(_))
                 if self.groups.get(&id).is_some_and(|it| it.is_found_live()) => {}
+            // A second restore has lost its restart. The old roll would bring back whoever has gone since.
+            Some(State::AskAgain(has_roll)) if self.group(id).is_some_and(is_continued) => {
+                let last = self.groups.get(&self.last_successor(id));
+                if let Some(roll) = last.and_then(|it| it.latest_roll(&self.cx)) {
+                    self.tell(id, |group, _| group.report_continued(roll, has_roll));
+                }
+            }
             Some(State::AskAgain(has_roll)) => {
                 self.tell(id, |group, _| group.report_last_known(has_roll));
             }
@@ -108,24 +129,20 @@ impl Device {
         let topic = view.topic().to_owned();
         self.create_labelled(id, Label { name: &name, topic: &topic }, &heir.policy, now_ms)
             .ok()?;
-        let additions = [
-            (!heir.devices.is_empty()).then_some(Intent::Add(heir.devices)),
-            (!heir.reserved.is_empty()).then_some(Intent::AddPeople(heir.reserved)),
-        ];
-        for intent in additions.into_iter().flatten() {
-            self.tell(id, |group, cx| drop(group.request_change(intent, cx)));
-        }
+        self.tell(id, |group, cx| group.inherit(&heir, cx));
         self.tell(old, |group, cx| group.give_way(id, heir.left_out, cx));
         Some(())
     }
 
-    /// The device has been given this group's tree for this epoch, and it may continue another.
-    pub(super) fn take_up_restart(&mut self, id: GroupId, entered: u64) -> Option<()> {
+    /// The device has been given this group's tree, and it may continue another.
+    pub(super) fn take_up_restart(&mut self, entry: &Entry) -> Option<()> {
+        let (id, entered) = (entry.group, entry.epoch);
         if id.is_direct() {
             return self.take_up_direct(id);
         }
         self.group(id)?.seated_in(self.id()).filter(|it| *it == entered)?;
         let bound = self.pass_on_restrictions(id, entered);
+        entry.lineage.as_deref().and_then(|it| self.note_lineage(id, it));
         if let Some(old) = self.predecessor_by_word(id) {
             return self.pass_on_permissions(old, id, false);
         }
@@ -135,6 +152,38 @@ impl Device {
             group.restart().has_claimant = true;
             group.report_last_known(false);
         });
+        Some(())
+    }
+
+    /// Takes the relay's word that a group continues others. That passes on only the user's own settings. It
+    /// is needed where the tree proves nothing, as its founder has gone or the device has missed a whole group.
+    fn note_lineage(&mut self, id: GroupId, lineage: &Lineage) -> Option<()> {
+        let (first, new) = (*lineage.predecessors.first()?, self.groups.get(&id)?);
+        id.continues(first, lineage.founder)?;
+        let is_held = |it: &&GroupId| {
+            !it.is_direct()
+                && self.groups.get(it).is_some_and(|it| !it.is_blank() && !it.is_hidden())
+        };
+        let held = lineage.predecessors.iter().find(is_held).map(|it| self.last_successor(*it));
+        let old = held.filter(|it| *it != id && !new.has_gone_since(u64::MAX));
+        let old_if = |test: fn(&Group) -> bool| {
+            old.filter(|it| self.groups.get(it).is_some_and(|it| test(it)))
+        };
+        // A frozen one gives way as usual, if the founder is there and the relays will name this.
+        let has_founder = new.legacy()?.founder().is_some();
+        let will_give_way = |it: &GroupId| has_founder && lineage.predecessors.contains(it);
+        let (ended, frozen) =
+            (old_if(Group::is_over), old_if(Group::is_frozen).filter(|it| !will_give_way(it)));
+        let read = self.groups.get(&first).and_then(|it| it.last_epoch());
+        let settings_of = frozen.or(new.origin().and_then(|it| it.settings_of));
+        let origin = Origin { has_unread_past: read < Some(lineage.epoch), settings_of };
+        self.tell(id, |group, cx| group.set_origin(origin, cx));
+        if let Some(old) = ended {
+            self.tell(old, |group, cx| group.link(id, Vec::new(), cx));
+        } else if let Some(old) = frozen {
+            self.cx.conversations.predecessors.link(old, id);
+            self.cx.scope(old).event(GroupEvent::RestartChanged(Some(id)));
+        }
         Some(())
     }
 
@@ -168,6 +217,10 @@ impl Device {
     }
 
     fn take_relays_word(&mut self, old: GroupId, named: Named) {
+        if self.group(old).is_some_and(|it| it.restart().is_some_and(|it| it.successor().is_some()))
+        {
+            return;
+        }
         self.tell(old, |group, _| group.restart().named = Some(named));
         self.pass_on_permissions(old, named.id, false);
     }

@@ -7,6 +7,7 @@ pub(super) mod restart;
 pub(super) mod seating;
 pub(super) mod seats;
 pub(super) mod suspects;
+pub(super) mod unadded;
 pub(super) mod unseating;
 pub(super) mod welcome;
 

@@ -273,6 +273,26 @@ impl<'a> GroupView<'a> {
         self.group.seats.restart.as_ref()?.plan.as_ref()
     }
 
+    /// Whether this device has made it in a frozen one's place, and is still adding that one's people.
+    pub fn is_completing_restart(&self) -> bool {
+        self.group.is_completing_restart()
+    }
+
+    /// The handles of those whom it then could not add, until that is [dismissed](crate::Device::dismiss_unadded).
+    pub fn unadded(&self) -> Vec<String> {
+        self.group.seats.unadded.as_ref().and_then(|it| it.handles()).unwrap_or_default()
+    }
+
+    /// Whether another device has made it in a frozen one's place.
+    pub fn was_restarted_elsewhere(&self) -> bool {
+        self.group.origin().is_some()
+    }
+
+    /// Whether that one had changes which this device never read.
+    pub fn has_unread_past(&self) -> bool {
+        self.group.origin().is_some_and(|it| it.has_unread_past)
+    }
+
     /// How its restart stands, if the device knows of one.
     pub fn restart(&self) -> Option<RestartState> {
         self.group.seats.restart.as_ref()?.state()

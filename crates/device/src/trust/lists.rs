@@ -133,15 +133,18 @@ impl SeenLists {
         }
     }
 
-    /// Holds a list, whose signatures have been checked, against those that were seen before.
-    pub(crate) fn judge(&mut self, list: &Account) -> Fork {
-        let mut fork = Fork::default();
-        let Some(seen) = self.accounts.get(&list.id()) else { return fork };
+    /// Holds a list, whose signatures have been checked, against those that were seen before. `late` are
+    /// known otherwise to have been linked by a dead credential.
+    pub(crate) fn judge(&mut self, list: &Account, late: &BTreeSet<DeviceId>) -> Fork {
+        let (mut fork, unseen) = (Fork::default(), Seen::default());
+        let seen = self.accounts.get(&list.id()).or((!late.is_empty()).then_some(&unseen));
+        let Some(seen) = seen else { return fork };
         let users = BTreeMap::from_iter(seen.devices.iter().map(|(id, it)| (&it.invitation, *id)));
         let is_dead = |id, fork: &Fork| seen.has_revoked(id) || fork.impostors.contains(&id);
         for device in list.devices().iter().filter(|it| !seen.knows(it.id)) {
             let is_reuse = users.get(&device.invitation).is_some_and(|user| *user != device.id);
-            if is_reuse || device.sponsor.is_some_and(|sponsor| is_dead(sponsor, &fork)) {
+            let is_posthumous = device.sponsor.is_some_and(|sponsor| is_dead(sponsor, &fork));
+            if is_reuse || is_posthumous || late.contains(&device.id) {
                 fork.impostors.insert(device.id);
             }
             let is_disowned = |id| seen.fate(id) == Fate::RevokedByDevice;
@@ -162,8 +165,13 @@ impl SeenLists {
     }
 
     /// The same, and remembers all of the list that is not a dead credential's doing.
-    pub(crate) fn take(&mut self, list: &Account, output: &mut DurableOutput) -> Fork {
-        let (id, fork) = (list.id(), self.judge(list));
+    pub(crate) fn take(
+        &mut self,
+        list: &Account,
+        late: &BTreeSet<DeviceId>,
+        output: &mut DurableOutput,
+    ) -> Fork {
+        let (id, fork) = (list.id(), self.judge(list, late));
         let is_revoked = |it: &ListedDevice| {
             matches!(it.ended, Some((Ending::Revoked, _))) && !fork.victims.contains(&it.id)
         };

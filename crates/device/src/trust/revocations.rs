@@ -2,8 +2,10 @@
 //!
 //! The device encrypts nothing in a group while one of them is a member, adds none of them, and
 //! believes no device list that shows one as valid. So it does not rely on the relay to act on them.
+//! It also [gives back](crate::directory::lost_revocations) those that the relays may have lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hawser_protocol::wire::Revocation;
 use hawser_protocol::{Account, DeviceId};
@@ -24,6 +26,12 @@ struct Known {
     evidence: Option<Revocation>,
     /// Whether this device has asked for it. Evidence does not show that a list has taken it.
     was_asked_for: bool,
+    /// When it was first learnt, by the log's time, or 0 until the first connection after an upgrade.
+    learnt_ms: u64,
+    /// The end of the latest loss since which the relays are known to have had it.
+    outlasts_ms: u64,
+    /// Whether they have lost entries that may have included it.
+    was_at_risk: bool,
 }
 
 #[derive(Debug, Default)]
@@ -36,6 +44,12 @@ pub(crate) struct Revocations {
     /// The number of the latest. It changes whenever the set does.
     latest: u64,
     pub(crate) lists: SeenLists,
+    /// The end of the relays' latest loss of entries, or 0.
+    lost_until_ms: u64,
+    /// Whether this device has proved a later one, which they have yet to tell of.
+    has_proved_loss: bool,
+    /// Those to send again, until the directory takes them.
+    pub(crate) to_send_back: BTreeSet<DeviceId>,
 }
 
 impl Revocations {
@@ -68,6 +82,7 @@ impl Revocations {
         &mut self,
         device: DeviceId,
         evidence: Option<Revocation>,
+        log_ms: u64,
         output: &mut DurableOutput,
     ) {
         let was_asked_for = evidence.is_none() || self.was_asked_for(device);
@@ -80,7 +95,15 @@ impl Revocations {
             return;
         }
         self.latest += 1;
-        self.known.insert(device, Known { number: self.latest, evidence, was_asked_for });
+        let known = Known {
+            number: self.latest,
+            evidence,
+            was_asked_for,
+            learnt_ms: log_ms,
+            outlasts_ms: self.lost_until_ms,
+            was_at_risk: false,
+        };
+        self.known.insert(device, known);
         output.touch(Key::Revocation(device));
         if self.known.len() > KEPT
             && let Some((&oldest, _)) = self.known.iter().min_by_key(|(_, it)| it.number)
@@ -88,6 +111,69 @@ impl Revocations {
             self.known.remove(&oldest);
             output.touch(Key::Revocation(oldest));
         }
+    }
+
+    /// Takes a Ready's time, and its span of lost entries.
+    pub(crate) fn handle_ready(
+        &mut self,
+        log_ms: u64,
+        lost: Range<u64>,
+        output: &mut DurableOutput,
+    ) {
+        self.lost_until_ms = lost.end;
+        for (device, known) in &mut self.known {
+            let before = (known.learnt_ms, known.was_at_risk);
+            if known.learnt_ms == 0 {
+                known.learnt_ms = log_ms;
+            }
+            if known.outlasts_ms < lost.end && known.learnt_ms >= lost.start {
+                known.was_at_risk = true;
+                self.to_send_back.insert(*device);
+            }
+            if before != (known.learnt_ms, known.was_at_risk) {
+                output.touch(Key::Revocation(*device));
+            }
+        }
+    }
+
+    /// The end of the latest loss that the relays have told of, or 0.
+    pub(crate) fn lost_until_ms(&self) -> u64 {
+        self.lost_until_ms
+    }
+
+    /// The relays lack a record of this time.
+    pub(crate) fn note_lost_record(&mut self, time_ms: u64) {
+        self.has_proved_loss |= self.lost_until_ms < time_ms;
+    }
+
+    /// The relays have it again, or never will.
+    pub(crate) fn note_sent_back(&mut self, device: DeviceId, output: &mut DurableOutput) {
+        if let Some(known) = self.known.get_mut(&device) {
+            known.outlasts_ms = self.lost_until_ms;
+            output.touch(Key::Revocation(device));
+        }
+    }
+
+    /// Holds a list against all that is known, and remembers none of it.
+    pub(crate) fn judge(&mut self, list: &Account) -> Fork {
+        self.lists.judge(list, &self.late_links(list))
+    }
+
+    /// The devices that a revoked one has linked since this one learnt of that. Clocks differ a little,
+    /// so this goes by time only where the list may have been without that revocation.
+    fn late_links(&self, list: &Account) -> BTreeSet<DeviceId> {
+        let is_late = |sponsor: DeviceId, enrolled_ms: u64| {
+            let known = self.known.get(&sponsor).filter(|it| it.learnt_ms > 0)?;
+            let amendment = known.evidence.as_ref()?.amendment.as_ref();
+            let is_rewritten = known.was_at_risk
+                || self.has_proved_loss
+                || list.revocation(sponsor).is_none_or(|it| it.amendment.as_ref() != amendment);
+            Some(is_rewritten && enrolled_ms > known.learnt_ms)
+        };
+        let late = list.devices().iter().filter(|device| {
+            device.sponsor.and_then(|it| is_late(it, device.enrolled_ms)).unwrap_or(false)
+        });
+        late.map(|it| it.id).collect()
     }
 
     /// Forgets what only a thief has said: the revocation of a device that an attested list shows as
@@ -121,17 +207,18 @@ impl Revocations {
         list: &Account,
         from: u64,
         is_attested: bool,
+        log_ms: u64,
         output: &mut DurableOutput,
     ) -> Fork {
         // A list that was cut before a revocation would make honest devices look like a thief's.
         let fork = match is_attested || !self.lists.has_new_revocation(list) {
-            true => self.lists.take(list, output),
-            false => self.lists.judge(list),
+            true => self.lists.take(list, &self.late_links(list), output),
+            false => self.judge(list),
         };
         let ended = list.devices().iter().filter(|it| it.ended.is_some_and(|(_, at)| at >= from));
         for revocation in ended.filter_map(|device| list.revocation(device.id)) {
             if revocation.amendment.is_some() && !fork.victims.contains(&revocation.device) {
-                self.learn(revocation.device, Some(revocation), output);
+                self.learn(revocation.device, Some(revocation), log_ms, output);
             }
         }
         fork

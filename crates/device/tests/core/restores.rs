@@ -114,6 +114,33 @@ fn a_group_that_has_been_rolled_back_is_in_trouble_and_can_be_left() {
     assert!(world.view(0, group).member(world.id(1)).is_none());
 }
 
+/// Bug KA24. The federation has nine relays.
+#[test]
+fn a_device_that_is_held_back_by_some_relays_tries_the_rest_and_then_stops() {
+    for images in [8, usize::MAX] {
+        let (mut world, _) = World::with_group(1);
+        world.go_offline(0);
+        let (mut refusals, about) = (
+            0,
+            hawser_protocol::About { subject: Subject::Hello, group: <_>::default(), number: 0 },
+        );
+        world.tamper = Box::new(move |_, notice| match notice.kind {
+            Some(Kind::Ready(_)) if refusals < images => {
+                refusals += 1;
+                vec![about.refuse(Reason::Held.because("old copies"))]
+            }
+            _ => vec![notice],
+        });
+        world.go_online(0);
+        world.run(120_000);
+        let device = &world.phones[0].device;
+        assert_eq!(
+            (device.relay().is_some(), device.rejection().is_none()),
+            (images == 8, images == 8)
+        );
+    }
+}
+
 /// Bug Y2.
 #[test]
 fn a_leap_of_the_devices_clock_does_not_move_the_relays() {

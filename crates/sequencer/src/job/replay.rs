@@ -96,6 +96,7 @@ pub(super) fn entry(
     let Start { record, time_ms, group_info } = tree.start.clone();
     let (epoch, tree, welcome) = (tree.epoch(), tree.exported(), own.into());
     Ok(Entry {
+        lineage: None,
         group: about.group,
         asked: about.number,
         epoch,

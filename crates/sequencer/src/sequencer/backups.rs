@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{
-    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount,
+    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount, SavedSubscriber,
 };
 use hawser_protocol::{AccountId, Denial, GroupId};
 use serde::{Deserialize, Serialize};
@@ -96,7 +96,13 @@ impl Sequencer {
             let (key_package, stocked_ms) = (device.last_resort.clone(), device.last_resort_ms);
             Some(LastResort { device: listed.id, key_package, stocked_ms })
         });
+        let subscribers = account.valid_devices().filter_map(|listed| {
+            let live = self.state.subscriber(listed.id).filter(|it| !it.is_dropped)?;
+            let subscription = Some((*live.subscription).clone());
+            Some(SavedSubscriber { device: listed.id, subscription })
+        });
         SavedAccount {
+            subscribers: subscribers.collect(),
             list: list_from(id, self.state.directory(id).entries(id), 0),
             skeleton: skeleton.into(),
             blocks: self.state.block_list(id).cloned(),

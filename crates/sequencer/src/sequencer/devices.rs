@@ -57,7 +57,10 @@ impl Sequencer {
             let list = list_from(device.account, entries, from);
             let blocks = self.state.block_list(device.account);
             let differs = blocks.map_or(0, |it| it.version) != hello.block_version;
+            let lost = self.state.lost_span().unwrap_or_default();
             Ok(Ready {
+                lost_from_ms: lost.start,
+                lost_until_ms: lost.end,
                 block_list: differs.then(|| blocks.cloned().unwrap_or_default()),
                 held_ms: Some(self.state.held_ms(id).unwrap_or(0)),
                 time_ms: now.wall_ms,

@@ -52,7 +52,8 @@ impl Sequencer {
     fn start_entry(&mut self, to: Origin, about: About, tree: Arc<Tree>, welcomes: Option<Bytes>) {
         let shard = self.state.shard(self.state.layout.group_shard(about.group));
         let time_tag = shard.continuity.tag_at(tree.start.time_ms);
-        self.start(Work::Entry { to, about, tree, time_tag, welcomes });
+        let lineage = self.lineage(about.group).map(Box::new);
+        self.start(Work::Entry { to, about, tree, time_tag, welcomes, lineage });
     }
 
     pub(super) fn welcome_read(

@@ -384,7 +384,12 @@ impl Sequencer {
                 self.charge(time_ms, origin.device, entry.len());
                 self.last_known_applied(origin, &known, ends_wait);
             }
-            Applied::Restored => self.acknowledge_endings_everywhere(),
+            Applied::Restored => {
+                self.acknowledge_endings_everywhere();
+                if self.is_restored() {
+                    self.push.restart_reviews();
+                }
+            }
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();

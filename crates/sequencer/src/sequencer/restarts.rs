@@ -8,7 +8,7 @@ use std::time::Duration;
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::frozen::{Awaiting, State as Answer};
 use hawser_protocol::wire::{
-    Frozen, LastKnown, Message, Notice, Reason, Refusal, RestartPermit, Subject,
+    Frozen, LastKnown, Lineage, Message, Notice, Reason, Refusal, RestartPermit, Subject,
 };
 use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
@@ -288,6 +288,19 @@ impl Sequencer {
             if !missing.is_empty() || group.lacks_latest_roll() || is_heir {
                 return name(missing, known.asks_first.then(|| permit(wanted)));
             }
+            // A device of release 0.2.0 cannot ask its user. A group that has been made seats nobody more.
+            if !self.has_made(wanted)
+                && !known.asks_first
+                && !witnesses.missing(epoch, true).is_empty()
+            {
+                let why = "a device that may know of a removal can never answer, so somebody must \
+                    confirm the people; update this app, and restart the group again";
+                return Err(Reason::Forbidden.because(why).into());
+            }
+        }
+        // It would take that group's place in the index of successors.
+        if self.state.predecessors(wanted).any(|it| it != known.group) {
+            return Err(Reason::Invalid.because("that id continues another group").into());
         }
         // A node that has yet to apply another shard's restore would take its devices for lost.
         self.phase().check_open()?;
@@ -297,6 +310,17 @@ impl Sequencer {
             Action::PermitRestart { to, group, epoch, replaces, successor: wanted },
         );
         Ok(None)
+    }
+
+    /// The frozen groups that this live one continues, if it does.
+    pub(super) fn lineage(&self, id: GroupId) -> Option<Lineage> {
+        let mut claimed = self.state.predecessors(id).peekable();
+        claimed.peek()?;
+        let founder = self.state.person(self.state.group(id)?.creator)?;
+        let first = claimed.find(|old| id.continues(*old, founder).is_some())?;
+        let earlier = |it: &GroupId| self.state.predecessors(*it).next();
+        let predecessors = std::iter::successors(Some(first), earlier).take(LINKS).collect();
+        Some(Lineage { predecessors, founder, epoch: self.state.frozen_group(first)?.epoch() })
     }
 
     fn successor_of(&self, group: &FrozenGroup) -> Option<GroupId> {

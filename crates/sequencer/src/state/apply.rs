@@ -240,7 +240,7 @@ impl StateMachine {
             Action::Decree(decree) => self.decrees.apply(decree),
             Action::Barrier => {}
             Action::Restore(step) => {
-                self.apply_restore(decode(step)?, time_ms);
+                self.apply_restore(version, decode(step)?, time_ms);
                 return Ok(Applied::Restored);
             }
             Action::LastKnown(origin, known) => {

@@ -22,11 +22,16 @@ struct IndexedList {
     /// Whom it blocks. A commit may add thousands of people, and each of their lists is consulted.
     #[serde(skip)]
     blocked: HashSet<AccountId>,
+    /// Their handles. One whose account a restore has lost may be invited again under hers.
+    #[serde(skip)]
+    handles: HashSet<String>,
 }
 
 impl From<BlockList> for IndexedList {
     fn from(list: BlockList) -> Self {
-        Self { blocked: list.entries.iter().filter_map(Block::blocked).collect(), list }
+        let people = list.entries.iter().filter(|it| it.blocked().is_some());
+        let handles = people.map(|it| it.handle.clone()).collect();
+        Self { blocked: list.entries.iter().filter_map(Block::blocked).collect(), handles, list }
     }
 }
 
@@ -78,9 +83,13 @@ impl State {
         self.block_list(person).is_some_and(|list| list.keeps(group, since))
     }
 
-    /// Whether this person has blocked the owner of that device, in O(1). Nobody can block herself.
+    /// Whether this person has blocked the owner of that device. Nobody can block herself.
     pub(crate) fn has_blocked(&self, person: AccountId, device: DeviceId) -> bool {
-        let Some(IndexedList { blocked, .. }) = self.indexed_list(person) else { return false };
-        self.person(device).is_some_and(|owner| owner != person && blocked.contains(&owner))
+        let list = self.indexed_list(person).filter(|it| !it.blocked.is_empty());
+        let Some(IndexedList { blocked, handles, .. }) = list else { return false };
+        let is_named = |it| self.directory(it).handle(it).is_some_and(|it| handles.contains(&it));
+        let is_blocked =
+            |it| blocked.contains(&it) || (self.restored_ms().is_some() && is_named(it));
+        self.person(device).is_some_and(|owner| owner != person && is_blocked(owner))
     }
 }

@@ -89,6 +89,11 @@ impl FrozenGroup {
         LastKnown { group, epoch, roll: Some(roll.into()), going, successor, ..<_>::default() }
     }
 
+    /// The latest epoch that it is known to have had.
+    pub(crate) fn epoch(&self) -> u64 {
+        self.next_epoch.saturating_sub(1).max(self.wanted_epoch)
+    }
+
     /// Its size, in the units of [`items`].
     pub(crate) fn items(&self) -> usize {
         GROUP_ITEMS + self.facts.len() + self.going.len() + WITNESS_ITEMS * self.witnesses.len()

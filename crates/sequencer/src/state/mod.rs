@@ -252,6 +252,17 @@ impl State {
         self.shards().filter_map(|shard| shard.continuity.restored_ms()).chain(restores).max()
     }
 
+    /// A span that ends then, and covers all that has been lost.
+    pub(crate) fn lost_span(&self) -> Option<std::ops::Range<u64>> {
+        // A backup's pages are read one after another, and an idle shard's log may be an hour old.
+        const MARGIN_MS: u64 = hawser_protocol::limits::DAY_MS;
+        let until_ms = self.restored_ms()?;
+        let restores = self.machines.iter().map(|it| &it.restoration).filter(|it| it.has_begun());
+        let saved_ms = restores.map(|it| it.saved_ms).max();
+        let rollbacks = self.shards().filter_map(|shard| shard.continuity.lost_from_ms());
+        Some(rollbacks.chain(saved_ms).min()?.saturating_sub(MARGIN_MS)..until_ms)
+    }
+
     pub(crate) fn account(&self, id: AccountId) -> Account {
         self.directory(id).account(id)
     }
@@ -360,7 +371,8 @@ impl State {
 
     /// Replaces a shard's state, and returns the old one.
     pub(crate) fn replace(&mut self, id: ShardId, snapshot: Snapshot) -> StateMachine {
-        let Snapshot { shard, push, blocks, decrees, restoration, .. } = snapshot;
+        let Snapshot { shard, push, blocks, decrees, mut restoration, .. } = snapshot;
+        restoration.index_successors();
         let machine = StateMachine { id, shard, push, blocks, decrees, restoration };
         let old = std::mem::replace(self.machine(id), machine);
         self.update_phase();

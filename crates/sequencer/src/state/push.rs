@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_protocol::push::GROUPS;
-use hawser_protocol::wire::{PushCursor, PushSubscription};
+use hawser_protocol::wire::{Message, PushCursor, PushSubscription, SavedSubscriber};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +125,17 @@ impl PushState {
             let keys = self.mentions.iter_from(&(group, DeviceId::default())).map(|(key, _)| *key);
             let members = Vec::from_iter(keys.take_while(|key| key.0 == group).map(|key| key.1));
             self.forget_members(group, &members);
+        }
+    }
+
+    /// No device is connected during a restore, and the groups that it had read are gone.
+    pub(super) fn restore(&mut self, saved: &SavedSubscriber, time_ms: u64) {
+        // Decoding it afresh copies it, as slices would keep the whole entry of the log in memory.
+        let copy = |it: &PushSubscription| PushSubscription::decode(&it.encode_to_vec()[..]).ok();
+        if let Some(subscription) = saved.subscription.as_ref().and_then(copy).map(Arc::new) {
+            let (wakefulness, cursors) = (Wakefulness::Asleep, Vec::new());
+            let report = PushAction::Report { subscription, wakefulness, cursors };
+            self.apply(saved.device, report, time_ms);
         }
     }
 

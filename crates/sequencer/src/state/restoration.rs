@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::restore_step::Stage;
-use hawser_protocol::wire::{BackupPage, LastKnown, Reason, RestoreStep};
+use hawser_protocol::wire::{BackupPage, LastKnown, ListEntry, Message, Reason, RestoreStep};
 use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, ListedDevice};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,12 @@ pub(crate) struct Restoration {
     /// Only entries of format 16 add to these, and its snapshots have them apart.
     #[serde(skip)]
     pub(super) held: PagedMap<GroupId, Arc<HeldReports>>,
+    /// Likewise. The backup was made no earlier than this.
+    #[serde(skip)]
+    pub(super) saved_ms: u64,
+    /// The frozen group of which each id has been permitted as the successor. It is derived from the groups.
+    #[serde(skip)]
+    predecessors: PagedMap<GroupId, GroupId>,
 }
 
 impl Restoration {
@@ -113,14 +119,22 @@ impl Restoration {
     /// A compare-and-set, so that of two admins only one makes a group.
     pub(super) fn permit(
         &mut self,
-        group: GroupId,
+        id: GroupId,
         replaces: Option<GroupId>,
         successor: (DeviceId, GroupId),
     ) {
-        if let Some(group) = self.groups.get_mut(&group).map(Arc::make_mut)
+        if let Some(group) = self.groups.get_mut(&id).map(Arc::make_mut)
             && group.successor.map(|it| it.1) == replaces
         {
             group.successor = Some(successor);
+            replaces.inspect(|it| _ = self.predecessors.remove(it));
+            self.predecessors.insert(successor.1, id);
+        }
+    }
+
+    pub(super) fn index_successors(&mut self) {
+        for (id, group) in self.groups.iter_from(&GroupId::default()) {
+            group.successor.inspect(|it| _ = self.predecessors.insert(it.1, *id));
         }
     }
 }
@@ -145,7 +159,7 @@ impl StateMachine {
         }
     }
 
-    pub(super) fn apply_restore(&mut self, step: RestoreStep, time_ms: u64) {
+    pub(super) fn apply_restore(&mut self, version: u8, step: RestoreStep, time_ms: u64) {
         if self.needs(&step) != Ok(true) {
             return;
         }
@@ -157,14 +171,14 @@ impl StateMachine {
             }
             Stage::Page => {
                 restoration.pages.insert(step.number);
-                self.restore_page(step.page.unwrap_or_default(), time_ms);
+                self.restore_page(version, step.page.unwrap_or_default(), time_ms);
             }
             Stage::Finish => (restoration.pages, restoration.is_finished) = (BTreeSet::new(), true),
         }
     }
 
-    fn restore_page(&mut self, page: BackupPage, time_ms: u64) {
-        let Self { shard, blocks, decrees, restoration, .. } = self;
+    fn restore_page(&mut self, version: u8, page: BackupPage, time_ms: u64) {
+        let Self { shard, push, blocks, decrees, restoration, .. } = self;
         page.revoked_clerks.iter().for_each(|key| shard.revoked_clerks.insert(key));
         decrees.revoked_edges.extend(page.revoked_edges);
         decrees.operator_generation = decrees.operator_generation.max(page.operator_generation);
@@ -175,6 +189,12 @@ impl StateMachine {
             shard.directory.restore(&saved, time_ms).iter().for_each(|it| {
                 shard.roll_index.note_listed(it);
             });
+            // Release 0.2.0 knows neither of these, and its nodes may be applying the same entry.
+            if version > V15 {
+                let last = saved.list.entries.last().and_then(|it| ListEntry::decode(&it[..]).ok());
+                restoration.saved_ms = last.map_or(0, |it| it.time_ms).max(restoration.saved_ms);
+                saved.subscribers.iter().for_each(|it| push.restore(it, time_ms));
+            }
             saved
                 .blocks
                 .into_iter()
@@ -182,6 +202,7 @@ impl StateMachine {
         }
         for known in &page.groups {
             restoration.groups.insert(known.group, Arc::new(FrozenGroup::saved(known)));
+            known.successor.inspect(|it| _ = restoration.predecessors.insert(*it, known.group));
         }
     }
 }
@@ -195,6 +216,11 @@ impl State {
     pub(crate) fn frozen_group(&self, id: GroupId) -> Option<&FrozenGroup> {
         let frozen = self.restoration(self.layout.group_shard(id)).groups.get(&id);
         frozen.filter(|_| self.group(id).is_none()).map(Arc::as_ref)
+    }
+
+    /// The frozen groups that have been permitted this successor. An honest founder's id has only one.
+    pub(crate) fn predecessors(&self, id: GroupId) -> impl Iterator<Item = GroupId> {
+        self.machines.iter().filter_map(move |it| it.restoration.predecessors.get(&id).copied())
     }
 
     /// A shard's frozen groups from this id on, in order.

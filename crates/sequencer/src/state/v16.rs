@@ -20,6 +20,7 @@ pub(super) struct Added {
     branches: Branches,
     skipped_time: SkippedTime,
     held: PagedMap<GroupId, Arc<HeldReports>>,
+    saved_ms: u64,
 }
 
 impl Added {
@@ -29,15 +30,18 @@ impl Added {
         let branches = snapshot.shard.continuity.branches.clone();
         let skipped_time = snapshot.shard.skipped_time.clone();
         let held = snapshot.restoration.held.clone();
+        let saved_ms = snapshot.restoration.saved_ms;
         let is_empty = held.is_empty()
+            && saved_ms == 0
             && reported.is_empty()
             && branches.is_empty()
             && skipped_time.is_empty();
-        (!is_empty).then_some(Self { reported, branches, skipped_time, held })
+        (!is_empty).then_some(Self { reported, branches, skipped_time, held, saved_ms })
     }
 
     pub(super) fn complete(self, mut snapshot: Snapshot) -> Snapshot {
-        let Self { reported, branches, skipped_time, held } = self;
+        let Self { reported, branches, skipped_time, held, saved_ms } = self;
+        snapshot.restoration.saved_ms = saved_ms;
         snapshot.shard.skipped_time = skipped_time;
         snapshot.restoration.held = held;
         snapshot.shard.continuity.branches = branches;

@@ -209,3 +209,25 @@ fn one_person_can_have_a_device_prompted_only_so_often() {
     (0..2000).for_each(|it| _ = insist(&mut dock, 1, &answer(it)).unwrap());
     assert_eq!(dock.node.pushed(dock.id(2)), 2000);
 }
+
+/// Bug BR1. Such a device does not set `asks_first`.
+#[test]
+fn a_device_of_the_last_release_does_not_go_on_without_a_witness_who_has_ended() {
+    let mut dock = restored();
+    let unknown = DeviceId { high: 7, low: 7 };
+    let old = LastKnown { roll: roll(&dock, 2, 0, &[unknown]), ..ask(group(0), 1) };
+    assert_eq!(insist(&mut dock, 2, &old), Err(Reason::Forbidden));
+    let updated = LastKnown { asks_first: true, is_confirmed: true, ..old };
+    assert!(matches!(insist(&mut dock, 2, &updated), Ok(State::Permit(_))));
+}
+
+/// Open bug KA21. Phone 1 is an ordinary member, and claims a later epoch that has only herself.
+#[test]
+#[should_panic(expected = "the admin is refused")]
+fn a_members_false_roll_does_not_stop_a_restart() {
+    let mut dock = restored();
+    let lie = report(GROUP, 999, roll(&dock, 1, 0, &[]));
+    insist(&mut dock, 1, &lie).unwrap();
+    let own = LastKnown { roll: roll(&dock, 0, 0, &[]), ..ask(GROUP, 1) };
+    assert!(insist(&mut dock, 0, &own).is_ok(), "the admin is refused");
+}

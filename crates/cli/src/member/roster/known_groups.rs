@@ -38,6 +38,10 @@ pub(super) struct KnownGroup {
     gone: HandleSet,
     /// Those whom this device left out in restarting it. It may know of removals that its timeline lacks.
     left_out: HandleSet,
+    /// Whether another device has restarted it, which may have left people out for a reason.
+    was_restarted_elsewhere: bool,
+    /// Those of the chain whose predecessors had changes that this device never read.
+    after_unread: BTreeSet<GroupId>,
     /// The timeline lacks some of what happened up to this time: before a seat, in a gap, or by trimming.
     forgotten_ms: u64,
 }
@@ -127,8 +131,24 @@ impl KnownGroup {
                 RestartState::Done { left_out, .. } => left_out,
                 _ => Vec::new(),
             }));
+            let views = || chain.iter().filter_map(|it| device.group(*it));
+            let was_restarted_elsewhere = views().any(|it| it.was_restarted_elsewhere());
+            let after_unread =
+                views().filter(|it| it.has_unread_past()).map(|it| it.id()).collect();
             let (seen, gone, forgotten_ms) = Default::default();
-            Ok(Self { id, roll, awaited, since, chain, seen, gone, left_out, forgotten_ms })
+            Ok(Self {
+                id,
+                roll,
+                awaited,
+                since,
+                chain,
+                seen,
+                gone,
+                left_out,
+                was_restarted_elsewhere,
+                after_unread,
+                forgotten_ms,
+            })
         }
     }
 
@@ -151,7 +171,7 @@ impl KnownGroup {
         self.since == 0
     }
 
-    fn note(&mut self, Entry { kind, time_ms, .. }: Entry) {
+    fn note(&mut self, Entry { group, kind, time_ms, .. }: Entry) {
         let follows_loss = match kind {
             Kind::Epoch { cause: Cause::Commit { added, removed, staying, roll, .. }, .. } => {
                 let going = removed.into_iter().map(|it| it.person).chain(roll.struck);
@@ -167,7 +187,9 @@ impl KnownGroup {
                 false
             }
             // Nobody but the founder is in a group before its first commit.
-            Kind::Epoch { cause: Cause::Added { .. }, epoch, .. } => epoch > 1,
+            Kind::Epoch { cause: Cause::Added { .. }, epoch, .. } => {
+                epoch > 1 || self.after_unread.contains(&group)
+            }
             Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => true,
             Kind::Gap { from, .. } => from == 0,
             _ => false,
@@ -187,6 +209,10 @@ impl KnownGroup {
         let shown = account.map_or(&self.gone, |_| &self.seen);
         if shown.contains(person) || self.left_out.contains(person) {
             Err("this person has been removed, or has left; only `hawser add` undoes that")
+        } else if self.was_restarted_elsewhere && self.seen.contains(person) {
+            Err(
+                "another device's restart left this person out, perhaps for a removal; use `hawser add`",
+            )
         } else if account.is_some_and(|it| it.opened_ms() <= self.forgotten_ms) {
             Err(
                 "this device's history is too short to show whether this person was removed; use `hawser add`",

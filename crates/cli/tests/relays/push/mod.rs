@@ -115,6 +115,19 @@ fn a_federation_gets_its_key_by_one_command_and_its_pushes_are_signed_and_hold_n
     assert_eq!(push.headers["content-length"], length);
 }
 
+/// Bug XB4.
+#[test]
+fn a_closed_app_is_woken_for_a_group_that_is_restarted_after_a_restore() {
+    let (mut fleet, mut service) = (Fleet::start(1, LOOPBACK), Service::new());
+    let [ada, bram] = dock(&fleet, ["ada", "bram"]);
+    subscribe(&fleet, &bram, service.subscription("bram"));
+    fleet.admin(&["backup", "people"]);
+    crate::backups::lose_and_restore(&mut fleet, "people");
+    let new = ada.ok(&["restart", "Dock"]).remove(0)["group"].clone();
+    ada.ok(&["send", "Dock", "berth nine"]);
+    assert_eq!(service.next("bram").payload["notification"]["data"]["group"], new);
+}
+
 #[test]
 fn a_push_that_its_leader_dies_with_is_sent_by_the_next_leader() {
     let (mut fleet, mut service) = (Fleet::start(3, LOOPBACK), Service::new());

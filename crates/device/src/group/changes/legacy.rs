@@ -2,7 +2,7 @@
 //!
 //! That is the device's own roster, less whatever it or another knows to have gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::last_known::Roll;
@@ -11,7 +11,7 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use super::intents::Intents;
 use super::pending_removals::PendingRemovals;
-use crate::base::peer::Peer;
+use crate::base::peer::{Peer, Person};
 use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
 use crate::trust::roster::Roster;
@@ -27,9 +27,11 @@ pub(crate) struct Legacy<'a> {
 pub(crate) struct Inheritance {
     pub(crate) policy: Policy,
     /// All but this one.
-    pub(crate) devices: Vec<DeviceId>,
+    pub(crate) seated: Vec<Peer>,
     /// The handles of those who have yet to enrol.
     pub(crate) reserved: Vec<String>,
+    /// All who are kept, but the user.
+    pub(crate) others: Vec<Person>,
     /// The handles of all who are kept, and of the rest.
     pub(crate) people: Vec<String>,
     pub(crate) left_out: Vec<String>,
@@ -101,10 +103,14 @@ impl Legacy<'_> {
         }
         let people = BTreeSet::from_iter(kept.iter().map(|it| it.person.clone()));
         let people = people.into_iter().collect();
-        let (reserved, seated): (Vec<_>, Vec<_>) = kept.into_iter().partition(Peer::is_absent);
-        let devices = seated.iter().map(|it| it.device).filter(|it| *it != cx.device.id).collect();
+        let others = kept.iter().filter(|it| it.account != me);
+        let others = BTreeMap::from_iter(others.map(|it| (it.account, it.person.clone())));
+        let others =
+            others.into_iter().map(|(account, person)| Person { account, person }).collect();
+        let (reserved, mut seated): (Vec<_>, Vec<_>) = kept.into_iter().partition(Peer::is_absent);
+        seated.retain(|it| it.device != cx.device.id);
         let reserved = reserved.into_iter().map(|it| it.person).collect();
-        Some(Inheritance { policy, devices, reserved, people, left_out })
+        Some(Inheritance { policy, seated, reserved, others, people, left_out })
     }
 
     /// The members of a group that continues this one from this epoch who may not belong there. Those

@@ -81,7 +81,7 @@ impl RevokedMembers {
         let is_sound =
             || device.trust.verify_revocation(revocation, &Certificate::of(member), 0).is_ok();
         if id != device.id && (device.revoked.evidence(id) == Some(revocation) || is_sound()) {
-            device.revoked.learn(id, Some(revocation.clone()), &mut device.output);
+            device.revoked.learn(id, Some(revocation.clone()), device.log_ms(), &mut device.output);
             self.members.insert(id, None);
         }
     }

@@ -212,6 +212,7 @@ impl Group {
                 self.welcome_expired(refusal.number, cx);
             }
             (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
+                cx.device.revoked.note_lost_record(self.feed.read_ms());
                 self.feed.handle_rollback(cx);
                 self.report_last_known(false);
             }
@@ -270,11 +271,14 @@ impl Group {
     }
 
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {
-        self.checks.is_inquiring(id)
+        self.checks.is_inquiring(id) || self.seats.unadded.iter().any(|it| it.is_inquiring(id))
     }
 
     pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
-        self.checks.handle_attested(found, cx);
+        match self.seats.unadded.as_mut().filter(|it| it.is_inquiring(found.id)) {
+            Some(unadded) => unadded.handle_attested(found, cx),
+            None => self.checks.handle_attested(found, cx),
+        }
     }
 
     pub(crate) fn handle_collect(&mut self, epoch: u64) {

@@ -38,6 +38,9 @@ pub(crate) struct Restart {
     /// Those whom its last report had as going.
     #[serde(skip)]
     pub(in crate::group) told: BTreeSet<u64>,
+    /// Once it is done: the epoch and the roll of the last group of the conversation, for relays that have lost that.
+    #[serde(skip)]
+    pub(in crate::group) later_roll: Option<LastRoll>,
     #[serde(skip)]
     pub(in crate::group) repeat: RetryTimer,
 }
@@ -50,10 +53,19 @@ pub(crate) struct Named {
     pub(crate) is_by_heir: bool,
 }
 
+/// What a device keeps of a group that another has restarted.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// Whether the frozen one had epochs that this device never read.
+    pub(crate) has_unread_past: bool,
+    /// A frozen one whose settings hold here, although nothing proves that this is its successor.
+    pub(crate) settings_of: Option<GroupId>,
+}
+
 /// The roll of the last epoch that an admin's device read before its seat ended. It may be all that shows a
 /// removal or a promotion, if the relays lose the log.
-#[derive(Serialize, Deserialize)]
-pub(in crate::group) struct LastRoll {
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct LastRoll {
     pub(in crate::group) epoch: u64,
     /// An encoded `Roll`.
     pub(in crate::group) roll: Vec<u8>,
@@ -68,7 +80,8 @@ pub(in crate::group) struct Report {
 impl Restart {
     pub(in crate::group) fn ask(&mut self, has_roll: bool) {
         self.repeat.reset();
-        self.report = self.done.is_none().then_some(Report { has_roll, is_sent: false });
+        let has_word = self.done.is_none() || self.later_roll.is_some();
+        self.report = has_word.then_some(Report { has_roll, is_sent: false });
     }
 
     pub(in crate::group) fn note_answer(&mut self, answer: Option<RestartState>) {

@@ -72,11 +72,17 @@ impl Node {
             return Err(Reason::Unavailable.because("this node has not come so far in that group"));
         }
         let forbidden = || Reason::Forbidden.because("no seat of this device holds that file");
+        let gone = || Reason::Expired.because("the relays no longer have this file");
+        if self.sequencer.is_restored()
+            && self.sequencer.head(fetch.group).is_none()
+            && !fetch.group.is_direct()
+        {
+            return Err(gone());
+        }
         let seat = self
             .sequencer
             .seat_as_of(origin.device, fetch.group, u64::MAX)
             .ok_or_else(forbidden)?;
-        let gone = || Reason::Expired.because("the relays no longer have this file");
         let stored_at = self.archive.blobs(shard, name).next().ok_or_else(gone)?.number();
         if seat.last_record.is_some_and(|last| last < stored_at) {
             return Err(forbidden());

@@ -4,11 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::{PolicyEdit, RestartState};
+use hawser_client::{Failure, PolicyEdit, RestartState};
 use hawser_mls::rand_core::SeedableRng;
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::restore_step::Stage;
-use hawser_protocol::wire::{BackupPage, Message, RestartPermit, RestoreStep, frozen, notice};
+use hawser_protocol::wire::{
+    BackupPage, Message, Reason, RestartPermit, RestoreStep, frozen, notice,
+};
 use hawser_relay::admin::BackupCursor;
 use rand_chacha::ChaCha8Rng;
 
@@ -195,8 +197,8 @@ fn stale_admins_who_restart_at_once_get_one_group_with_nobody_who_was_removed() 
                 !world.ledger.has_seat(new, device) && !world.ledger.has_lost_seat(new, device)
             );
         }
-        // A phone that has been loaded since cannot tell that no copy of it sent the message.
-        let is_told = |it: &GroupEvent| matches!(it, GroupEvent::Failed { .. });
+        // It is the first that this phone has queued there.
+        let is_told = |it: &GroupEvent| matches!(it, GroupEvent::Failed { id: 1, failure: Failure::Refused(why) } if why.reason == Reason::RolledBack);
         assert!(seen(world, 5).any(is_told), "seed {seed}");
     }
 }

@@ -6,18 +6,24 @@ use super::*;
 #[test]
 #[ignore = "`make promises` runs it"]
 fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new_phone() {
-    roll_back_after_a_revocation(true);
+    roll_back_after_a_revocation(true, true);
 }
 
 /// Bug RV1.
 #[test]
-#[should_panic = "it added the thief's phone"]
 fn nor_does_one_that_has_yet_to_see_the_list_with_that_revocation() {
-    roll_back_after_a_revocation(false);
+    roll_back_after_a_revocation(false, true);
 }
 
-/// Handset 0 reads a revocation in a group, and then every relay forgets it.
-fn roll_back_after_a_revocation(sees_list: bool) {
+/// The true revocation then comes after the thief's link, where it looks honest.
+#[test]
+fn nor_once_it_has_given_that_revocation_back() {
+    roll_back_after_a_revocation(false, false);
+}
+
+/// Handset 0 reads a revocation in a group, and then every relay forgets it. The thief is quicker than
+/// its giving that back.
+fn roll_back_after_a_revocation(may_look_up: bool, thief_revokes: bool) {
     let mut quay = open(3);
     let [ana, stolen] = ["ana"; 2].map(|it| {
         let at = quay.enrol(it);
@@ -29,7 +35,7 @@ fn roll_back_after_a_revocation(sees_list: bool) {
     quay.set_online(stolen, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "data", "backup");
     let device = quay.id(stolen);
-    if !sees_list {
+    if !may_look_up {
         quay.handsets[0].passes = |it| !matches!(it.kind, Some(request::Kind::Lookup(_)));
     }
     quay.handsets[ana].device.revoke(device, now_ms());
@@ -37,20 +43,24 @@ fn roll_back_after_a_revocation(sees_list: bool) {
         quay.handsets[ana].events.contains(&Event::Revoked { device, result: Ok(()) })
             && quay.handsets[0].device.group(other).unwrap().member(device).is_none()
     });
-    if sees_list {
-        quay.settle();
-    }
     quay.set_online(ana, false);
+    quay.handsets[0].passes =
+        |it| !matches!(it.kind, Some(request::Kind::Amend(_) | request::Kind::Lookup(_)));
     copy_folders(&mut quay.fleet, &[0, 1, 2], "backup", "data");
-    quay.handsets[0].passes = |_| true;
     quay.set_online(stolen, true);
     let invitation = quay.handsets[stolen].device.sponsor(600_000, now_ms());
     let impostor = quay.enrol_with(invitation);
     quay.run_until("enrolment", |quay| quay.handsets[impostor].device.is_settled());
-    quay.handsets[impostor].device.revoke(device, now_ms());
+    if thief_revokes {
+        quay.handsets[impostor].device.revoke(device, now_ms());
+    } else {
+        quay.handsets[0].passes = |_| true;
+        [false, true].into_iter().for_each(|is_online| quay.set_online(0, is_online));
+    }
     quay.run_until("a list that shows the stolen phone as revoked", |quay| {
-        quay.handsets[impostor].events.contains(&Event::Revoked { device, result: Ok(()) })
+        quay.handsets[impostor].device.device_list().revocation(device).is_some()
     });
+    quay.handsets[0].passes = |_| true;
     quay.set_online(stolen, false);
     let (device, log) = (quay.id(impostor), tap(&mut quay, 2));
     quay.handsets[0].device.request_change(group, add_ana.clone(), now_ms()).unwrap();
@@ -75,4 +85,6 @@ fn roll_back_after_a_revocation(sees_list: bool) {
     let is_own =
         |it: &Record| matches!(&it.body, Some(Body::Commit(it)) if it.committer == quay.id(0));
     assert!(!log.borrow().iter().any(|it| adds(it) && is_own(it)));
+    let asks = |it: &Request| matches!(&it.kind, Some(request::Kind::Ask(it)) if it.additions.iter().any(|it| it.device == device));
+    assert!(!quay.handsets[0].said.iter().any(asks), "it asked another to add the thief's phone");
 }
