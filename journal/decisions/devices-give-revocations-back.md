@@ -21,7 +21,7 @@ The span begins a day before the backup's latest entry, as pages are read one af
 
 Giving it back puts the true revocation after any phone that the thief has linked meanwhile, where that looks honest. So a device also keeps the time at which it first learnt of it, and takes a later link for an impostor's ([RV1](../bugs/rv1-a-revocation-is-known-before-its-list.md)). The head that the revoker signed would not do: the authority signs none, and an honest link may follow it.
 
-Time decides only where entries were lost or the list differs, so clocks that differ a little accuse nobody in plain use. Such a phone is not added or written to. It is not evicted, as a date is only the relays' word.
+Time decides only where entries were lost or the list differs, so clocks that differ a little accuse nobody in plain use. Such a phone is not added or written to, and is evicted if a device signed the revocation. After a loss, a device also looks up that account before it writes to any phone of it that no list has shown.
 
 ## What it gives up
 

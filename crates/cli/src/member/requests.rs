@@ -133,8 +133,9 @@ async fn decline_one(group: GroupId, session: &Session) -> Result<()> {
         );
         return Ok(session.client.decline(group).await?);
     }
-    // If it was never saved, no relay will say that the device has left it.
-    let is_saved = session.view(group, |it| it.status()).await? != Status::Creating;
+    // If it was never saved, or has been lost, no relay will say that the device has left it.
+    let is_saved = |it: GroupView| it.status() != Status::Creating && !it.is_frozen();
+    let is_saved = session.view(group, is_saved).await?;
     session.client.decline(group).await?;
     super::changes::see_off_leave(group, session).await?;
     wait_until(move |device| !(is_saved && device.is_declining(group)), session).await

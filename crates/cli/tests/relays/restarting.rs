@@ -376,6 +376,12 @@ fn the_first_addition_to_a_group_that_was_restarted_alone_is_not_taken_for_the_r
     assert!(has_read(&ben, "welcome back"));
 }
 
+/// Enrols a person whose account the restore has lost.
+fn invited_again(fleet: &Fleet, person: &str) -> Member {
+    let code = String::from_utf8(fleet.hawser(&["invite", person]).stdout).unwrap();
+    enrol(fleet, &format!("{person}-2"), code.trim()).0
+}
+
 /// Bug YR3. Dora's handle has since been given to another account, and Eve's other phone had left.
 #[test]
 fn a_restart_keeps_the_place_of_whoever_has_changed_phones_and_of_nobody_else() {
@@ -392,7 +398,7 @@ fn a_restart_keeps_the_place_of_whoever_has_changed_phones_and_of_nobody_else() 
     lose_and_restore(&mut fleet, "people");
     lost.iter().for_each(|it| drop(fleet.admin(&["revoke", it])));
     let new = |person| enrol(&fleet, &format!("{person}-2"), &fleet.invite(&[person]).to_code()).0;
-    let (ben, dora) = (new("ben"), new("dora"));
+    let (ben, dora) = (new("ben"), invited_again(&fleet, "dora"));
     ana.fails(&["restart", "Dock"], 10, "restarted, but without dora, eve");
     assert_eq!(people(&ana, "Dock"), "ana ben cy");
     let cy = new("cy");
@@ -476,7 +482,7 @@ fn a_handle_that_is_invited_again_means_the_new_account_and_stays_blocked() {
     ana.ok(&["block", "sam"]);
     lose_and_restore(&mut fleet, "people");
     ana.ok(&["status"]);
-    let again = |name| enrol(&fleet, &format!("{name}-2"), &fleet.invite(&[name]).to_code()).0;
+    let again = |name| invited_again(&fleet, name);
     for name in NAMES {
         let (other, at) = (again(name), format!("@{name}"));
         ana.ok(&["send", &at, "back?"]);

@@ -173,6 +173,7 @@ impl Device {
 
     /// There is a new link.
     pub(super) fn restart_files(&mut self, is_same_link: bool) {
+        self.cx.uploads.forget_receipts();
         match is_same_link {
             true => self.cx.uploads.rewind_at_pace(),
             false => self.cx.uploads.rewind(),

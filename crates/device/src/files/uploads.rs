@@ -165,6 +165,12 @@ impl Uploads {
         parcels.flat_map(|it| &mut it.parts).for_each(|part| part.state = State::Unknown);
     }
 
+    /// A receipt holds only for its session, as the relays may since have been rolled back.
+    pub(crate) fn forget_receipts(&mut self) {
+        let parts = self.parcels.iter_mut().flat_map(|it| &mut it.parts);
+        parts.filter(|it| it.until_ms().is_some()).for_each(|part| part.state = State::Unknown);
+    }
+
     /// Forgets what has been sent, and not confirmed as stored.
     pub(crate) fn rewind(&mut self) {
         let begun = |part: &&mut Part| !matches!(part.state, State::Sent(0) | State::Stored { .. });
@@ -199,6 +205,17 @@ impl Uploads {
         rng: &mut DeviceRng,
         now_ms: u64,
     ) {
+        // Those that were whole are asked about all at once, so that short sessions still get somewhere.
+        for parcel in
+            self.parcels.iter_mut().filter(|it| ready(it.group) && !self.repeat.is_barred())
+        {
+            let is_due =
+                |it: &&mut Part| it.state == State::Unknown && it.received == it.bytes.len();
+            for part in parcel.parts.iter_mut().filter(is_due) {
+                part.state = State::Asked;
+                output.request(part.request(parcel.group, 0, 0).into());
+            }
+        }
         let parcels = self.parcels.iter_mut().filter(|parcel| ready(parcel.group));
         let parts = parcels
             .flat_map(|Parcel { group, parts, .. }| parts.iter_mut().map(|part| (*group, part)));

@@ -75,6 +75,8 @@ pub(crate) struct SeenLists {
     latest: u64,
     /// These are not saved, as they can be found out again.
     suspects: BTreeMap<DeviceId, Suspicion>,
+    /// The accounts of which a revocation is known, and may have been lost. This is not saved either.
+    doubted: BTreeSet<AccountId>,
     /// Handles to look up, each with the devices that its list should have.
     pub(crate) wanted: BTreeMap<String, BTreeSet<DeviceId>>,
 }
@@ -87,13 +89,19 @@ impl SeenLists {
     /// The partitions of the accounts that have had a revocation.
     pub(crate) fn partitions(&self) -> BTreeSet<u16> {
         let accounts = self.accounts.iter().filter(|(_, it)| it.has_revocation());
-        accounts.map(|(account, _)| account.partition()).collect()
+        accounts.map(|it| it.0).chain(&self.doubted).map(|it| it.partition()).collect()
+    }
+
+    /// Takes an account to have had a revocation, though no list may have shown that.
+    pub(crate) fn doubt(&mut self, account: AccountId) {
+        self.latest += u64::from(self.doubted.insert(account));
     }
 
     /// Whether its account has had a revocation, and no sound list has shown this device.
     pub(crate) fn is_unlisted(&self, peer: &Peer) -> bool {
         let seen = self.accounts.get(&peer.account);
-        seen.is_some_and(|it| !it.knows(peer.device) && it.has_revocation())
+        !seen.is_some_and(|it| it.knows(peer.device))
+            && (seen.is_some_and(Seen::has_revocation) || self.doubted.contains(&peer.account))
     }
 
     /// Whether a list has shown this device as revoked.
@@ -153,7 +161,10 @@ impl SeenLists {
                 fork.proved.insert(device.id);
             }
         }
-        for id in list.devices().iter().map(|it| it.id).filter(|id| !seen.has_revoked(*id)) {
+        // An impostor's revoking its own sponsor does not make that a victim.
+        let sponsors = BTreeSet::from_iter(late.iter().filter_map(|it| list.device(*it)?.sponsor));
+        let was_revoked = |id: &DeviceId| seen.has_revoked(*id) || sponsors.contains(id);
+        for id in list.devices().iter().map(|it| it.id).filter(|id| !was_revoked(id)) {
             let revoker = list.revocation(id).and_then(|it| it.amendment?.signer());
             if revoker.is_some_and(|revoker| is_dead(revoker, &fork)) {
                 fork.victims.insert(id);
@@ -200,7 +211,9 @@ impl SeenLists {
             let missing = seen.devices.iter_mut().filter(|(id, _)| list.device(**id).is_none());
             missing.for_each(|(_, it)| it.fate = Fate::Missing);
         }
-        self.latest += u64::from(seen.number != before && seen.has_revocation());
+        self.latest += u64::from(
+            seen.number != before && (seen.has_revocation() || self.doubted.contains(&id)),
+        );
         if self.accounts.len() > KEPT
             && let Some((&oldest, _)) =
                 self.accounts.iter().min_by_key(|(_, it)| (it.has_revocation(), it.number))

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_protocol::wire::Revocation;
-use hawser_protocol::{Account, DeviceId};
+use hawser_protocol::{Account, AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::output::DurableOutput;
@@ -32,6 +32,12 @@ struct Known {
     outlasts_ms: u64,
     /// Whether they have lost entries that may have included it.
     was_at_risk: bool,
+}
+
+impl Known {
+    fn account(&self) -> Option<AccountId> {
+        Some(self.evidence.as_ref()?.amendment.as_ref()?.account)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -133,6 +139,7 @@ impl Revocations {
             if before != (known.learnt_ms, known.was_at_risk) {
                 output.touch(Key::Revocation(*device));
             }
+            known.account().filter(|_| known.was_at_risk).inspect(|it| self.lists.doubt(*it));
         }
     }
 
@@ -143,7 +150,9 @@ impl Revocations {
 
     /// The relays lack a record of this time.
     pub(crate) fn note_lost_record(&mut self, time_ms: u64) {
-        self.has_proved_loss |= self.lost_until_ms < time_ms;
+        if self.lost_until_ms < time_ms && !std::mem::replace(&mut self.has_proved_loss, true) {
+            self.known.values().filter_map(Known::account).for_each(|it| self.lists.doubt(it));
+        }
     }
 
     /// The relays have it again, or never will.

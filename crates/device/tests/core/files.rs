@@ -111,6 +111,28 @@ fn a_file_that_was_stored_too_long_ago_is_stored_again_before_its_message() {
     assert_eq!(fetch(&mut world, group, &attachment).unwrap(), "tide table");
 }
 
+/// Bug WC1. The relays are rolled back between the receipt and the message.
+#[test]
+fn a_file_that_the_relays_have_lost_is_stored_again_before_its_message() {
+    let (mut world, group, depot, attachment) = sending(b"tide table");
+    let until_ms = world.now_ms + HOUR_MS;
+    depot.borrow_mut().until_ms = until_ms;
+    let answerer = depot.clone();
+    let storing = std::mem::replace(
+        &mut world.intercept,
+        Box::new(move |request| Some(answerer.borrow_mut().answer(request).into_iter().collect())),
+    );
+    world.run(1000);
+    assert_eq!((heard(&world, group), depot.borrow().parts.len()), (vec![], 1));
+
+    world.go_offline(0);
+    (*depot.borrow_mut(), world.intercept) = (Depot { until_ms, ..Depot::default() }, storing);
+    world.go_online(0);
+    world.settle();
+    assert_eq!((heard(&world, group), depot.borrow().parts.len()), (vec![true], 1));
+    assert_eq!(fetch(&mut world, group, &attachment).unwrap(), "tide table");
+}
+
 /// Bug EG6.
 #[test]
 fn an_upload_keeps_its_pace_while_its_edge_keeps_changing_relay() {
