@@ -10,4 +10,4 @@ Found by: the independent test of the fixes to rollbacks and restores.
 
 **Fix.** Only the operator's clock and the file's date are held to that limit. If the backup's own entries are ahead, the new cluster's time is too, as the lost one's was.
 
-**Test.** `a_backup_of_a_cluster_whose_time_was_once_ahead_is_restored`, and its script in `audit/bugs/restores`.
+**Test.** `a_backup_of_a_cluster_whose_time_was_once_ahead_is_restored`, and its script in `audit/bugs/restores`. That script's last step once enrolled somebody by a week's invitation in a cluster that was a month ahead, which fails with or without a restore. It now lengthens the invitation, as the guide says.

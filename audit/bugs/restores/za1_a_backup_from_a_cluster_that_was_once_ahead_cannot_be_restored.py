@@ -4,7 +4,7 @@
 Every clock is right at the backup and at the restore.
 """
 
-from za_kit import HOUR, back_up, connect, crew, expect, lose_every_disk, main, restore
+from za_kit import HOUR, Phone, back_up, connect, crew, expect, lose_every_disk, main, restore
 
 
 def story(make, label, days):
@@ -21,7 +21,8 @@ def story(make, label, days):
     if expect("R133", f"{label}: the backup is restored", answer.code == 0, answer.code and answer):
         answers = [ana.run("restart", group), ana.run("send", "quay", "after")]
         expect("R141", f"{label}: the group goes on", "after" in ben.texts("quay"), [it.code for it in answers])
-        world.enrol("dorota")
+        # The guide says to lengthen invitations by the lead of a wrong time that was confirmed.
+        Phone(world, "dorota").enrol(world.invite("dorota", "--expires-in", f"{7 + int(days)}days").out.strip())
         expect("R139", f"{label}: a new person enrols", True)
 
 

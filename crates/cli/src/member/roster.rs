@@ -217,6 +217,12 @@ async fn track_names(
     is_dry_run: bool,
     session: &Session,
 ) -> Result<()> {
+    // Her other devices have passed on the history of groups that she was out of before this one came.
+    for (id, title) in session.client.seatless().await? {
+        if !id.is_direct() && title.request.is_none() {
+            known.named.entry(fold(&title.name)).or_insert(Err(USED_NAME));
+        }
+    }
     for name in BTreeSet::from_iter(rows.iter().flat_map(|it| &it.groups)) {
         let mark = name_mark(name, session).await?;
         match (known.named.entry(fold(name)), session.client.mark(mark).await? > 0) {

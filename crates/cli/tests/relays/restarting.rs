@@ -369,6 +369,7 @@ fn the_first_addition_to_a_group_that_was_restarted_alone_is_not_taken_for_the_r
     fleet.admin(&["backup", "people"]);
     lose_and_restore(&mut fleet, "people");
     ben.ok(&["decline", &ana.id("Dock")]);
+    ana.fails(&["remove", "Dock", "ben", "--timeout=4s"], 4, "");
     ana.ok(&["restart", "Dock"]);
     assert_eq!(people(&ana, "Dock"), "ana");
     ana.ok(&["add", "Dock", "ben"]);
@@ -399,7 +400,7 @@ fn a_restart_keeps_the_place_of_whoever_has_changed_phones_and_of_nobody_else() 
     lost.iter().for_each(|it| drop(fleet.admin(&["revoke", it])));
     let new = |person| enrol(&fleet, &format!("{person}-2"), &fleet.invite(&[person]).to_code()).0;
     let (ben, dora) = (new("ben"), invited_again(&fleet, "dora"));
-    ana.fails(&["restart", "Dock"], 10, "restarted, but without dora, eve");
+    ana.fails(&["restart", "Dock"], 10, "restarted, but without dora and eve");
     assert_eq!(people(&ana, "Dock"), "ana ben cy");
     let cy = new("cy");
     ana.ok(&["send", "Dock", "after"]);

@@ -385,6 +385,12 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
         hr.fails(&["roster", "apply", &file(name)], 3, "a problem in 2 rows");
         assert!(!has_seat(), "{name}");
     }
+    // Bug ZH6.
+    let next = crate::earlier::link(&fleet, &hr, "next");
+    crate::fleet::eventually("the history", || {
+        next.ok(&["groups"]).into_iter().find(|it| it["name"] == "Yard")
+    });
+    next.fails(&["roster", "apply", &file("Yard")], 3, "a problem in 2 rows");
     hr.ok(&["create", "Dock"]);
     hr.ok(&["roster", "apply", &file("Dock")]);
     assert!(has_seat());

@@ -5,7 +5,7 @@ mod earlier;
 use hawser_device::{Announcement, Event, GroupEvent, Hold, Intent, Outcome, RelayMisbehaviour};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
-    Amendment, DeviceList, ListEntry, Policy, Subject, list_entry, notice,
+    Amendment, DeviceList, ListEntry, Policy, Subject, list_entry, notice, request,
 };
 use hawser_protocol::{Account, DeviceId, Ending, GroupId};
 use hawser_sequencer::Origin;
@@ -339,6 +339,9 @@ fn a_relay_alone_cannot_have_an_honest_phone_refused_for_good() {
 #[test]
 fn messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_again() {
     let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    // The relay does not take the revocation back from a member.
+    world.intercept =
+        Box::new(|it| matches!(it.kind, Some(request::Kind::Amend(_))).then(Vec::new));
     let new = world.enrol("ana");
     world.run(5000);
     world.grant(1, group, Intent::Add(vec![world.id(new)]));
@@ -347,6 +350,18 @@ fn messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_a
     assert_eq!(world.phones[new].heard(group), [""; 0]);
     let stolen = world.id(STOLEN);
     revoke_as_operator(&mut world, stolen);
+    world.run(60_000);
+    assert_eq!(world.phones[new].heard(group), ["hello"]);
+}
+
+/// Bug BR5. Nobody has proved this rollback.
+#[test]
+fn a_device_gives_back_a_revocation_that_a_list_lacks_and_its_messages_then_go() {
+    let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    let new = world.enrol("ana");
+    world.run(5000);
+    world.grant(1, group, Intent::Add(vec![world.id(new)]));
+    world.send(AWARE, group, "hello");
     world.run(60_000);
     assert_eq!(world.phones[new].heard(group), ["hello"]);
 }
