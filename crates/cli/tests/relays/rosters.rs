@@ -378,6 +378,7 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
         hr.ok(&["policy", name, "--promote", "ana"]);
         let old = text(&hr.ok(&["show", name])[0]["group"]).to_owned();
         ana.ok(&["accept", &old]);
+        hr.ok(&["send", &old, "welcome"]);
         ana.ok(&["remove", name, "mal"]);
         actor.ok(change);
         // A leave waits for a member to commit it.
