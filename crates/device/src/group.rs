@@ -21,8 +21,11 @@ mod view;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Follow, Refusal};
 
+use self::changes::legacy::Inheritance;
+use self::membership::continuation::Continuation;
 use crate::base::consent::Consent;
 use crate::base::event::{RelayMisbehaviour, Trouble};
+use crate::base::intent::Intent;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::{Context, Scope};
 use crate::trust::roster::Roster;
@@ -42,7 +45,8 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
-pub(crate) use membership::restart::{Named, Origin};
+pub(crate) use membership::continuation::Origin;
+pub(crate) use membership::restart::Named;
 use membership::seats::Seats;
 use membership::{Membership, Standing};
 use recovery::EpochRecovery;
@@ -214,6 +218,31 @@ impl Group {
         if hawser_protocol::planted("fork") {
             self.take_own_commit_for_granted(cx);
         }
+    }
+
+    /// Fills a group that this device has just founded in a frozen one's place.
+    pub(crate) fn inherit(&mut self, heir: &Inheritance, cx: &mut Scope) {
+        heir.intents().for_each(|it| drop(self.request_change(it, cx)));
+        heir.seated.iter().for_each(|it| self.intents.learn_owner(it.device, &it.person, cx));
+        self.seats.continuation.expect(heir.others.clone(), cx);
+    }
+
+    /// Goes on with that, once every intent has ended.
+    fn advance_unadded(&mut self, cx: &mut Scope) {
+        while let Some(roster) = self.standing.roster().filter(|_| self.intents.is_empty())
+            && let people = self.seats.continuation.advance(roster, cx)
+            && !people.is_empty()
+        {
+            drop(self.request_change(Intent::AddPeople(people), cx));
+        }
+    }
+
+    fn is_completing_restart(&self) -> bool {
+        self.seats.continuation.is_pending() && !self.doubt.is_open()
+    }
+
+    pub(crate) fn continuation(&mut self) -> &mut Continuation {
+        &mut self.seats.continuation
     }
 
     /// Whether the device is reading the log, and has all that it held on connecting.

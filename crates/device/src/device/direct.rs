@@ -136,8 +136,8 @@ impl Device {
 
     /// Sorts first a group that the relays still have, and then the one that was read last.
     fn staleness(&self, group: &GroupView) -> (bool, Reverse<u64>) {
-        let group = &self.groups[&group.id()];
-        (group.is_frozen(), Reverse(if group.is_blank() { u64::MAX } else { group.read_ms() }))
+        let is_blank = self.groups[&group.id()].is_blank();
+        (group.is_frozen(), Reverse(if is_blank { u64::MAX } else { group.read_ms() }))
     }
 
     /// The person whom this name selects, if the device knows her without a lookup. It takes O(members).

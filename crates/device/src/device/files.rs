@@ -134,8 +134,7 @@ impl Device {
     ) -> Result<FetchId, CommandError> {
         self.set_time(now_ms);
         let view = self.group(group).ok_or(CommandError::UnknownGroup)?;
-        let read_ms = self.groups.get(&view.id()).map_or(0, |it| it.read_ms());
-        let read = (if view.is_rolled_back() { 0 } else { view.cursor() }, read_ms);
+        let read = (if view.is_rolled_back() { 0 } else { view.cursor() }, view.read_ms());
         if !file.is_sound() {
             return Err(Reason::Malformed.because("this describes no file").into());
         }

@@ -32,7 +32,7 @@ impl Device {
     /// The user has been told of those whom a restart [could not add](crate::GroupView::unadded).
     pub fn dismiss_unadded(&mut self, id: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(id, now_ms, |group, cx| {
-            group.dismiss_unadded(cx);
+            group.continuation().dismiss_unadded(cx);
             Ok(())
         })
     }
@@ -59,9 +59,11 @@ impl Device {
                 if self.groups.get(&id).is_some_and(|it| it.is_found_live()) => {}
             // A second restore has lost its restart. The old roll would bring back whoever has gone since.
             Some(State::AskAgain(has_roll)) if self.group(id).is_some_and(is_continued) => {
-                let last = self.groups.get(&self.last_successor(id));
-                if let Some(roll) = last.and_then(|it| it.latest_roll(&self.cx)) {
-                    self.tell(id, |group, _| group.report_continued(roll, has_roll));
+                let epochs = self.group(id).and_then(|it| it.last_epoch()).map_or(0, |it| it + 1);
+                if let Some(roll) =
+                    self.group(self.last_successor(id)).and_then(|it| it.latest_roll())
+                {
+                    self.tell(id, |group, _| group.restart().ask_by(roll, epochs, has_roll));
                 }
             }
             Some(State::AskAgain(has_roll)) => {
@@ -174,10 +176,10 @@ impl Device {
         let will_give_way = |it: &GroupId| has_founder && lineage.predecessors.contains(it);
         let (ended, frozen) =
             (old_if(Group::is_over), old_if(Group::is_frozen).filter(|it| !will_give_way(it)));
-        let read = self.groups.get(&first).and_then(|it| it.last_epoch());
-        let settings_of = frozen.or(new.origin().and_then(|it| it.settings_of));
+        let read = self.group(first).and_then(|it| it.last_epoch());
+        let settings_of = frozen.or(self.group(id)?.origin().and_then(|it| it.settings_of));
         let origin = Origin { has_unread_past: read < Some(lineage.epoch), settings_of };
-        self.tell(id, |group, cx| group.set_origin(origin, cx));
+        self.tell(id, |group, cx| group.continuation().set_origin(origin, cx));
         if let Some(old) = ended {
             self.tell(old, |group, cx| group.link(id, Vec::new(), cx));
         } else if let Some(old) = frozen {

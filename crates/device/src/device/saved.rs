@@ -90,7 +90,7 @@ impl Device {
             if let Some(new) = group.view(id, &device.cx).restart().and_then(|it| it.successor()) {
                 device.cx.conversations.predecessors.link(id, new);
             }
-            if let Some(old) = group.origin().and_then(|it| it.settings_of) {
+            if let Some(old) = group.view(id, &device.cx).origin().and_then(|it| it.settings_of) {
                 device.cx.conversations.predecessors.link(old, id);
             }
             // Its adder may have been judged by rosters that were out of date.

@@ -6,7 +6,6 @@ mod answers;
 mod backlog;
 mod consent;
 mod direct;
-mod frozen;
 mod records;
 mod seats;
 mod sending;

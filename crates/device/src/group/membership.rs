@@ -1,5 +1,6 @@
 //! Whether a device is a member of a group, and with which keys.
 
+pub(super) mod continuation;
 pub(super) mod member;
 pub(super) mod read_keys;
 mod reading;

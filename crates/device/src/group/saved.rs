@@ -79,8 +79,8 @@ impl Group {
             Part::Restart => self.seats.restart.as_ref().map(encode),
             Part::LastRoll => self.seats.last_roll.as_ref().map(encode),
             Part::Suspects => self.seats.suspects.save(),
-            Part::Origin => self.seats.origin.as_ref().map(encode),
-            Part::Unadded => self.seats.unadded.as_ref().map(encode),
+            Part::Origin => self.seats.continuation.origin.as_ref().map(encode),
+            Part::Unadded => self.seats.continuation.unadded.as_ref().map(encode),
             Part::Striking => self.removals.save_striking(),
             Part::Sender(device) => self.senders.save(*device),
         }
@@ -227,8 +227,8 @@ impl Group {
                 Part::Restart => group.seats.restart = Some(decode(value)?),
                 Part::LastRoll => group.seats.last_roll = Some(decode(value)?),
                 Part::Suspects => group.seats.suspects = decode(value)?,
-                Part::Origin => group.seats.origin = Some(decode(value)?),
-                Part::Unadded => group.seats.unadded = Some(decode(value)?),
+                Part::Origin => group.seats.continuation.origin = Some(decode(value)?),
+                Part::Unadded => group.seats.continuation.unadded = Some(decode(value)?),
                 Part::Striking => group.removals.load_striking(value)?,
                 Part::Sender(device) => group.senders.load(*device, value)?,
             }

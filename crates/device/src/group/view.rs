@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::{Message, Policy};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Group;
+use super::membership::continuation::Origin;
+use super::membership::restart::LastRoll;
 use super::send::content::Content;
 use crate::base::consent::GroupRequest;
 use crate::base::direct::DirectState;
@@ -280,17 +282,46 @@ impl<'a> GroupView<'a> {
 
     /// The handles of those whom it then could not add, until that is [dismissed](crate::Device::dismiss_unadded).
     pub fn unadded(&self) -> Vec<String> {
-        self.group.seats.unadded.as_ref().and_then(|it| it.handles()).unwrap_or_default()
+        self.group
+            .seats
+            .continuation
+            .unadded
+            .as_ref()
+            .and_then(|it| it.handles())
+            .unwrap_or_default()
     }
 
     /// Whether another device has made it in a frozen one's place.
     pub fn was_restarted_elsewhere(&self) -> bool {
-        self.group.origin().is_some()
+        self.origin().is_some()
     }
 
     /// Whether that one had changes which this device never read.
     pub fn has_unread_past(&self) -> bool {
-        self.group.origin().is_some_and(|it| it.has_unread_past)
+        self.origin().is_some_and(|it| it.has_unread_past)
+    }
+
+    pub(crate) fn origin(&self) -> Option<&'a Origin> {
+        self.group.seats.continuation.origin.as_deref()
+    }
+
+    /// The last roll that the device has read here, unless it has forgotten that.
+    pub(crate) fn latest_roll(&self) -> Option<LastRoll> {
+        let current = self.group.legacy().map(|it| LastRoll {
+            epoch: it.roster.epoch(),
+            roll: it.roll(self.device).encode_to_vec(),
+        });
+        current.or_else(|| self.group.seats.last_roll.as_deref().cloned())
+    }
+
+    /// The last epoch that the device has been in.
+    pub(crate) fn last_epoch(&self) -> Option<u64> {
+        self.epoch().or(self.group.seats.past().ended.map(|it| it.saturating_sub(1)))
+    }
+
+    /// The time of the last record that it has read.
+    pub(crate) fn read_ms(&self) -> u64 {
+        self.group.feed.read_ms()
     }
 
     /// How its restart stands, if the device knows of one.

@@ -17,6 +17,13 @@ pub(super) struct Answer {
     link: u64,
 }
 
+/// Scenes skip days by putting every clock forward, and the operator then confirms the true time.
+pub(super) fn confirm_any_leap(node: &mut hawser_relay::Node, true_ms: u64) {
+    if !node.unconfirmed_leap().is_zero() {
+        node.confirm_time(true_ms);
+    }
+}
+
 impl World {
     /// Notes that the operator's answer is in force, if none of these servers holds anything.
     pub(crate) fn note_answer(&mut self, survivors: &[usize]) {

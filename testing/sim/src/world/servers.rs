@@ -533,10 +533,7 @@ impl World {
             }
             Err(error) => return self.exit_with(server, error),
         }
-        // Scenes skip days by putting every clock forward, and the operator confirms the true time.
-        if !node.unconfirmed_leap().is_zero() {
-            node.confirm_time(true_ms);
-        }
+        super::cold_starts::confirm_any_leap(node, true_ms);
         let ahead_ms = node.time_ms().saturating_sub(latest_ms);
         ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");
         let lost = node.stats().lost_cursors;

@@ -11,6 +11,7 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use super::intents::Intents;
 use super::pending_removals::PendingRemovals;
+use crate::base::intent::Intent;
 use crate::base::peer::{Peer, Person};
 use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
@@ -35,6 +36,19 @@ pub(crate) struct Inheritance {
     /// The handles of all who are kept, and of the rest.
     pub(crate) people: Vec<String>,
     pub(crate) left_out: Vec<String>,
+}
+
+impl Inheritance {
+    /// What fills the new group. Members take its first commit for the restart's own, so there must be one.
+    pub(in crate::group) fn intents(&self) -> impl Iterator<Item = Intent> {
+        let devices = Vec::from_iter(self.seated.iter().map(|it| it.device));
+        let intents = [
+            (devices.is_empty() && self.reserved.is_empty()).then_some(Intent::Rotate),
+            (!devices.is_empty()).then_some(Intent::Add(devices)),
+            (!self.reserved.is_empty()).then(|| Intent::AddPeople(self.reserved.clone())),
+        ];
+        intents.into_iter().flatten()
+    }
 }
 
 impl Legacy<'_> {

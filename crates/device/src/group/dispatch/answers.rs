@@ -271,11 +271,12 @@ impl Group {
     }
 
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {
-        self.checks.is_inquiring(id) || self.seats.unadded.iter().any(|it| it.is_inquiring(id))
+        self.checks.is_inquiring(id)
+            || self.seats.continuation.unadded.iter().any(|it| it.is_inquiring(id))
     }
 
     pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
-        match self.seats.unadded.as_mut().filter(|it| it.is_inquiring(found.id)) {
+        match self.seats.continuation.unadded.as_mut().filter(|it| it.is_inquiring(found.id)) {
             Some(unadded) => unadded.handle_attested(found, cx),
             None => self.checks.handle_attested(found, cx),
         }

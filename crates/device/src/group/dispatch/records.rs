@@ -159,7 +159,7 @@ impl Group {
             self.standing.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
         self.senders.note(verdict, cx);
-        self.seats.unadded.iter_mut().for_each(|it| it.note_epoch(&verdict.next, cx));
+        self.seats.continuation.unadded.iter_mut().for_each(|it| it.note_epoch(&verdict.next, cx));
         if let Some(before) = self.standing.roster() {
             self.checks.note_commit(verdict, before, cx);
         }

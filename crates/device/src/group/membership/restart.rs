@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::wire::{Reason, Refusal};
+use hawser_protocol::wire::last_known::Roll;
+use hawser_protocol::wire::{LastKnown, Message, Reason, Refusal};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -53,15 +54,6 @@ pub(crate) struct Named {
     pub(crate) is_by_heir: bool,
 }
 
-/// What a device keeps of a group that another has restarted.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Origin {
-    /// Whether the frozen one had epochs that this device never read.
-    pub(crate) has_unread_past: bool,
-    /// A frozen one whose settings hold here, although nothing proves that this is its successor.
-    pub(crate) settings_of: Option<GroupId>,
-}
-
 /// The roll of the last epoch that an admin's device read before its seat ended. It may be all that shows a
 /// removal or a promotion, if the relays lose the log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,6 +74,24 @@ impl Restart {
         self.repeat.reset();
         let has_word = self.done.is_none() || self.later_roll.is_some();
         self.report = has_word.then_some(Report { has_roll, is_sent: false });
+    }
+
+    /// Has the device report a group that it has continued by this roll of a later one. `epochs` is how many
+    /// this one had.
+    pub(crate) fn ask_by(&mut self, later: LastRoll, epochs: u64, has_roll: bool) {
+        self.later_roll = Some(LastRoll { epoch: later.epoch.saturating_add(epochs), ..later });
+        self.ask(has_roll);
+    }
+
+    /// Asking for the id that was used has the relays link the two again, after the usual checks.
+    pub(in crate::group) fn report_of_continued(
+        &self,
+        group: GroupId,
+        has_roll: bool,
+    ) -> Option<LastKnown> {
+        let (successor, later) = (Some(self.done.as_ref()?.0), self.later_roll.as_ref()?);
+        let roll = Roll::decode(&later.roll[..]).ok().filter(|_| has_roll).map(Box::new);
+        Some(LastKnown { group, epoch: later.epoch, roll, successor, ..LastKnown::default() })
     }
 
     pub(in crate::group) fn note_answer(&mut self, answer: Option<RestartState>) {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use hawser_protocol::wire::Seat;
 
-use super::restart::{LastRoll, Origin, Restart};
+use super::continuation::Continuation;
+use super::restart::{LastRoll, Restart};
 use super::suspects::Suspects;
-use super::unadded::Unadded;
 use crate::base::consent::Past;
 
 #[derive(Default)]
@@ -26,8 +26,7 @@ pub(in crate::group) struct Seats {
     pub(in crate::group) last_roll: Option<Box<LastRoll>>,
     /// If this group continues a frozen one.
     pub(in crate::group) suspects: Suspects,
-    pub(in crate::group) origin: Option<Box<Origin>>,
-    pub(in crate::group) unadded: Option<Box<Unadded>>,
+    pub(in crate::group) continuation: Continuation,
 }
 
 impl Seats {
