@@ -4,6 +4,7 @@
 
 use hawser_protocol::wire::Reason;
 use hawser_relay::admin::AccountQuery;
+use hawser_relay::node::Node;
 
 use super::World;
 use crate::dice::DAY_MS;
@@ -18,7 +19,7 @@ pub(super) struct Answer {
 }
 
 /// Scenes skip days by putting every clock forward, and the operator then confirms the true time.
-pub(super) fn confirm_any_leap(node: &mut hawser_relay::Node, true_ms: u64) {
+pub(super) fn confirm_any_leap(node: &mut Node, true_ms: u64) {
     if !node.unconfirmed_leap().is_zero() {
         node.confirm_time(true_ms);
     }
