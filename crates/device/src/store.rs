@@ -187,6 +187,9 @@ pub(crate) enum Part {
     Suspects,
     /// What tells whether a gap has come too early.
     GapCheck,
+    /// There, what the relays said of its past, or else those whom this device has yet to carry into it.
+    Origin,
+    Unadded,
 }
 
 /// The first byte of every key that a driver may

@@ -4,6 +4,7 @@
 
 use hawser_protocol::wire::Reason;
 use hawser_relay::admin::AccountQuery;
+use hawser_relay::node::Node;
 
 use super::World;
 use crate::dice::DAY_MS;
@@ -15,6 +16,13 @@ pub(super) struct Answer {
     holds: u64,
     /// The last link that had been dialled.
     link: u64,
+}
+
+/// Scenes skip days by putting every clock forward, and the operator then confirms the true time.
+pub(super) fn confirm_any_leap(node: &mut Node, true_ms: u64) {
+    if !node.unconfirmed_leap().is_zero() {
+        node.confirm_time(true_ms);
+    }
 }
 
 impl World {

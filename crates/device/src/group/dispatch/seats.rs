@@ -475,6 +475,9 @@ impl Group {
         report.is_sent = true;
         restart.told = self.intents.going().collect();
         let (has_roll, successor) = (report.has_roll, restart.wanted.filter(|_| !is_leaving));
+        if let Some(known) = restart.report_of_continued(cx.group, has_roll) {
+            return cx.device.request(known, &mut restart.repeat);
+        }
         let is_confirmed = restart.confirmed.is_some();
         let last = self.seats.last_roll.as_deref();
         let roll = has_roll.then(|| match self.legacy() {
@@ -542,6 +545,8 @@ impl Group {
     fn fail_frozen_messages(&mut self, cx: &mut Scope) {
         if self.outbox.first().is_some() {
             let why = "the group was frozen and has been restarted; send it again in the new one";
+            // Any program that is opened again may be a copy, but no copy has sent anything since the loss.
+            self.outbox.forget_copies();
             self.outbox.fail_all(
                 &Failure::Unknown,
                 &Failure::Refused(Reason::RolledBack.because(why)),

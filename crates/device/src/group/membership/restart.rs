@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use hawser_protocol::wire::{Reason, Refusal};
+use hawser_protocol::wire::last_known::Roll;
+use hawser_protocol::wire::{LastKnown, Message, Reason, Refusal};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,9 @@ pub(crate) struct Restart {
     /// Those whom its last report had as going.
     #[serde(skip)]
     pub(in crate::group) told: BTreeSet<u64>,
+    /// Once it is done: the epoch and the roll of the last group of the conversation, for relays that have lost that.
+    #[serde(skip)]
+    pub(in crate::group) later_roll: Option<LastRoll>,
     #[serde(skip)]
     pub(in crate::group) repeat: RetryTimer,
 }
@@ -52,8 +56,8 @@ pub(crate) struct Named {
 
 /// The roll of the last epoch that an admin's device read before its seat ended. It may be all that shows a
 /// removal or a promotion, if the relays lose the log.
-#[derive(Serialize, Deserialize)]
-pub(in crate::group) struct LastRoll {
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct LastRoll {
     pub(in crate::group) epoch: u64,
     /// An encoded `Roll`.
     pub(in crate::group) roll: Vec<u8>,
@@ -68,7 +72,26 @@ pub(in crate::group) struct Report {
 impl Restart {
     pub(in crate::group) fn ask(&mut self, has_roll: bool) {
         self.repeat.reset();
-        self.report = self.done.is_none().then_some(Report { has_roll, is_sent: false });
+        let has_word = self.done.is_none() || self.later_roll.is_some();
+        self.report = has_word.then_some(Report { has_roll, is_sent: false });
+    }
+
+    /// Has the device report a group that it has continued by this roll of a later one. `epochs` is how many
+    /// this one had.
+    pub(crate) fn ask_by(&mut self, later: LastRoll, epochs: u64, has_roll: bool) {
+        self.later_roll = Some(LastRoll { epoch: later.epoch.saturating_add(epochs), ..later });
+        self.ask(has_roll);
+    }
+
+    /// Asking for the id that was used has the relays link the two again, after the usual checks.
+    pub(in crate::group) fn report_of_continued(
+        &self,
+        group: GroupId,
+        has_roll: bool,
+    ) -> Option<LastKnown> {
+        let (successor, later) = (Some(self.done.as_ref()?.0), self.later_roll.as_ref()?);
+        let roll = Roll::decode(&later.roll[..]).ok().filter(|_| has_roll).map(Box::new);
+        Some(LastKnown { group, epoch: later.epoch, roll, successor, ..LastKnown::default() })
     }
 
     pub(in crate::group) fn note_answer(&mut self, answer: Option<RestartState>) {
