@@ -413,7 +413,9 @@ impl Siblings {
                     self.claims.note_partial(from, group);
                 }
             }
-            Some(Note::Owing { to, is_all }) if to == me => self.claims.handle_owing(from, is_all),
+            Some(Note::Owing { to, is_all }) if to == me => {
+                self.claims.handle_owing(from, is_all, now_ms)
+            }
             Some(Note::Paid { to, number }) if to == me => self.claims.handle_paid(from, number),
             Some(Note::Receipt { to, number }) if to == me => {
                 self.orders.handle_receipt(from, number);

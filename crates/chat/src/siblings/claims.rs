@@ -1,11 +1,13 @@
 //! The history that siblings have said that they will send, until it is all here.
 //!
 //! A sibling says that it owes some before the first parcel, and that it has paid once the log has the
-//! last. If it is revoked in between, that is a loss. One that runs release `598afa08` says neither.
+//! last. If it is revoked in between, or its order expires, that is a loss.
+//! One that runs release `598afa08` says neither.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_device::Device;
+use hawser_protocol::limits::{DEFAULT_RETENTION_MS, HELLO_GROUPS};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +20,7 @@ use super::unread::Unread;
 use crate::earlier::{Intake, Store};
 
 /// What waits to be handed over is forgotten beyond so many groups.
-const UNREAD_GROUPS: usize = 2 * hawser_protocol::limits::HELLO_GROUPS;
+const UNREAD_GROUPS: usize = 2 * HELLO_GROUPS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Claims(BTreeMap<DeviceId, Claim>);
@@ -26,6 +28,8 @@ pub(super) struct Claims(BTreeMap<DeviceId, Claim>);
 #[derive(Default, Serialize, Deserialize)]
 struct Claim {
     stage: Stage,
+    /// By when the sibling's order has expired, of which it says nothing.
+    until_ms: u64,
     /// The groups of which something is missing, and whether that may be so of any.
     partial: BTreeSet<GroupId>,
     has_gap: bool,
@@ -43,16 +47,16 @@ enum Stage {
 }
 
 impl Claims {
-    pub(super) fn handle_owing(&mut self, from: DeviceId, is_all: bool) {
+    pub(super) fn handle_owing(&mut self, from: DeviceId, is_all: bool, now_ms: u64) {
         let claim = self.0.entry(from).or_insert(Claim { has_gap: true, ..Claim::default() });
         if is_all {
             *claim = Claim::default();
         }
-        claim.stage = Stage::Owed;
+        (claim.stage, claim.until_ms) = (Stage::Owed, now_ms + DEFAULT_RETENTION_MS);
     }
 
     pub(super) fn handle_paid(&mut self, from: DeviceId, number: u64) {
-        self.handle_owing(from, false);
+        self.handle_owing(from, false, 0);
         self.0.entry(from).and_modify(|it| it.stage = Stage::Paid(number));
     }
 
@@ -114,7 +118,12 @@ impl Claims {
             let has_ended = device.device_list().device(from).is_some()
                 && device.device_list().valid_devices().all(|it| it.id != from);
             // Its last word may be among what the device has yet to read.
-            if has_ended && device.serving_relay().is_some() && !channel::is_behind(device) {
+            let has_heard_all = || device.serving_relay().is_some() && !channel::is_behind(device);
+            if claim.stage == Stage::Owed && claim.until_ms < turn.now_ms && has_heard_all() {
+                (claim.stage, claim.has_gap) = (Stage::Settled, true);
+                turn.losses += 1;
+                turn.note_step();
+            } else if has_ended && has_heard_all() {
                 turn.losses += usize::from(claim.stage == Stage::Owed);
                 self.0.remove(&from);
                 turn.note_step();

@@ -133,10 +133,12 @@ impl Order {
         }
     }
 
+    /// A group that it did not begin with waits for no seat, as nobody may have ordered one.
     pub(super) fn progress(&mut self, group: GroupId) -> &mut Progress {
         let found = self.groups.iter().position(|it| it.group == group);
         let at = found.unwrap_or(self.groups.len());
-        self.groups.extend(found.is_none().then(|| Progress::new(group)));
+        self.groups
+            .extend(found.is_none().then(|| Progress { seat: Some(0), ..Progress::new(group) }));
         &mut self.groups[at]
     }
 

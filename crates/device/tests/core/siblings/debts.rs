@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use hawser_chat::siblings::{Debt, Exchange};
+use hawser_device::Intent;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Reason, Refusal, Request, Subject, Upload, request};
+use hawser_protocol::wire::{Payload, Policy, Reason, Refusal, Request, Subject, Upload, request};
 
 use super::apps::Apps;
 use super::{link_sleeper, pair};
@@ -160,4 +161,46 @@ fn a_phone_is_sending_from_the_order_until_the_relays_have_all() {
     apps.run(10_000);
     assert_eq!(apps.reads(new, group), ["Berth 4"]);
     assert_eq!(exchange(&apps, new), Exchange::default());
+}
+
+/// Bug ZG1.
+#[test]
+fn history_that_is_passed_on_waits_for_no_seat_in_a_group_that_its_taker_has_left() {
+    let (mut apps, _) = pair(1);
+    let laptop = apps.link(0, true);
+    apps.run(10_000);
+    let tablet = apps.link(laptop, true);
+    apps.run(10_000);
+    let device = &mut apps.world.phones[1].device;
+    let crane = device.create_group("crane", Policy::open(), apps.world.now_ms).unwrap();
+    apps.world.grant(1, crane, Intent::AddPeople(vec!["p0".into()]));
+    for phone in [laptop, tablet] {
+        apps.world.grant(phone, crane, Intent::Leave);
+    }
+    apps.say(1, crane, Payload::text("Berth 4"));
+    let (to, now_ms) = (apps.world.id(laptop), apps.world.now_ms);
+    apps.apps[0].siblings.give_history(&apps.world.phones[0].device, to, now_ms);
+    apps.world.phones[0].device.share_with(to, now_ms).unwrap();
+    apps.run(20_000);
+    assert_eq!([laptop, tablet].map(|it| exchange(&apps, it)), [Exchange::default(); 2]);
+    apps.say(1, crane, Payload::text("later"));
+    apps.run(5000);
+    assert_eq!(apps.reads(tablet, crane), ["Berth 4"]);
+}
+
+/// Bug ZG2.
+#[test]
+fn history_whose_order_has_expired_is_lost_and_no_longer_awaited() {
+    let (mut apps, group) = pair(1);
+    apps.say(1, group, Payload::text("Berth 4"));
+    refuse_parts(&mut apps, |_| true);
+    let new = apps.link(0, true);
+    apps.run(10_000);
+    apps.world.go_offline(0);
+    for _ in 0..3 {
+        assert_eq!(exchange(&apps, new), Exchange { receiving: true, ..Exchange::default() });
+        apps.world.skip_days(11);
+        apps.run(5000);
+    }
+    assert_eq!(exchange(&apps, new), Exchange { lost: true, ..Exchange::default() });
 }
