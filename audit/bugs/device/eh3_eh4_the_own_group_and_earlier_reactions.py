@@ -29,7 +29,8 @@ def earlier_reactions(make):
     _, group, ana, laptop = linked(make)
     old, new = ([it["sender"] for it in phone.read(group) if it["kind"] == "reaction"] for phone in (ana, laptop))
     expect("EH4", "control: the reaction has its person", [it["person"] for it in new] == ["ben"], new)
-    expect("EH4", "the reaction has its account and device", new == old, new)
+    is_true = all(new[0][key] in (old[0][key], None) for key in ("account", "device"))
+    expect("EH4", "its account and device are the true ones, or null", is_true, new)
 
 
 main(own_group, earlier_reactions)

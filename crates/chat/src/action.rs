@@ -99,7 +99,8 @@ impl GroupAction {
         group: GroupId,
         target: Option<&MessageView>,
     ) -> Result<Plan, ActionError> {
-        let group = device.group(group).ok_or(CommandError::UnknownGroup)?;
+        let group = device.group(group).filter(|_| !group.is_own_channel());
+        let group = group.ok_or(CommandError::UnknownGroup)?;
         let is_own = target.is_some_and(|it| it.sender.account == device.account());
         let payload = match self {
             Self::Send(payload) => payload,

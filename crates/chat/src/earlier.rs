@@ -22,6 +22,7 @@ mod released;
 #[doc(hidden)]
 pub mod scenes;
 mod store;
+mod stored_gaps;
 
 use hawser_device::{CommandError, Device};
 use hawser_protocol::GroupId;

@@ -114,7 +114,7 @@ impl Siblings {
     /// From what was saved, if anything was.
     pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
         match saved {
-            None => Ok(Self::default()),
+            None => Ok(Self { intake: Intake::after_upgrade(), ..Self::default() }),
             Some([VERSION, rest @ ..]) => decode(rest),
             Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
@@ -378,6 +378,7 @@ impl Siblings {
         now_ms: u64,
     ) -> Result<Outcome, S::Error> {
         self.is_changed |= self.intake.file(store)?;
+        while self.find_stored_gaps(device, store, now_ms)? {}
         let outcome = self.intake.import(device, store, (parcel, Origin::Backup))?;
         self.is_changed |= outcome.is_changed;
         if self.orders.pass_on(device, (parcel.group, None), &outcome, now_ms) {
@@ -386,12 +387,32 @@ impl Siblings {
         Ok(outcome)
     }
 
+    fn find_stored_gaps<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        now_ms: u64,
+    ) -> Result<bool, S::Error> {
+        let mut has_gap = false;
+        let had_more = self.intake.find_stored_gaps(device, store, &mut has_gap);
+        if has_gap {
+            self.ask_for_deletions(channel::linked(device), now_ms);
+        }
+        had_more.inspect(|it| self.is_changed |= it)
+    }
+
     fn work<S: Store>(
         &mut self,
         device: &mut Device,
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        // What a parcel may change depends on them. A device that is alone is spared the pass.
+        let may_get_parcels = device.own_channels().next().is_some();
+        if may_get_parcels && self.find_stored_gaps(device, store, turn.now_ms)? {
+            turn.note_step();
+            return Ok(());
+        }
         self.channels.replace_lost(device, turn);
         let result = self.inbox.advance(device, store, (&mut self.intake, &mut self.orders), turn);
         turn.partial.drain(..).for_each(|(from, group)| self.claims.note_partial(from, group));

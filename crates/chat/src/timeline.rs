@@ -39,7 +39,7 @@ pub(crate) const LATEST_MS: u64 = 253_370_764_800_000;
 pub type Position = u64;
 
 /// The positions of [earlier history](crate::earlier). A store that has no room for that counts from 1.
-pub(crate) const EARLIER: std::ops::RangeInclusive<Position> = 1 << 32..=1 << 48;
+pub const EARLIER: std::ops::RangeInclusive<Position> = 1 << 32..=1 << 48;
 /// The `kept` of a [`Kind::Declined`] that erases all of a group, earlier history included.
 pub(crate) const KEEP_NOTHING: Option<u64> = Some(u64::MAX);
 

@@ -9,16 +9,17 @@ use std::time::{Duration, UNIX_EPOCH};
 use hawser_device::Device;
 use hawser_protocol::GroupId;
 
-use crate::conversation::Item;
+use crate::conversation::{Body, Item};
 use crate::earlier::{Store, queued_deletions};
 pub use crate::plain_text::line;
 use crate::siblings::Siblings;
-use crate::timeline::{LATEST_MS, Position};
+use crate::timeline::{Kind, LATEST_MS, Position};
 
 /// What each further line of a message begins with.
 const CONTINUATION: &str = "\n    | ";
 
-/// One that is being written. It leaves out deleted and disappearing messages.
+/// One that is being written. It leaves out deleted and disappearing messages, and has a line that
+/// begins with `#` for each gap.
 pub struct Transcript {
     group: GroupId,
     name: String,
@@ -26,7 +27,8 @@ pub struct Transcript {
     /// The messages from here on have been written.
     before: Position,
     /// Newest first.
-    messages: Vec<String>,
+    lines: Vec<String>,
+    messages: usize,
 }
 
 impl Transcript {
@@ -36,7 +38,7 @@ impl Transcript {
         let title = siblings.seatless(device).remove(&group).map(|it| it.name);
         let name = line(title.as_deref().or(view.map(|it| it.name()))?);
         let (doomed, before) = (queued_deletions(view), Position::MAX);
-        Some(Self { group, name, doomed, before, messages: Vec::new() })
+        Some(Self { group, name, doomed, before, lines: Vec::new(), messages: 0 })
     }
 
     /// Reads a page. Returns whether it is time to [finish](Self::finish).
@@ -45,17 +47,32 @@ impl Transcript {
         let is_doomed = |it: &Item| {
             it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
         };
-        self.messages.extend(items.iter().rev().filter(|it| !is_doomed(it)).filter_map(message));
+        for item in items.iter().rev().filter(|it| !is_doomed(it)) {
+            let message = message(item);
+            self.messages += usize::from(message.is_some());
+            self.lines.extend(message.or_else(|| gap(item)));
+        }
         self.before = first;
         Ok(false)
     }
 
     /// The text, and how many messages it holds.
     pub fn finish(self) -> (String, usize) {
-        let (mut text, count) = (format!("# {}\n", self.name), self.messages.len());
-        text.extend(self.messages.into_iter().rev());
-        (text, count)
+        let mut text = format!("# {}\n", self.name);
+        text.extend(self.lines.into_iter().rev());
+        (text, self.messages)
     }
+}
+
+fn gap(item: &Item) -> Option<String> {
+    let what = match &item.body {
+        Body::Notice(Kind::Gap { reason, .. }) => format!("Messages are missing here: {reason}"),
+        Body::Notice(Kind::Undecryptable { sender, .. }) => {
+            format!("A message from {} could not be decrypted", sender.person)
+        }
+        _ => return None,
+    };
+    Some(format!("# {}\n", line(&what)))
 }
 
 fn message(item: &Item) -> Option<String> {

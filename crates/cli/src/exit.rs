@@ -200,6 +200,7 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::NotEnrolled(_) => {
             (6, "Run `hawser enrol CODE` with your invitation, or point --home at your device.")
         }
+        Error::Unenrolled => (6, "Repeat `hawser enrol` with the same code and the same --home."),
         Error::Occupied(_) => (6, "Give the new device a directory of its own with --home."),
         Error::NeedsPassphrase => (6, "Run this in a terminal, or set HAWSER_PASSPHRASE."),
         Error::WrongSecret => {

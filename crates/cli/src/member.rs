@@ -164,6 +164,9 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                     outcome = dispatch(command, &session) => outcome,
                     never = offline::watch(&session.client, warn), if session.options.only_prints => match never {},
                 };
+                if let Some(group) = session.named.get().filter(|_| changes) {
+                    session.warn_of_passed_by(group).await;
+                }
                 // A command that leaves its work queued has given up on the relays already.
                 if !outcome.as_ref().is_err_and(is_queued) {
                     drop(requests::see_off_acceptance(&session).await);

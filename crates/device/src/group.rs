@@ -395,6 +395,10 @@ impl Group {
 
     /// Whether what is queued has to wait for hours, as behind a daily quota.
     fn is_put_off(&self) -> bool {
+        self.is_over_quota() || self.seating.is_put_off() || self.outbox.is_blocked()
+    }
+
+    fn is_over_quota(&self) -> bool {
         self.outbox.repeat.is_barred_for_long() || self.turns.repeat.is_barred_for_long()
     }
 

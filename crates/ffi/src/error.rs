@@ -50,7 +50,7 @@ impl From<Error> for HawserError {
             | Error::BadInvitation(_) => Self::Invalid,
             Error::Backup(BackupError::WrongPassphrase) => Self::WrongSecret,
             Error::Backup(_) => Self::Invalid,
-            Error::NotEnrolled(_) => Self::NotEnrolled,
+            Error::NotEnrolled(_) | Error::Unenrolled => Self::NotEnrolled,
             Error::Occupied(_) => Self::Occupied,
             Error::NeedsPassphrase | Error::WrongSecret => Self::WrongSecret,
             Error::Busy | Error::Command(OutboxFull) => Self::Busy,

@@ -89,9 +89,21 @@ impl Denial {
         Reason::Forbidden.because("a direct conversation's name and rules are fixed")
     }
 
+    /// Why neither person can be taken out of one.
+    pub fn no_removal_in_direct() -> Self {
+        Reason::Forbidden
+            .because("nobody is removed from a direct conversation; leave it to end it")
+    }
+
     /// Why somebody cannot start one.
     pub fn blocked_in_direct() -> Self {
         Reason::Blocked.because("this person has blocked you")
+    }
+
+    /// The "not now" for a message in one that the blocker's devices have yet to end. A relay's word
+    /// alone must neither end it nor fail the message.
+    pub fn blocked_for_now() -> Self {
+        Reason::Halted.because("this person has blocked you")
     }
 
     /// Why nothing more can be written in one.

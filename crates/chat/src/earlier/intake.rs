@@ -18,6 +18,7 @@ use super::omission::Obstacle;
 use super::parcel::{Content, Earlier, Parcel, Request, Title};
 use super::plan::{Plan, is_own};
 use super::store::{FLOOR, GROUP_POSITIONS, Insertion, Store, pages, position_of};
+use super::stored_gaps::Search;
 use crate::conversation::Item;
 use crate::timeline::{Entry, Kind, Message, Position};
 
@@ -27,6 +28,7 @@ pub(crate) struct Intake {
     pub(super) groups: BTreeMap<GroupId, Known>,
     /// What an earlier release kept here, until the store has it.
     pub(super) unfiled: Ledger,
+    pub(super) stored_gaps: Search,
 }
 
 /// What the store does not say of a group.
@@ -71,21 +73,35 @@ pub(crate) struct Outcome {
 }
 
 impl Intake {
+    /// For a device whose entries so far an earlier release has stored.
+    pub(crate) fn after_upgrade() -> Self {
+        Self { stored_gaps: Search::Due, ..Self::default() }
+    }
+
+    /// Looks through some more of those entries for gaps, and sets `has_gap` if it finds one. Returns
+    /// whether any were left.
+    pub(crate) fn find_stored_gaps<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        has_gap: &mut bool,
+    ) -> Result<bool, S::Error> {
+        self.stored_gaps.advance(device, store, |group, kind| {
+            *has_gap |= matches!(kind, Kind::Gap { .. });
+            note_gap(&mut self.groups, group, kind);
+        })
+    }
+
     /// Takes each of the device's own entries. Returns whether it has changed.
     pub(crate) fn note(&mut self, entry: &Entry) -> bool {
         match entry.kind {
-            Kind::Gap { from, .. } | Kind::Undecryptable { record: from, .. } => {
-                let gap = &mut self.groups.entry(entry.group).or_default().gap;
-                *gap = from.max(*gap);
-                true
-            }
             Kind::Message(Message { record: Some(record), epoch: Some(epoch), .. }) => {
                 let first = &mut self.groups.entry(entry.group).or_default().first_read;
                 let is_first = first.is_none();
                 first.get_or_insert((record, epoch));
                 is_first
             }
-            _ => false,
+            _ => note_gap(&mut self.groups, entry.group, &entry.kind),
         }
     }
 
@@ -229,6 +245,16 @@ impl Known {
             self.title = title;
         }
     }
+}
+
+/// Returns whether the entry says that the device has missed some of the log.
+fn note_gap(groups: &mut BTreeMap<GroupId, Known>, group: GroupId, kind: &Kind) -> bool {
+    let (Kind::Gap { from, .. } | Kind::Undecryptable { record: from, .. }) = kind else {
+        return false;
+    };
+    let gap = &mut groups.entry(group).or_default().gap;
+    *gap = (*from).max(*gap);
+    true
 }
 
 /// The position of a group's record 0, unless all are taken.

@@ -29,7 +29,7 @@ struct Overtaken {
 
 impl From<ReleasedIntake> for Intake {
     fn from(ReleasedIntake { has_room, groups }: ReleasedIntake) -> Self {
-        let mut intake = Self { has_room, ..Self::default() };
+        let mut intake = Self { has_room, ..Self::after_upgrade() };
         let ledger = &mut intake.unfiled;
         for (group, (_, epoch, record, Overtaken { deletions, edits, responses })) in groups {
             intake.groups.entry(group).or_default().first_read =

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_device::{ConversationId, Device, GroupView};
+use hawser_device::{ConversationId, Device};
 use hawser_protocol::limits::HELLO_GROUPS;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,13 @@ struct Shared {
     /// The device's cursor when the read mark last went as far as it could.
     #[serde(skip)]
     followed_at: Option<u64>,
+}
+
+/// A group, and the next record that the device will read there. With no seat, it reads none.
+#[derive(Clone, Copy)]
+struct Log {
+    id: GroupId,
+    cursor: u64,
 }
 
 /// What format 1 kept for a group.
@@ -218,8 +225,11 @@ impl Marks {
             return Ok(());
         }
         let (is_due, mut has_more) = (turn.now_ms >= self.next_look_ms, false);
-        for group in device.groups() {
-            let it = self.groups.entry(group.id()).or_default();
+        let seatless = self.groups.iter().filter(|it| it.1.inherited.is_some()).map(|it| *it.0);
+        let seatless = Vec::from_iter(seatless.filter(|it| device.group(*it).is_none()));
+        let seated = device.groups().map(|it| Log { id: it.id(), cursor: it.cursor() });
+        for group in seated.chain(seatless.into_iter().map(|id| Log { id, cursor: u64::MAX })) {
+            let it = self.groups.entry(group.id).or_default();
             if is_due || it.has_more || it.can_follow(group) {
                 it.advance(device, store, group, turn)?;
                 has_more |= it.has_more;
@@ -330,7 +340,7 @@ impl Shared {
         &mut self,
         device: &Device,
         store: &mut S,
-        group: GroupView,
+        group: Log,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
         self.has_more = true;
@@ -350,20 +360,20 @@ impl Shared {
         &mut self,
         device: &Device,
         store: &mut S,
-        group: GroupView,
+        group: Log,
         turn: &mut Turn,
     ) -> Result<bool, S::Error> {
         if let Some(record) = self.was_told {
-            let told = store.messages(group.id(), &[record])?.pop().flatten();
+            let told = store.messages(group.id, &[record])?.pop().flatten();
             if let Some(item) = told.filter(|it| it.position <= self.reading.position) {
                 self.reading = Reading::from_message(item.position, &Line::of_item(&item));
             }
             (self.was_told, turn.is_changed) = (None, true);
         }
-        let read = store.preferences(group.id())?.read;
+        let read = store.preferences(group.id)?.read;
         if let Some((start, spans)) = self.inherited.as_ref().filter(|it| it.0 < read) {
             // What the storage limit has taken, the mark has passed unseen.
-            let is_trimmed = store.trimmed_to(group.id())? > *start;
+            let is_trimmed = store.trimmed_to(group.id)? > *start;
             let last = if read < FLOOR { read - position_of(0, read) } else { u64::MAX };
             let passed = if is_trimmed { Spans::default() } else { spans.up_to(last) };
             self.inherited.take_if(|_| is_trimmed || read >= FLOOR).inspect(|_| turn.note_step());
@@ -374,7 +384,7 @@ impl Shared {
         if read <= self.reading.position || EARLIER.contains(&read) {
             return Ok(false);
         }
-        let lines = store.lines(group.id(), self.reading.position, read)?;
+        let lines = store.lines(group.id, self.reading.position, read)?;
         for (_, line) in &lines {
             let is_known = self.spans.covers(line);
             if let Some(span) = self.reading.take(line, device).filter(|_| !is_known) {
@@ -392,10 +402,10 @@ impl Shared {
     }
 
     /// Whether anything has happened that could move the read mark.
-    fn can_follow(&self, group: GroupView) -> bool {
+    fn can_follow(&self, group: Log) -> bool {
         let mut ends = self.spans.ends().chain(self.bare.map(|(_, record)| record));
         self.is_behind
-            && self.followed_at.is_none_or(|old| ends.any(|it| (old..group.cursor()).contains(&it)))
+            && self.followed_at.is_none_or(|old| ends.any(|it| (old..group.cursor).contains(&it)))
     }
 
     /// Moves the store's read mark over a page of what siblings have read. Returns whether there may be more.
@@ -403,31 +413,31 @@ impl Shared {
         &mut self,
         device: &Device,
         store: &mut S,
-        group: GroupView,
+        group: Log,
         turn: &mut Turn,
     ) -> Result<bool, S::Error> {
         if !self.can_follow(group) {
             return Ok(false);
         }
-        if let Some((from, record)) = self.bare.take_if(|(_, record)| *record < group.cursor()) {
-            if let Some(seat) = group.seated_in(from) {
+        if let Some((from, record)) = self.bare.take_if(|(_, record)| *record < group.cursor) {
+            if let Some(seat) = device.group(group.id).and_then(|it| it.seated_in(from)) {
                 self.spans.insert(Span::since(seat, record));
             }
             turn.is_changed = true;
         }
-        let spans = self.spans.before(group.cursor());
-        let after = self.searched.max(store.preferences(group.id())?.read);
-        let lines = store.lines(group.id(), after, Position::MAX)?;
+        let spans = self.spans.before(group.cursor);
+        let after = self.searched.max(store.preferences(group.id)?.read);
+        let lines = store.lines(group.id, after, Position::MAX)?;
         let steps = lines.iter().map(|(position, line)| (*position, spans.step(line, device)));
         let passable = Vec::from_iter(steps.take_while(|it| it.1 != Step::Stop));
         if let Some((position, _)) = passable.iter().rfind(|it| it.1 == Step::Read) {
-            store.set_read(group.id(), *position)?;
+            store.set_read(group.id, *position)?;
             return Ok(true);
         } else if let Some((last, _)) = passable.last().filter(|_| passable.len() == lines.len()) {
             self.searched = *last;
             return Ok(true);
         }
-        (self.searched, self.followed_at) = (0, Some(group.cursor()));
+        (self.searched, self.followed_at) = (0, Some(group.cursor));
         if self.bare.is_none() && spans == self.spans {
             (self.is_behind, turn.is_changed) = (false, true);
         }

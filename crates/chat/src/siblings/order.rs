@@ -359,7 +359,7 @@ impl Order {
         for _ in 0..SURVEY_PAGES {
             let Some(at) = self.next_survey() else { break };
             let Progress { group, seat, survey, .. } = &mut self.groups[at];
-            let (to, group, seat) = (self.to, *group, seat.filter(|it| *it != NO_SEAT));
+            let (to, group, seat) = (self.to, *group, *seat);
             let mut unread = None;
             if let (Some(survey), Some(seat)) = (survey, seat) {
                 if survey.advance(device, store, group, seat)? {

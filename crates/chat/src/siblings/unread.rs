@@ -18,7 +18,7 @@ use crate::timeline::{EARLIER, Position};
 pub(super) struct Unread {
     /// The record of the first such message.
     pub(super) first: u64,
-    /// The epoch of the sibling's seat, from which it reads for itself.
+    /// The epoch of the sibling's seat, from which it reads for itself, or the greatest if it has none.
     pub(super) seat: u64,
     pub(super) spans: Spans,
 }

@@ -42,7 +42,7 @@ pub(super) async fn block(Person { person }: Person, session: &Session) -> Resul
         "Blocked {name}. They can neither start a direct conversation with you nor add you to a group, and are told so if they try."
     );
     if is_open {
-        text += "\nYour direct conversation has not ended yet, and they can still write there. It ends \
+        text += "\nYour direct conversation takes no more of their messages, but has not ended yet. It ends \
                  when one of your devices that has joined it connects, or when you decline it.";
     } else if listing.is_direct_open {
         text += "\nYour direct conversation has ended.";

@@ -70,6 +70,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         return Err(usage("chat is for a terminal; scripts have `send` and `read --follow`"));
     }
     let group = args.which.find_to_chat(session).await?;
+    session.hear_siblings_if_online().await?;
     let client = &session.client;
     let look = |it: hawser_client::GroupView| {
         let ticket = |id| Ticket { group: it.id(), operation: Operation::Message(id) };

@@ -1,15 +1,19 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
-use hawser_client::timeline::{Cause, Entry, Kind, Position};
+use hawser_client::conversation::amended_record;
+use hawser_client::timeline::{Cause, EARLIER, Entry, Kind, Position};
 use hawser_client::{AskedBy, GroupView, Hold, Label, Peer, Person, Wait};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
+use hawser_protocol::{AccountId, DeviceId};
 use serde_json::{Value, json};
 
 use super::text::who;
 
 pub(super) fn peer(peer: &Peer) -> Value {
-    let (account, device) = (peer.account.to_string(), peer.device.to_string());
+    let is_known = peer.account != AccountId::default() || peer.device != DeviceId::default();
+    let account = is_known.then(|| peer.account.to_string());
+    let device = is_known.then(|| peer.device.to_string());
     json!({ "person": peer.person, "account": account, "device": device })
 }
 
@@ -31,7 +35,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "group": group.id().to_string(),
         "name": group.name(),
         "unverified_name": group.unverified_name(),
-        "direct": group.direct_state().map(|it| json!({ "with": group.direct_peer().map(person), "state": it.name() })),
+        "direct": group.direct_state().map(|it| json!({ "with": group.addressee().as_ref().map(person), "state": it.name() })),
         "topic": group.topic(),
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "adder": peer(&it.adder), "paused": it.paused })),
@@ -66,6 +70,10 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             (object["sender"], object["own"]) =
                 (peer(&message.sender), json!(entry.ends.is_some()));
             (object["record"], object["epoch"]) = (json!(message.record), json!(message.epoch));
+            // An earlier amendment is stored with its message's epoch.
+            if EARLIER.contains(&position) && amended_record(entry).is_some() {
+                object["epoch"] = Value::Null;
+            }
             object
         }
         Kind::Epoch { epoch, agreement, cause } => {

@@ -168,7 +168,7 @@ impl Which {
         }
         Err(usage(format!(
             "nothing was done: {doubt}, and anybody can give a group that name. If you mean that \
-             one, use its id: {group}"
+             one, `hawser accept` it once, or use its id: {group}"
         )))
     }
 
@@ -370,7 +370,12 @@ fn begins_id(wanted: &str, group: GroupId) -> bool {
 pub(super) fn matching(device: &Device, typed: &str) -> Vec<GroupId> {
     let wanted = fold(typed);
     if let Ok(id) = wanted.parse() {
-        return device.group(id).iter().map(GroupView::id).collect();
+        return device
+            .group(id)
+            .iter()
+            .map(GroupView::id)
+            .filter(|it| !it.is_own_channel())
+            .collect();
     }
     let fits = |group: &GroupView| {
         (!wanted.is_empty() && !group.id().is_direct() && fold(group.latest_name()) == wanted)

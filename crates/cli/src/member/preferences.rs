@@ -15,6 +15,8 @@ use super::text::{self, BOLD};
 use super::{devices, follow};
 
 pub(super) async fn mute(group: GroupId, muted: bool, session: &Session) -> Result<()> {
+    // It is dated by the relays' clock, and after the last that the user gave elsewhere.
+    session.hear_siblings_if_online().await?;
     session.client.set_preference(group, Preference::Muted(muted)).await?;
     session.say(json!({ "group": group.to_string(), "muted": muted }), muting(muted))
 }

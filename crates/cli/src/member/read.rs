@@ -43,11 +43,14 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find_to_read(session).await?, &session.client);
     let is_whole = args.which.names_conversation(group);
-    if !args.follow {
+    let mut behind = None;
+    if args.follow {
+        session.hear_siblings_if_online().await?;
+    } else {
         if is_whole {
             catch_up_on_others(group, session).await?;
         }
-        session.freshen().await?;
+        behind = session.freshen_or_say_why().await?;
     }
     session.warn(group).await?;
     let end = client.newest().await?;
@@ -95,7 +98,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         }
         printer.mark(first.group).await?;
     }
-    unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
+    unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))?;
+    behind.map_or(Ok(()), |it| Err(it.into()))
 }
 
 /// Fetches what is left in the other groups of this one's conversation, the earliest first.

@@ -107,6 +107,7 @@ pub(super) async fn accept(Accept { which, from }: Accept, session: &Session) ->
         |it: GroupView| (super::json::group(it), text::title(it), it.latest_name().to_owned());
     let (object, title, name) = session.view(group, look).await?;
     naming::approve(group, &name, session).await?;
+    wait_until(|it| !it.has_untold_acceptance(), session).await?;
     session.say(object, format!("Accepted \"{title}\" ({}).", short(group)))
 }
 

@@ -125,7 +125,14 @@ impl Session {
     ) -> Result<T> {
         let queued =
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
-        self.answer(work, queued).await?.map_err(crate::exit::after_queuing)
+        let answer = self.answer(work, queued).await;
+        let is_over_quota = |me: &Device| me.groups().any(|it| it.is_over_quota());
+        if answer.is_err() && self.client.inspect(is_over_quota).await.unwrap_or(false) {
+            eprintln!(
+                "hawser: you have sent too much, so the relays wait until your quota has room"
+            );
+        }
+        answer?.map_err(crate::exit::after_queuing)
     }
 
     /// `silence` says what it means if the time runs out.
@@ -200,6 +207,16 @@ impl Session {
         Ok(())
     }
 
+    /// Warns if what has just been saved there has passed anybody's new device by.
+    pub(super) async fn warn_of_passed_by(&self, group: GroupId) {
+        if let Ok(devices @ 1..) = self.view(group, |it| it.passed_by()).await {
+            eprintln!(
+                "hawser: {} of this group's members could not be added, as when a group is full, and will not get this",
+                super::text::count(devices, "new device")
+            );
+        }
+    }
+
     /// Tells the user why a message will not go at once, if it waits for an earlier change.
     pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
         if let Operation::Message(id) = ticket.operation
@@ -255,11 +272,20 @@ impl Session {
 
     /// Catches up if it can, and otherwise warns that what follows may be old.
     pub(super) async fn freshen(&self) -> Result<()> {
-        if !self.try_catch_up(self.scope()).await? {
-            return Ok(());
+        self.freshen_or_say_why().await.map(drop)
+    }
+
+    /// The same. It returns why not, if a relay has answered and the device still lacks some of a log.
+    pub(super) async fn freshen_or_say_why(&self) -> Result<Option<Stop>> {
+        let on = self.scope();
+        if !self.try_catch_up(on).await? {
+            let look = move |me: &Device| {
+                behind(me, on).filter(|_| on.pending(me).any(|it| !it.is_caught_up()))
+            };
+            return Ok(self.client.inspect(look).await?);
         }
         self.hear_siblings().await?;
-        self.flush().await
+        self.flush().await.map(|()| None)
     }
 
     /// Returns whether it has caught up, and warns if not.
@@ -434,7 +460,8 @@ fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
 /// Whether what is queued there waits for something that no command should stay for.
 fn is_stuck(group: &GroupView) -> bool {
     let awaits_others = group.awaits_other_device() && !group.is_seating();
-    group.is_rolled_back() || group.is_set_aside() || awaits_others
+    let is_put_off = matches!(group.next_wait(), Some(Wait::Quota | Wait::Blocked));
+    group.is_rolled_back() || group.is_set_aside() || awaits_others || is_put_off
 }
 
 /// Names a group that has not caught up, unless that is for want of a relay.

@@ -254,7 +254,7 @@ pub(super) fn time(time_ms: u64) -> String {
 pub(super) fn title(group: GroupView) -> String {
     let unverified = |name| format!("{} (name not verified)", line(name));
     let name = group.unverified_name().map_or_else(|| line(group.name()), unverified);
-    marked(name, group.direct_peer().is_some())
+    group.addressee().map_or_else(|| marked(name, false), |it| marked(line(&it.person), true))
 }
 
 /// A name that no group's can pass for a direct conversation's.

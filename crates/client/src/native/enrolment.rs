@@ -131,7 +131,5 @@ impl Client {
 fn is_misled(device: &Device, invitation: &Invitation) -> bool {
     let (known, given) = (device.federation(), &invitation.federation);
     let is_given = |relay: &Relay| given.relays.iter().any(|it| it.address == relay.address);
-    device.device_list().entries().is_empty()
-        && device.groups().next().is_none()
-        && (known.tls_root != given.tls_root || !known.relays.iter().any(is_given))
+    device.is_unheard() && (known.tls_root != given.tls_root || !known.relays.iter().any(is_given))
 }

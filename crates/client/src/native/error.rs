@@ -13,6 +13,9 @@ pub enum Error {
     /// The directory holds no device.
     #[error("no device has been enrolled in {0}")]
     NotEnrolled(PathBuf),
+    /// No relay has confirmed the device's enrolment, so the command line will not connect it.
+    #[error("this device's enrolment has not been finished")]
+    Unenrolled,
     /// The directory holds a device from another invitation.
     #[error("another device has been enrolled in {0}")]
     Occupied(PathBuf),

@@ -127,6 +127,10 @@ impl DeviceSession {
         let saved = pairs.extract_if(.., |(key, _)| key == Siblings::KEY).next();
         let siblings = Siblings::load(saved.as_ref().map(|(_, it)| &it[..]))?;
         let mut device = load(pairs, config, random())?;
+        // Connecting would carry out an enrolment that the user was told had failed.
+        if matches!(program, Program::CommandLine) && device.is_unheard() {
+            return Err(Error::Unenrolled);
+        }
         fallback_address()?.into_iter().for_each(|it| device.add_fallback_address(it));
         let mut session = Self {
             saved_operations: operations.clone(),

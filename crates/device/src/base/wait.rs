@@ -47,6 +47,10 @@ pub enum Wait {
     KeyUpdate,
     /// Its file, or an earlier message's, is not stored yet.
     Upload,
+    /// The user has sent more than the relays take from one person in a day, or to so large a group.
+    Quota,
+    /// The other person in a direct conversation has blocked the user, and has yet to end it.
+    Blocked,
 }
 
 impl Wait {
@@ -84,6 +88,8 @@ impl Wait {
             Self::Succession => ("succession", "until the next admin is named"),
             Self::KeyUpdate => ("key_update", "until this device has changed its key"),
             Self::Upload => ("upload", "for a file to upload"),
+            Self::Quota => ("quota", "until your quota has room, as you have sent too much"),
+            Self::Blocked => ("blocked", "until the other person unblocks you"),
         }
     }
 }

@@ -99,7 +99,12 @@ impl Blocks {
 
     /// Whether an answer of this kind is on its way to the relays.
     pub(crate) fn is_telling(&self, standing: Standing) -> bool {
-        !self.is_put_off && self.saved.pending.count(standing) > 0
+        !self.is_put_off && self.has_untold(standing)
+    }
+
+    /// Whether they lack one.
+    pub(crate) fn has_untold(&self, standing: Standing) -> bool {
+        self.saved.pending.count(standing) > 0
     }
 
     /// Has the relays' list read again.

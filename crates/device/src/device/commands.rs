@@ -402,6 +402,11 @@ impl Device {
         skew_ms.filter(|_| self.cx.skew.is_known())
     }
 
+    /// Whether no relay has yet shown that it knows the device.
+    pub fn is_unheard(&self) -> bool {
+        self.device_list().entries().is_empty() && self.groups.is_empty()
+    }
+
     /// Whether the relays have turned down its invitation, so that nothing is lost by discarding it. Any
     /// other rejection, such as that of its version, may meet a device that they have let in.
     pub fn is_invitation_refused(&self) -> bool {

@@ -125,7 +125,7 @@ impl Device {
     /// The direct conversation with the person whom this name selects: the open one, or else the last.
     pub fn direct_with(&self, handle: &str) -> Option<GroupView<'_>> {
         let is_theirs =
-            |it: &GroupView| it.direct_peer().is_some_and(|it| selects(handle, &it.person));
+            |it: &GroupView| it.addressee().is_some_and(|it| selects(handle, &it.person));
         self.groups().filter(is_theirs).min_by_key(has_ended)
     }
 
@@ -173,6 +173,7 @@ impl Device {
                 Err(Reason::Invalid.because("nothing has been written in that conversation yet"))
             }
             Intent::SetPolicy(_) | Intent::EditPolicy(_) => Err(Denial::fixed_in_direct()),
+            Intent::RemovePeople(_) => Err(Denial::no_removal_in_direct()),
             Intent::AddPeople(people) if people.iter().any(is_third) => {
                 Err(Denial::third_in_direct())
             }

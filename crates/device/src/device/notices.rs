@@ -145,7 +145,7 @@ impl Device {
                 self.tell(wanted.group, |group, cx| group.handle_tree_wanted(wanted.epoch, cx));
             }
             Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
-            Kind::Seated(it) => self.tell(it.group, |group, _| group.handle_seated(it.epoch)),
+            Kind::Seated(it) => self.tell(it.group, |group, _| group.handle_seated(&it)),
             Kind::Awaited(awaited) => self.handle_awaited(awaited),
             Kind::Frozen(frozen) => self.handle_frozen(frozen),
             Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),

@@ -35,6 +35,11 @@ impl Device {
         self.serving_relay().is_some() && self.blocks.is_telling(Standing::Accepted)
     }
 
+    /// Whether the relays lack an acceptance, which a decline on another of the user's devices would undo.
+    pub fn has_untold_acceptance(&self) -> bool {
+        self.other_devices().next().is_some() && self.blocks.has_untold(Standing::Accepted)
+    }
+
     fn give_consent(&mut self, id: GroupId) {
         if self.make_contacts(id) {
             let answer = Answer::new(id, self.groups[&id].open_epochs().1, Standing::Accepted);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_mls::epoch_recovery::Past;
 use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey, hash};
 use hawser_protocol::limits::GROUP_MEMBERS;
-use hawser_protocol::traits::{Sender, Target};
+use hawser_protocol::traits::{Aspect, Sender, Target};
 use hawser_protocol::wire::{Certificate, Payload};
 use hawser_protocol::{DeviceId, Purpose};
 use serde::{Deserialize, Serialize};
@@ -223,6 +223,29 @@ impl DelayedMessage {
             let bytes = if is_authors { bytes.clone() } else { payload.bare().to_bytes() };
             self.amendments.push((at.clone(), bytes));
         }
+        if aspect == Aspect::Whole {
+            self.erase_if_deleted();
+        }
+    }
+
+    /// Drops its words and its edits if it has been deleted. As in a timeline, what is left is a
+    /// deletion of itself.
+    pub(super) fn erase_if_deleted(&mut self) {
+        let aspect = |it: &Bytes| Target::of(it).map(|it| it.aspect);
+        let deletion = self.amendments.iter().find(|it| aspect(&it.1) == Some(Aspect::Whole));
+        let Some(deletion) = deletion.and_then(|it| Payload::parse(&it.1)) else { return };
+        self.amendments.retain(|it| aspect(&it.1) != Some(Aspect::Words));
+        if let State::Read(words) = &mut self.state
+            && Payload::parse(words).is_some_and(|it| it.as_text().is_some())
+        {
+            *words = deletion.bare().to_bytes();
+        }
+    }
+
+    /// The record of the message that it edits, if it is an edit that has been read.
+    pub(super) fn edited(&self) -> Option<u64> {
+        let State::Read(payload) = &self.state else { return None };
+        Target::of(payload).filter(|it| it.aspect == Aspect::Words).map(|it| it.record)
     }
 }
 

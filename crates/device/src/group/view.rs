@@ -81,6 +81,18 @@ impl<'a> GroupView<'a> {
         self.device.conversations.peers.get(&self.id)
     }
 
+    /// The same, or else the person whose request it is, if the id shows that it is with her.
+    pub fn addressee(&self) -> Option<Person> {
+        let Some(Peer { account, person, .. }) =
+            self.adder().filter(|_| self.direct_peer().is_none())
+        else {
+            return self.direct_peer().cloned();
+        };
+        let pair = GroupId::direct([self.device.identity.account(), *account], 0);
+        let is_hers = self.id.is_direct() && pair.generations().contains(&self.id);
+        is_hers.then(|| Person { account: *account, person: person.clone() })
+    }
+
     /// How it stands, if it is a direct conversation.
     pub fn direct_state(&self) -> Option<DirectState> {
         self.id.is_direct().then(|| self.group.direct_state(self.device))
@@ -418,7 +430,21 @@ impl<'a> GroupView<'a> {
 
     /// Whether devices are due a seat that this one is giving them, or will once it has caught up.
     pub fn is_seating(&self) -> bool {
-        self.group.seating.is_under_way() && self.status() == Status::Member
+        let seating = &self.group.seating;
+        seating.is_under_way() && !seating.is_put_off() && self.status() == Status::Member
+    }
+
+    /// How many of the members' new devices this one could not seat before it last wrote, as in a full
+    /// group. They will never get those messages.
+    pub fn passed_by(&self) -> usize {
+        self.group.seating.passed_by() as usize
+    }
+
+    /// Whether the relays have put off what is queued here, as the user has sent too much.
+    pub fn is_over_quota(&self) -> bool {
+        let Group { claims, feed, .. } = self.group;
+        self.group.is_over_quota()
+            || [&claims.repeat, &feed.repeat].iter().any(|it| it.is_barred_for_long())
     }
 
     /// Whether a new name or topic is queued.

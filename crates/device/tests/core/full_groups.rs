@@ -90,11 +90,13 @@ fn a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once() {
     world.settle();
     assert_eq!(world.phones[1].heard(group), ["from the last seat"]);
     assert!(!is_in(&world, tablet, group));
+    assert_eq!(world.view(last, group).passed_by(), 1);
 
     assert!(matches!(world.grant(0, group, Intent::Remove(sleepers)), Outcome::Done { .. }));
     world.send(0, group, "room again");
     world.run(10_000);
     assert_eq!(world.phones[tablet].heard(group), ["room again"]);
+    assert_eq!(world.view(0, group).passed_by(), 0);
     assert_eq!(world.view(last, group).member_count(), 4);
     world.verify_agreement(group);
     let mut events = world.phones.iter().flat_map(|it| it.events(group));

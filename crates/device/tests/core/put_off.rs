@@ -116,3 +116,35 @@ fn a_suspended_person_removes_nobody_who_has_no_device() {
     assert!(matches!(outcome_soon(&mut world, group, remove("p2")), Some(Outcome::Refused(_))));
     assert_eq!(world.view(1, group).awaited().len(), 1);
 }
+
+/// Bug XL8.
+#[test]
+fn a_message_says_that_it_waits_for_the_quota() {
+    let (mut world, group) = World::with_group(2);
+    spend_quota(&mut world, group);
+    assert_eq!(world.view(0, group).next_wait().map(|it| it.name()), Some("quota"));
+}
+
+/// Bug KA4.
+#[test]
+fn a_suspended_persons_message_that_waits_for_a_seating_holds_up_no_leave_and_goes_once_she_may_commit()
+ {
+    for leaves in [false, true] {
+        let (mut world, group) = World::with_group(3);
+        let (device, host) = (world.id(0), &mut world.relay.host);
+        host.sequencer.suspend(host.now, group, device, host.now.wall_ms + 60_000).unwrap();
+        [1, 2].into_iter().for_each(|it| world.go_offline(it));
+        let new = crate::roll::replace(&mut world, "p1", 1);
+        world.send(0, group, "gate 4");
+        world.run(10_000);
+        assert_eq!(world.view(0, group).next_wait().map(|it| it.name()), Some("seating"));
+        if leaves {
+            world.request_change(0, group, Intent::Leave);
+            world.run(10_000);
+            assert!(world.view(0, group).is_departing(device));
+        } else {
+            world.run(90_000);
+            assert_eq!(world.phones[new].heard(group), ["gate 4"]);
+        }
+    }
+}

@@ -233,7 +233,6 @@ fn a_removed_device_is_not_handed_a_suspended_persons_additions() {
 
 /// Bug KA4.
 #[test]
-#[should_panic(expected = "the new phone is passed by")]
 fn a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone() {
     let (mut world, group) = World::with_group(3);
     let (device, host) = (world.id(0), &mut world.relay.host);

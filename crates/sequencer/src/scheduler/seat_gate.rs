@@ -18,26 +18,24 @@ use crate::trees::Tree;
 use crate::turn_terms::ForeignAdd;
 
 impl CommitScheduler {
-    /// Whether a message must wait until its sender has seated somebody, or has read that seating.
+    /// Whether a message must wait until somebody has been seated, or its sender has read that seating.
     pub(crate) fn awaits_seats(
         &self,
         sender: Origin,
         header: PostHeader,
         in_grace: &BTreeSet<DeviceId>,
         state: &State,
-        now: Now,
     ) -> bool {
         if self.seatings.is_empty() && self.seat_offers.seated_epoch() <= header.epoch {
             return false;
         }
-        let is_able = !self.is_suspended(sender.device, state, now);
         let may_add = may_add(sender.device, &self.tip, state);
-        let can_seat = |ground| is_able && (may_add || ground == Ground::Due);
+        let can_seat = |ground| may_add || ground == Ground::Due;
         let due = self.seatings.due_but(in_grace).filter(|(_, ground)| can_seat(*ground));
         !self.seat_offers.admits((sender, may_add), header, due.map(|(ticket, _)| ticket))
     }
 
-    fn is_suspended(&self, member: DeviceId, state: &State, now: Now) -> bool {
+    pub(crate) fn is_suspended(&self, member: DeviceId, state: &State, now: Now) -> bool {
         self.suspended(state, now.wall_ms).contains(&Owner::of(state, member))
     }
 
@@ -50,8 +48,10 @@ impl CommitScheduler {
         state: &State,
         now: Now,
     ) -> Option<u64> {
-        let is_able = is_willing && !self.is_suspended(origin.device, state, now);
-        let end = is_able.then(|| self.seatings.next_ticket());
+        // One who is suspended gets no turn, and her messages wait for another member's.
+        let has_work = request.last_sequence > 0
+            || (is_willing && !self.is_suspended(origin.device, state, now));
+        let end = has_work.then(|| self.seatings.next_ticket());
         self.seat_offers.take(origin, request, (end, may_add(origin.device, &self.tip, state)));
         let answer = self.seat_offers.answer(origin.device, &self.seatings);
         // No seat has a turn of its own before the removals.
@@ -59,6 +59,13 @@ impl CommitScheduler {
             self.volunteer(Candidate::new(state, origin), state, now.wall_ms);
         }
         answer
+    }
+
+    /// How many of the devices that a member's offer has dealt with still have no seat.
+    pub(crate) fn passed_by(&self, member: DeviceId) -> u32 {
+        let end = self.seat_offers.end(member);
+        self.seatings.due().filter(|(ticket, _)| end.is_some_and(|end| *ticket < end)).count()
+            as u32
     }
 
     /// Ends the offers for which nobody is left who can be seated, and returns their makers.

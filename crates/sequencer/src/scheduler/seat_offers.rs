@@ -247,6 +247,11 @@ impl SeatOffers {
         able.min_by_key(|it| (it.last_sequence == 0, it.is_slow, it.last_turn)).map(|it| it.origin)
     }
 
+    /// The first ticket after those that a member's offer covers, if it has messages.
+    pub(super) fn end(&self, member: DeviceId) -> Option<Ticket> {
+        self.offers.get(&member).filter(|it| it.last_sequence > 0).map(|it| it.tickets.end)
+    }
+
     /// A member's offer, unless that is over.
     pub(super) fn open(&self, member: DeviceId) -> Option<&Offer> {
         self.offers.get(&member).filter(|it| it.released.is_none())

@@ -111,6 +111,12 @@ impl Sequencer {
         if scheduler.tip.is_over() {
             return self.restate_end(group, sender);
         }
+        if group.is_direct()
+            && Purpose::of(&post.ciphertext) == Purpose::Message
+            && scheduler.tip.policy.admins.iter().any(|it| state.has_blocked(*it, sender))
+        {
+            return Err(Denial::blocked_for_now());
+        }
         scheduler.repair.note_activity(now.instant);
         if scheduler.tip.is_halted() {
             scheduler.turned_away.note(now.instant);

@@ -32,7 +32,7 @@ impl Sequencer {
         let scheduler = schedulers.get_mut(&group).ok_or_else(stranger)?;
         scheduler.seat_offers.note_message(grace.devices(), now.instant);
         match !scheduler.tip.is_halted()
-            && scheduler.awaits_seats(sender, header, grace.devices(), state, now)
+            && scheduler.awaits_seats(sender, header, grace.devices(), state)
         {
             true => Err(Reason::Seating.because("new members must be seated first")),
             false => Ok(()),
@@ -58,10 +58,18 @@ impl Sequencer {
         // A sender pays for the commits whatever is left of its quota, or its messages would miss people.
         let is_willing = offer.last_sequence > 0 || self.can_spare(to.device);
         let (scheduler, state) = self.scheduler_and_state(group)?;
-        match scheduler.take_seat_offer((to, is_willing), offer, state, now) {
-            Some(epoch) => self.notify(to, Seated { group, epoch }),
-            None => self.schedule(group),
+        if let Some(epoch) = scheduler.take_seat_offer((to, is_willing), offer, state, now) {
+            return self.tell_seated(to, group, epoch);
         }
+        let is_suspended = scheduler.is_suspended(to.device, state, now);
+        self.schedule(group);
+        // The offer stands, and this only tells its maker that the wait may be long.
+        if is_suspended { Err(Denial::suspended_by_operator()) } else { Ok(()) }
+    }
+
+    fn tell_seated(&mut self, to: Origin, group: GroupId, epoch: u64) -> Result<(), Denial> {
+        let passed_by = self.scheduler(group)?.passed_by(to.device);
+        self.notify(to, Seated { group, epoch, passed_by });
         Ok(())
     }
 
@@ -74,7 +82,7 @@ impl Sequencer {
         let (scheduler, state) = self.scheduler_and_state(group)?;
         let released = scheduler.release_seat_offers(tree, state, now);
         let epoch = scheduler.seat_offers.seated_epoch();
-        released.into_iter().for_each(|to| self.notify(to, Seated { group, epoch }));
+        released.into_iter().try_for_each(|to| self.tell_seated(to, group, epoch))?;
         self.announce_seats(group);
         Ok(())
     }

@@ -48,6 +48,20 @@ impl Session {
         self.while_moving(self.client.hear_siblings()).await
     }
 
+    /// The same for a command that does not otherwise wait for a relay, if one answers at once.
+    pub(in crate::member) async fn hear_siblings_if_online(&self) -> Result<()> {
+        if self.client.inspect(|it| it.siblings().is_empty()).await? {
+            return Ok(());
+        }
+        self.connect().await;
+        if self.is_offline() {
+            return Ok(());
+        }
+        // A lasting failure is met again by whatever the command does next.
+        drop(self.while_moving(self.client.catch_up_on(CatchUp::Welcomes)).await);
+        self.hear_siblings().await
+    }
+
     /// Sends them all that this device has for them, likewise.
     pub(in crate::member) async fn tell_siblings(&self) -> Result<()> {
         self.while_moving(self.client.tell_siblings()).await

@@ -24,7 +24,8 @@ pub(super) fn holds_key(
         Some(Kind::Message(message)) => unless_deleted(&message),
         Some(Kind::Failed { reason, .. })
             if reason.starts_with(&Failure::Moot.to_string())
-                || device.group(group).is_some_and(|it| it.has_ended()) =>
+                || device.group(group).is_some_and(|it| it.has_ended())
+                || was_start_refused(store, group)? =>
         {
             return Ok(false);
         }
@@ -38,6 +39,12 @@ pub(super) fn holds_key(
         return Err(CommandError::from(Reason::Invalid.because(why)).into());
     }
     Ok(true)
+}
+
+/// Whether it is a direct conversation that this device failed to begin. Its id may since have come to life.
+fn was_start_refused(store: &Store, group: GroupId) -> Result<bool, Error> {
+    let ending = if group.is_direct() { store.ending(group, Operation::Creation)? } else { None };
+    Ok(ending.is_some_and(|it| matches!(it.kind, Kind::Failed { .. })))
 }
 
 /// A deleted message is stored as a deletion of itself.

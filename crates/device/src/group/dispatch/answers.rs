@@ -3,7 +3,9 @@
 //! They are hints. One may hasten a repeat or end an intent, but none ends a seat whose log can
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
-use hawser_protocol::wire::{Claimed, Found, Queued, Reason, Refusal, SeatList, Subject, Turn};
+use hawser_protocol::wire::{
+    Claimed, Found, Queued, Reason, Refusal, SeatList, Seated, Subject, Turn,
+};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::consent::{drop_additions_unless_wanted, mark_request};
@@ -292,8 +294,8 @@ impl Group {
         }
     }
 
-    pub(crate) fn handle_seated(&mut self, epoch: u64) {
-        self.seating.handle_seated(epoch);
+    pub(crate) fn handle_seated(&mut self, seated: &Seated) {
+        self.seating.handle_seated(seated);
     }
 
     pub(crate) fn handle_turn(&mut self, mut turn: Turn) {

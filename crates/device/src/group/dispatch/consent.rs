@@ -9,6 +9,7 @@ use hawser_protocol::{AccountId, DeviceId};
 use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::{Failure, GroupEvent};
+use crate::base::intent::Outcome;
 use crate::base::peer::Peer;
 use crate::context::{Context, Scope};
 use crate::group::changes::targets::sign_removal;
@@ -272,7 +273,8 @@ impl Group {
         }
         // In a log that has been rolled back, this is how a leave is made.
         if !self.removals.is_departing(cx.device.id) && !self.feed.is_refused() {
-            self.intents.give_up_leave(cx);
+            let outcome = if self.is_deserted() { Outcome::Moot } else { Outcome::Unknown };
+            self.intents.give_up_leave(outcome, cx);
         }
         let offered = self.seats.last_offer();
         let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group, cx.device).epoch());

@@ -240,7 +240,7 @@ impl Group {
         group: GroupId,
         device: &'a Context,
     ) -> impl Iterator<Item = (MessageId, Option<Wait>)> + use<'a> {
-        let (facts, mut earlier) = (self.send_facts(device), None);
+        let (facts, mut earlier) = (self.send_facts(device), self.outbox.obstacle());
         self.outbox.messages().filter_map(move |pending| {
             let class = pending.class(&device.uploads.clearance(group, pending.id));
             let Class::User(_) = class else { return None };

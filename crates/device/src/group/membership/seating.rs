@@ -4,7 +4,8 @@
 //! one of them could not read. The device then offers to seat them, and answers Turns as always. The
 //! leader says when none is left of those who were due when the offer came.
 
-use hawser_protocol::wire::{OfferSeats, Refusal};
+use hawser_protocol::Denial;
+use hawser_protocol::wire::{OfferSeats, Refusal, Seated};
 
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Scope;
@@ -18,6 +19,10 @@ const TRIES: u8 = 8;
 pub(in crate::group) struct Seating {
     stage: Stage,
     pub(in crate::group) repeat: RetryTimer,
+    /// Whether the user is suspended, so that it waits for another member.
+    is_put_off: bool,
+    /// How many devices the last one has left with no seat.
+    passed_by: u32,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -39,6 +44,14 @@ impl Seating {
         self.stage != Stage::NobodyDue
     }
 
+    pub(in crate::group) fn is_put_off(&self) -> bool {
+        self.is_put_off
+    }
+
+    pub(in crate::group) fn passed_by(&self) -> u32 {
+        self.passed_by
+    }
+
     /// The relay says that somebody is due.
     pub(in crate::group) fn begin(&mut self) {
         if self.stage == Stage::NobodyDue {
@@ -53,13 +66,16 @@ impl Seating {
         }
     }
 
-    pub(in crate::group) fn handle_seated(&mut self, epoch: u64) {
+    pub(in crate::group) fn handle_seated(&mut self, seated: &Seated) {
         if self.is_under_way() {
-            self.stage = Stage::Seated(epoch);
+            self.stage = Stage::Seated(seated.epoch);
+            (self.is_put_off, self.passed_by) = (false, seated.passed_by);
         }
     }
 
     pub(in crate::group) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        self.is_put_off = self.is_under_way()
+            && refusal.reason().because(&refusal.detail) == Denial::suspended_by_operator();
         cx.device.put_off(refusal, &mut self.repeat);
     }
 
@@ -75,7 +91,10 @@ impl Seating {
         let offered = Stage::Offered { epoch, has_messages };
         match self.stage {
             Stage::NobodyDue => return false,
-            Stage::Seated(first) if first <= epoch => return self.end(),
+            Stage::Seated(first) if first <= epoch => {
+                *self = Self { passed_by: self.passed_by, ..Self::default() };
+                return true;
+            }
             Stage::Due if !has_messages && self.repeat.tries() >= TRIES => return self.end(),
             Stage::Seated(_) => cx.device.arm(&mut self.repeat),
             stage if stage == offered => {}

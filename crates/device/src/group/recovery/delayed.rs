@@ -8,6 +8,7 @@
 //! there is room or it is its sender's next.
 
 mod anchors;
+mod erasing;
 mod opening;
 mod paging;
 
@@ -94,6 +95,8 @@ pub(in crate::group) struct Delayed {
     due: BTreeSet<u64>,
     readings: BTreeMap<u64, Reading>,
     pages: Pages,
+    /// The edits that have been read and wait: the record that each is of, and its own.
+    edits: BTreeSet<(u64, u64)>,
     bytes: BTreeMap<AccountId, usize>,
     held_bytes: usize,
     missed_bytes: usize,
@@ -234,6 +237,7 @@ impl Delayed {
         if !self.queues.contains_key(&at.author.device) {
             return Some(payload);
         }
+        self.note_held(at, &payload, cx);
         cx.touch(Part::Held(at.record));
         self.insert(DelayedMessage::new(at.clone(), State::Read(payload)));
         self.page_out(at.author.device, cx);
@@ -244,6 +248,7 @@ impl Delayed {
     pub(in crate::group) fn note_shown(&mut self, at: &Heading, payload: &Bytes, cx: &mut Scope) {
         let target = (!self.held.is_empty()).then(|| amended(payload)).flatten();
         let Some(record) = target.filter(|record| *record < at.record) else { return };
+        self.erase_edits(at, payload, cx);
         let record = self.run_with(record).unwrap_or(record);
         if let Some(held) = self.held.get_mut(&record) {
             let (before, sender) = (held.size(), held.at.author.device);
@@ -486,6 +491,7 @@ impl Delayed {
         if held.is_left() && self.unlocked.contains_key(&held.at.epoch) {
             self.readable.insert(record);
         }
+        self.edits.extend(held.edited().map(|it| (it, record)));
         self.held.insert(record, held);
         self.note_due(device);
     }
@@ -506,6 +512,7 @@ impl Delayed {
         held.run().into_iter().for_each(|run| self.drop_page(record, run, cx));
         self.readable.remove(&record);
         self.due.remove(&record);
+        held.edited().inspect(|it| _ = self.edits.remove(&(*it, record)));
         self.note_due(device);
         self.pass_over(held.at.epoch, cx);
         self.held_bytes -= held.size();

@@ -26,6 +26,7 @@ use super::permit::{Blocked, Class, Forbidden, SendFacts, SendPermit, UserMessag
 use crate::base::event::{Failure, GroupEvent, MessageId};
 use crate::base::intent::IntentId;
 use crate::base::retry_timer::RetryTimer;
+use crate::base::wait::Wait;
 use crate::context::Scope;
 use crate::files::uploads::Clearance;
 use crate::store::Part;
@@ -85,6 +86,8 @@ pub(in crate::group) struct Outbox {
     /// Whether no further pending message is encrypted, so that there will be room
     /// [ahead](Self::push_ahead).
     is_draining: bool,
+    /// Whether the last answer was that the other person has blocked the user.
+    is_blocked: bool,
     pub(in crate::group) repeat: RetryTimer,
 }
 
@@ -95,6 +98,16 @@ impl Outbox {
 
     pub(in crate::group) fn first(&self) -> Option<MessageId> {
         self.pending_messages.front().map(|pending| pending.id)
+    }
+
+    pub(in crate::group) fn is_blocked(&self) -> bool {
+        self.is_blocked && self.first().is_some()
+    }
+
+    /// Why the relays will take none of them for long.
+    pub(in crate::group) fn obstacle(&self) -> Option<Wait> {
+        let quota = self.repeat.is_barred_for_long().then_some(Wait::Quota);
+        self.is_blocked().then_some(Wait::Blocked).or(quota)
     }
 
     /// The number that the last pending message will have.
@@ -228,6 +241,7 @@ impl Outbox {
 
     /// The log has taken a pending message.
     fn note_progress(&mut self, sequence: u64) {
+        self.is_blocked = false;
         if self.flight.note_record(sequence) {
             self.rewind();
         }
@@ -399,6 +413,7 @@ impl Outbox {
             return;
         };
         self.flight.note_refusal(refusal.number);
+        self.is_blocked = refusal.reason().because(&refusal.detail) == Denial::blocked_for_now();
         match refusal.reason() {
             Reason::WrongEpoch if pending.epoch() < Some(epoch) => self.rewind(),
             // The commit that explains these is on its way, and the timer is there if it is not.

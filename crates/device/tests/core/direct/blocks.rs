@@ -107,3 +107,34 @@ fn a_block_of_a_stranger_is_confirmed_although_his_flood_pauses_the_request() {
         assert_eq!(world.phones[BO].heard(id).len(), 101);
     }
 }
+
+/// Bug XD18.
+#[test]
+fn a_block_stops_his_messages_while_no_device_that_could_end_it_is_connected() {
+    for ending in ["her phone connects", "she unblocks him", "he leaves"] {
+        let mut world = scene(1);
+        let id = say(&mut world, BO, "ana", "one");
+        let tablet = world.enrol_sibling(BO);
+        world.go_offline(BO);
+        block(&mut world, tablet, "ana");
+        let logged = world.relay.records(id).len();
+        world.send(ANA, id, "unwanted");
+        world.run(30_000);
+        assert_eq!(world.relay.records(id).len(), logged, "his message is taken");
+        assert_eq!(world.view(ANA, id).next_wait().map(|it| it.name()), Some("blocked"));
+        match ending {
+            "she unblocks him" => {
+                world.phones[tablet].device.unblock(account("ana"), world.now_ms).unwrap();
+            }
+            "he leaves" => _ = world.request_change(ANA, id, Intent::Leave),
+            _ => world.go_online(BO),
+        }
+        world.run(30_000);
+        assert_eq!(world.view(ANA, id).unsent().count(), 0, "{ending}");
+        world.go_online(BO);
+        world.run(10_000);
+        let is_taken = usize::from(ending == "she unblocks him");
+        assert_eq!(world.phones[BO].heard(id).len(), is_taken, "{ending}");
+        assert_eq!(failures(&world, ANA, id), 1 - is_taken, "{ending}");
+    }
+}

@@ -43,6 +43,18 @@ fn those_who_are_being_removed_cannot_defeat_that_by_leaving_and_being_added_aga
     }
 }
 
+/// Bug YP1.
+#[test]
+fn a_removal_yields_to_an_addition_that_none_of_its_targets_had_a_hand_in() {
+    let (mut world, group) = scene();
+    let intent = queue(&mut world, group, remove("p3"));
+    world.grant(0, group, add("p4"));
+    world.grant(0, group, remove("p3"));
+    world.grant(4, group, add("p3"));
+    let outcome = come_back(&mut world, group, intent);
+    assert!(is_in(&world, group, 3) && !is_done(&outcome), "{outcome:?}");
+}
+
 #[test]
 fn a_removal_that_was_never_sent_outlasts_commits_that_have_expired() {
     for has_rebooted in [false, true] {

@@ -226,6 +226,7 @@ fn a_seat_that_keeps_failing_holds_up_one_message_briefly_and_no_other_seat() {
     world.go_online(0);
     world.run(2000);
     assert!(is_saved(&world, 0, group));
+    assert_eq!(world.view(0, group).passed_by(), 1);
     take_counts(&mut world);
     world.send(0, group, "second");
     world.run(2000);

@@ -1,6 +1,6 @@
 //! An addition that another member commits is still its asker's.
 
-use hawser_device::Intent;
+use hawser_device::{Intent, Limit, Quota};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Policy;
 
@@ -32,4 +32,22 @@ fn a_request_is_its_askers_whether_a_contact_or_a_stranger_carried_it() {
         world.run(10_000);
         assert!(world.view(carrier, group).member(world.id(VICTIM)).is_none());
     }
+}
+
+/// Bug KA34.
+#[test]
+#[should_panic(expected = "another's request is declined")]
+fn declining_from_a_person_spares_an_unopened_request_that_he_only_carried() {
+    let (mut world, _) = scene(2);
+    let requests = Limit { each: 0, total: 0 };
+    world.phones[VICTIM].config.unaccepted = Some(Quota { requests, ..Quota::default() });
+    world.crash(VICTIM);
+    let group = shared_with(&mut world, PEST + 1);
+    ask_and_vanish(&mut world, PEST, group, VICTIM);
+    world.run(10_000);
+    assert!(world.view(PEST + 1, group).is_staying(world.id(VICTIM)));
+    world.phones[VICTIM].device.decline_from(account("stranger1"), world.now_ms).unwrap();
+    world.run(10_000);
+    let is_in = world.view(PEST + 1, group).is_staying(world.id(VICTIM));
+    assert!(is_in, "another's request is declined");
 }

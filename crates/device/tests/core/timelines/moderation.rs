@@ -79,3 +79,38 @@ fn a_member_who_claims_to_be_an_admin_deletes_nothing_on_time_or_late() {
         }
     }
 }
+
+/// Bug YP2.
+#[test]
+fn words_that_wait_behind_a_delayed_message_go_with_their_deletion() {
+    for is_by_admin in [false, true] {
+        let mut world = World::new(1);
+        let group = world.form_group(4, led_by(&["p0"]));
+        let victims = spoiling(&mut world);
+        [2, 3].into_iter().for_each(|phone| world.go_offline(phone));
+        cut_off(&mut world, &victims, 0, &[2, 3], group);
+        say(&mut world, 1, group, Payload::text("delayed"));
+        [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+        come_back(&mut world, [2]);
+        world.go_offline(2);
+        come_back(&mut world, [0, 1]);
+        let record = say(&mut world, 1, group, Payload::text("regretted"));
+        say(&mut world, 1, group, Payload::edit(record, "regretted too"));
+        say(&mut world, 1, group, Payload::text("lasting"));
+        match is_by_admin {
+            true => say(&mut world, 0, group, Payload::admin_deletion(record)),
+            false => say(&mut world, 1, group, Payload::deletion(record)),
+        };
+        [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+        come_back(&mut world, [3]);
+        let is_on_disk = |words: &str| {
+            let mut values = world.phones[3].disk.values();
+            values.any(|it| it.windows(words.len()).any(|it| it == words.as_bytes()))
+        };
+        assert_eq!(["lasting", "regretted"].map(is_on_disk), [true, false]);
+        world.crash(3);
+        come_back(&mut world, [0]);
+        let left = if is_by_admin { Words::DeletedByAdmin } else { Words::Deleted };
+        assert_eq!(words(&world, 3, group, record), left);
+    }
+}

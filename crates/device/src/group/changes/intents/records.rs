@@ -127,11 +127,13 @@ impl Intents {
         let gone_people = BTreeSet::from_iter(
             gone.iter().map(|it| &it.person).chain(change.struck.iter().map(|it| &it.person)),
         );
-        // A commit does not say who asked for an addition, so this is who could have.
-        let targets = if change.added.is_empty() { Vec::new() } else { self.targets_in(before) };
-        let may_be_by_target = |newcomer: &Peer| {
-            targets.iter().any(|it| before.policy().may_add(it.account, newcomer.account))
-        };
+        let is_adding = !(change.added.is_empty() && reserved.is_empty());
+        let targets = if is_adding { self.targets_in(before) } else { Vec::new() };
+        let is_target = |peer: &Peer| targets.iter().any(|it| it.account == peer.account);
+        let by_targets = change.askers.added_by.iter().filter(|it| is_target(&it.by));
+        let by_targets = BTreeSet::from_iter(by_targets.flat_map(|it| &it.people));
+        // Nobody is named as asking for a further device of somebody who is on the roll.
+        let is_by_target = |it: &Peer| by_targets.contains(&it.person) || is_target(it);
         // From the last to the first, so that each sees the earlier ones as they were.
         for index in (0..self.pending.len()).rev() {
             let (earlier, rest) = self.pending.split_at_mut(index);
@@ -182,7 +184,7 @@ impl Intents {
                     for peer in
                         change.newcomers.iter().chain(&reserved).filter(|it| !is_own_addition(it))
                     {
-                        if leavers.may_have_accomplice || may_be_by_target(peer) {
+                        if leavers.may_have_accomplice || is_by_target(peer) {
                             leavers.may_have_accomplice |= !leavers.names(peer);
                             is_changed = true;
                         } else if leavers.would_undo(peer, before) {
@@ -411,8 +413,8 @@ impl Intents {
     }
 
     /// The device will read no more, so it will not see the record that would end a leave.
-    pub(in crate::group) fn give_up_leave(&mut self, cx: &mut Scope) {
-        self.end_if(|it, _| matches!(it.aim, IntentKind::Leave).then_some(Outcome::Unknown), cx);
+    pub(in crate::group) fn give_up_leave(&mut self, outcome: Outcome, cx: &mut Scope) {
+        self.end_if(|it, _| matches!(it.aim, IntentKind::Leave).then(|| outcome.clone()), cx);
     }
 }
 

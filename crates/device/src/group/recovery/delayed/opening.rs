@@ -165,6 +165,8 @@ impl Delayed {
             None if !unread.is_want() => held.state = State::Undecryptable,
             _ => {}
         }
+        held.erase_if_deleted();
+        self.edits.extend(held.edited().map(|it| (it, record)));
         let (after, bytes) = (held.size(), self.bytes.entry(at.author.account).or_default());
         (*bytes, self.held_bytes) = (*bytes + after - size, self.held_bytes + after - size);
         cx.touch(Part::Held(record));
