@@ -140,6 +140,8 @@ pub struct Restore {
     imported: Imported,
     /// The records of the messages that have been added under a storage limit, and may yet go.
     added: BTreeMap<GroupId, BTreeSet<u64>>,
+    /// The record of each group's log from which the file knows nothing.
+    ends: BTreeMap<GroupId, u64>,
 }
 
 enum Stage {
@@ -229,7 +231,7 @@ impl Restore {
 
     /// Takes in the parcel that it has read. After the last, it says what became of them all. The store
     /// must be within its limit at each call. A backup cannot know of later deletions, so this also has
-    /// the device ask its siblings for those.
+    /// the device ask its siblings for those, and each group once all of it is in the store.
     pub fn advance<S: Store>(
         &mut self,
         device: &Device,
@@ -245,11 +247,15 @@ impl Restore {
         }
         self.recount(device, siblings, store)?;
         let Stage::Taking(_, held @ Some(_)) = &mut self.stage else {
+            let ends = std::mem::take(&mut self.ends).into_iter().filter(|it| it.1 > 0);
+            ends.for_each(|(group, end)| siblings.ask_for_corrections(group, end));
             return Ok(Some(self.imported.clone()));
         };
         let is_limited = store.storage()?.limit_bytes.is_some();
         let parcel = held.as_ref().expect("it has just been matched");
         let (group, outcome) = (parcel.group, siblings.import(device, store, parcel, now_ms)?);
+        let end = self.ends.entry(group).or_default();
+        *end = parcel.end().max(*end);
         let given = held.take().and_then(|it| it.title).unwrap_or_default().name;
         self.imported.added += outcome.added.len();
         if is_limited {
@@ -264,8 +270,8 @@ impl Restore {
     }
 
     fn with(account: AccountId, file_bytes: u64, passphrase: Option<Zeroizing<String>>) -> Self {
-        let (stage, (imported, added)) = (Stage::Opening(passphrase), Default::default());
-        Self { account, file_bytes, stage, has_asked: false, imported, added }
+        let (stage, (imported, added, ends)) = (Stage::Opening(passphrase), Default::default());
+        Self { account, file_bytes, stage, has_asked: false, imported, added, ends }
     }
 
     /// Counts as left out what the storage limit has taken again. It takes each group's oldest first.

@@ -11,6 +11,7 @@
 //! there only once, and is behind every reader of news. It is behind the read mark too, unless it was
 //! unread on the device that sent it. If the device later reads that record itself, its own reading takes over.
 
+mod corrections;
 mod intake;
 mod ledger;
 mod omission;
@@ -28,6 +29,7 @@ use hawser_device::{CommandError, Device};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
+pub(crate) use corrections::{Correction, correct, corrections};
 pub(crate) use intake::{Intake, Origin, Outcome};
 pub use ledger::{Ledger, Page, PageId};
 pub use omission::{Imported, Obstacle, Omission};

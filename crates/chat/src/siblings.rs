@@ -9,6 +9,7 @@ mod inbox;
 mod marks;
 mod order;
 mod orders;
+mod rechecks;
 mod released;
 mod spans;
 mod unread;
@@ -29,6 +30,7 @@ use inbox::Inbox;
 use marks::Marks;
 use order::Scope;
 use orders::Orders;
+use rechecks::Rechecks;
 
 const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
@@ -55,6 +57,7 @@ pub struct Siblings {
     inbox: Inbox,
     claims: Claims,
     marks: Marks,
+    rechecks: Rechecks,
     /// How many times some history could not be sent or fetched, since the user was last told.
     losses: usize,
     #[serde(skip)]
@@ -232,6 +235,11 @@ impl Siblings {
         for event in events {
             let Event::Group(group, event) = event else { continue };
             match event {
+                &GroupEvent::Aside { author, is_by_admin, ref bytes } => {
+                    if !self.rechecks.hear(*group, (author, is_by_admin), bytes) {
+                        continue;
+                    }
+                }
                 _ if !group.is_own_channel() => continue,
                 GroupEvent::Received(it) => self.hear(device, *group, it, now_ms),
                 &GroupEvent::Saved { id, .. } => {
@@ -366,6 +374,12 @@ impl Siblings {
         self.wake();
     }
 
+    /// Asks a group what has become of the messages before this record, which a backup has brought.
+    pub(crate) fn ask_for_corrections(&mut self, group: GroupId, end: u64) {
+        self.rechecks.ask(group, end);
+        self.wake();
+    }
+
     pub(crate) fn intake(&self) -> &Intake {
         &self.intake
     }
@@ -407,6 +421,7 @@ impl Siblings {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        self.rechecks.advance(device, store, &mut self.orders, turn)?;
         // What a parcel may change depends on them. A device that is alone is spared the pass.
         let may_get_parcels = device.own_channels().next().is_some();
         if may_get_parcels && self.find_stored_gaps(device, store, turn.now_ms)? {

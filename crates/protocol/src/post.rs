@@ -24,7 +24,7 @@ pub enum Purpose {
     Message,
     /// Such a request.
     Want,
-    /// Such an answer.
+    /// Such an answer, or an aside between apps. A member that cannot read one does not keep it.
     Answer,
 }
 

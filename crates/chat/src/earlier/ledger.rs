@@ -47,6 +47,8 @@ pub struct Page {
     wordless: Vec<u8>,
     /// The accounts whose deletions and edits have been dropped. None of their messages is taken.
     forgotten: BTreeSet<AccountId>,
+    /// The record in which each account last edited or deleted each message that was here.
+    changed: BTreeMap<(u64, AccountId), u64>,
 }
 
 /// A request to erase a message, which has yet to be held against that message's sender.
@@ -73,6 +75,9 @@ impl Ledger {
         let Some(target) = traits.target.filter(|_| traits.fits) else { return };
         // The device's own has no record if that expired unread.
         let (group, record) = (entry.group, message.record.unwrap_or(target.record + 1));
+        if is_found && target.record < record && !target.aspect.is_response() {
+            self.page(group, target.record).note_change((target.record, sender.account), record);
+        }
         match target.aspect {
             _ if record <= target.record => {}
             Aspect::Whole => {
@@ -176,6 +181,7 @@ impl Page {
         self.wordless.resize(self.wordless.len().max(other.wordless.len()), 0);
         self.wordless.iter_mut().zip(other.wordless).for_each(|(own, other)| *own |= other);
         self.forgotten.extend(other.forgotten);
+        other.changed.into_iter().for_each(|(key, record)| self.note_change(key, record));
         self.drop_outdated();
         self.drop_excess();
         *self != before
@@ -210,6 +216,16 @@ impl Page {
         from.take_while(move |(key, _)| key.0 == record).map(|(key, it)| (it.0, &key.1, &it.1))
     }
 
+    /// Each message that somebody has tried to edit or delete, who has, and in which record she last did.
+    pub(super) fn changes(&self) -> impl Iterator<Item = (u64, AccountId, u64)> {
+        self.changed.iter().map(|(&(target, by), &record)| (target, by, record))
+    }
+
+    fn note_change(&mut self, key: (u64, AccountId), record: u64) {
+        let last = self.changed.entry(key).or_default();
+        *last = record.max(*last);
+    }
+
     fn edit(&mut self, key: (u64, AccountId), edit: Edit) {
         if self.edits.get(&key).is_none_or(|it| it.record < edit.record) {
             self.edits.insert(key, edit);
@@ -241,6 +257,9 @@ impl Page {
         let wordy = heaviest(words.map(|(author, it)| (author, it.0.len())), WORDS_BYTES);
         let edits = self.edits.iter_mut().filter(|(key, _)| wordy.contains(&key.1));
         edits.for_each(|(_, edit)| edit.words = None);
+
+        let restless = heaviest(self.changed.keys().map(|it| (it.1, 1)), CHANGES);
+        self.changed.retain(|key, _| !restless.contains(&key.1));
 
         let responsive = heaviest(self.responses.keys().map(|it| (it.1.clone(), 1)), RESPONSES);
         self.responses.retain(|key, _| !responsive.contains(&key.1));

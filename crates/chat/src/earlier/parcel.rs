@@ -107,6 +107,15 @@ impl Parcel {
         self.messages.is_empty() && self.deletions.is_empty()
     }
 
+    /// The record after the last that its maker is known to have read.
+    pub(crate) fn end(&self) -> u64 {
+        let last = |it: &Earlier| match &it.content {
+            Content::Text(written) => it.record.max(written.edited_in),
+            Content::Deleted { .. } => it.record,
+        };
+        self.messages.iter().map(last).max().map_or(0, |it| it.saturating_add(1))
+    }
+
     /// How many of its messages have words.
     pub(crate) fn count(&self) -> usize {
         self.messages.iter().filter(|it| it.deletion().is_none()).count()

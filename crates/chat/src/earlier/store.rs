@@ -30,6 +30,8 @@ pub struct Insertion {
     pub appended: Vec<Entry>,
     /// Deletions of messages that the store has. They are applied, and get no position.
     pub deletions: Vec<Entry>,
+    /// Notices that take the place of the earlier messages at these positions, and of their edits.
+    pub outdated: BTreeMap<Position, Entry>,
     /// The other deletions.
     pub ledger: Ledger,
 }
@@ -40,6 +42,7 @@ impl Insertion {
         self.earlier.is_empty()
             && self.appended.is_empty()
             && self.deletions.is_empty()
+            && self.outdated.is_empty()
             && self.ledger.is_empty()
     }
 }

@@ -111,7 +111,9 @@ impl History {
     }
 
     fn insert_earlier(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Missing> {
-        let Insertion { earlier, appended, deletions, mut ledger } = insertion;
+        let Insertion { mut earlier, appended, deletions, outdated, mut ledger } = insertion;
+        let replaced = BTreeSet::from_iter(outdated.keys().copied());
+        earlier.extend(outdated);
         let (mut fresh, mut amendments) = (Conversation::new(group), Vec::new());
         let newest = self.newest + appended.len() as u64;
         for (position, entry) in earlier.into_iter().chain((self.newest + 1..).zip(appended)) {
@@ -143,8 +145,8 @@ impl History {
                 id.unwrap_or_else(|| self.insert(0, Summary { group, ..<_>::default() }, vec![]));
             let mut segment = self.resident.remove(&id).expect("it has been required");
             self.erased.extend(segment.take_erasures().into_iter().map(|(position, _)| position));
-            let (said, notices) =
-                segment.into_items().into_iter().partition(|it| it.said().is_some());
+            let is_kept = |it: &Item| it.said().is_some() && !replaced.contains(&it.position);
+            let (said, notices) = segment.into_items().into_iter().partition(is_kept);
             // Of two items for one position, the later of these stays.
             let all = [notices, items, said].into_iter().flatten().map(|it| (it.position, it));
             let items = BTreeMap::from_iter(all).into_values().collect();
@@ -152,6 +154,7 @@ impl History {
             touched.insert(id);
         }
         touched.into_iter().for_each(|id| self.settle(id));
+        self.erased.extend(replaced);
         self.pages.unmerged.extend(ledger);
         (self.newest, self.is_queue_dirty) = (newest, true);
         Ok(())

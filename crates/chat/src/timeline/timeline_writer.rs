@@ -208,6 +208,7 @@ impl TimelineWriter {
             | GroupEvent::Troubled(_)
             | GroupEvent::RestartChanged(_)
             | GroupEvent::Recovered
+            | GroupEvent::Aside { .. }
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,
         };

@@ -40,8 +40,7 @@ pub(super) async fn back_up(Backup { file }: Backup, session: &Session) -> Resul
 /// Take in the messages of a backup that this device lacks
 ///
 /// A conversation that this device is not in can be read, and goes on once it adds this device. A message
-/// that was deleted after the backup, and before this device joined, comes back unless another of your
-/// devices has read that deletion.
+/// that was deleted or edited after the backup is shown until its author or an admin next connects.
 #[derive(clap::Args)]
 pub(crate) struct Restore {
     /// What `hawser backup` or the app wrote
@@ -55,6 +54,10 @@ pub(super) async fn restore(Restore { file: path }: Restore, session: &Session) 
     session.freshen().await?;
     let read = |range| read_range(&mut file, range).map_err(cannot_read);
     let imported = session.client.restore_from(file_bytes, &passphrase, read).await?;
+    session.tell_siblings().await?;
+    if !session.is_offline() {
+        session.flush().await?;
+    }
     imported.omissions.iter().for_each(|it| eprintln!("hawser: {it}"));
     let object = json!({ "added": imported.added, "left_out": imported.left_out });
     session.say(object, format!("Restored {}.", count(imported.added, "message")))

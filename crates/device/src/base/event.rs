@@ -94,6 +94,15 @@ pub enum Event {
 pub enum GroupEvent {
     /// Another member's message.
     Received(Received),
+    /// What another member's app has [said aside](crate::Device::send_aside). It is not for the user.
+    Aside {
+        /// Whose device said it.
+        author: hawser_protocol::AccountId,
+        /// Whether she was an admin then.
+        is_by_admin: bool,
+        /// The app's own bytes.
+        bytes: Bytes,
+    },
     /// A message of this device has been queued behind an earlier intent, and waits for its end.
     /// [`GroupView::hold`](crate::GroupView::hold) says whether it still does.
     Held {

@@ -23,6 +23,9 @@ use crate::context::skew::LEAP_MS;
 use crate::group::{Content, Group, GroupView, founding_texts};
 use crate::trust::roster::Roster;
 
+/// With its envelope, an aside must be short enough to need no right to post.
+const ASIDE_BYTES: usize = 8 << 10;
+
 impl Device {
     /// Makes a group of one, ordered from the device's region. It can be used at once, and is
     /// [entered](crate::GroupEvent::Entered) when the relay has saved it.
@@ -97,6 +100,16 @@ impl Device {
         check_length(payload.len(), PAYLOAD_BYTES)?;
         let payload = self.disambiguate(group, payload);
         self.write_in(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
+    }
+
+    /// Queues up to 8 KiB for the other members' apps, and returns whether it [could](GroupView::can_send_aside).
+    ///
+    /// It needs no right to post, wakes nobody and accepts no group. No event tells how it ends, and a
+    /// member that is cut off by a poisoned commit never gets it. Earlier releases pass over it.
+    pub fn send_aside(&mut self, group: GroupId, bytes: Bytes, now_ms: u64) -> bool {
+        bytes.len() <= ASIDE_BYTES
+            && self.check_valid().is_ok()
+            && self.command(group, now_ms, |group, cx| Ok(group.send_aside(bytes, cx))) == Ok(true)
     }
 
     /// Gives a queued message another payload in the same place, and returns that as it is queued. Only

@@ -73,7 +73,11 @@ impl Delivery<'_> {
                 let set = self.name.hear_signed(name, at, &roster, cx);
                 self.intents.refuse_renames(|_, half| Some(half) == set, &overtaken(), cx);
             }
-
+            Content::Aside(bytes) if could_rename.is_none() => {
+                let (author, is_by_admin) =
+                    (at.author.account, roster.may_moderate(at.author.account));
+                cx.event(GroupEvent::Aside { author, is_by_admin, bytes });
+            }
             _ => {}
         }
     }

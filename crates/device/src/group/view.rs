@@ -447,6 +447,11 @@ impl<'a> GroupView<'a> {
             || [&claims.repeat, &feed.repeat].iter().any(|it| it.is_barred_for_long())
     }
 
+    /// Whether the device would take an [aside](crate::Device::send_aside) now.
+    pub fn can_send_aside(&self) -> bool {
+        self.group.can_send_aside(self.device)
+    }
+
     /// Whether a new name or topic is queued.
     pub fn is_renaming(&self) -> bool {
         self.renames().next().is_some()

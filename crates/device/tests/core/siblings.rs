@@ -7,6 +7,7 @@ mod carrying;
 mod debts;
 mod deletions;
 mod marks;
+mod rechecks;
 mod unread;
 
 use hawser_chat::conversation::Item;

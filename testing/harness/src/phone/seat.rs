@@ -282,6 +282,7 @@ impl Seat {
             | GroupEvent::Moved(_)
             | GroupEvent::RestartChanged(_)
             | GroupEvent::Recovered
+            | GroupEvent::Aside { .. }
             | GroupEvent::Requested(_)
             | GroupEvent::Declined { .. }
             | GroupEvent::Renamed { .. }

@@ -102,6 +102,14 @@ impl<'a> TimelineEditor<'a> {
         }
         self.append(insertion.appended.clone(), me, wall_ms().into())?;
         insertion.deletions.iter().try_for_each(|it| self.index(0, it.clone(), None, me))?;
+        for (&position, notice) in &insertion.outdated {
+            if let Some(Slot::Message(slot)) = self.messages.index.get(group, position)? {
+                let edits =
+                    self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
+                let blanks = edits.into_iter().map(|(at, it)| (at, Entry { kind: BLANK, ..it }));
+                self.erase(blanks.chain([(position, notice.clone())]).collect())?;
+            }
+        }
         self.ledger.extend(insertion.ledger.clone());
         Ok(())
     }

@@ -35,6 +35,18 @@ impl Group {
         Ok(id)
     }
 
+    pub(in crate::group) fn can_send_aside(&self, device: &Context) -> bool {
+        self.status() == Status::Member
+            && self.consent.request().is_none()
+            && !(self.is_leaving(device.id) || self.is_deserted())
+            && self.outbox.has_room_ahead()
+            && may_queue(&self.send_facts(device), Class::Answer)
+    }
+
+    pub(crate) fn send_aside(&mut self, bytes: Bytes, cx: &mut Scope) -> bool {
+        self.can_send_aside(cx.device) && self.outbox.push_ahead(Content::Aside(bytes), cx)
+    }
+
     pub(crate) fn expect_message(&mut self, cx: &Scope) {
         self.turns.expects_message =
             self.right(cx.device) >= Right::Post && !self.is_leaving(cx.device.id);

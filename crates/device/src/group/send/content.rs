@@ -18,6 +18,7 @@ const ANSWER: u8 = 5;
 const LABEL: u8 = 6;
 /// A [`PAYLOAD`] that is only words, without the six or eight bytes that would wrap them.
 const TEXT: u8 = 7;
+const ASIDE: u8 = 8;
 /// Added to the kind by a sender that may yet ask for epochs that it has missed.
 const WAITING: u8 = 0x80;
 
@@ -35,13 +36,15 @@ pub(crate) enum Content {
     Answer(Answer),
     /// The name and the topic again, for a member that lacks them.
     Label(Box<LabelTexts>),
+    /// Bytes for the other members' apps, which no person wrote or is shown.
+    Aside(Bytes),
 }
 
 impl Content {
     pub(in crate::group) fn purpose(&self) -> Purpose {
         match self {
             Self::Want(_) => Purpose::Want,
-            Self::Answer(_) => Purpose::Answer,
+            Self::Answer(_) | Self::Aside(_) => Purpose::Answer,
             _ => Purpose::Message,
         }
     }
@@ -63,6 +66,7 @@ impl Content {
             Self::Revocation(it) => [&[REVOCATION], &it.encode_to_vec()[..]].concat(),
             Self::Name(name) => [&[NAME], &name.encode_to_vec()[..]].concat(),
             Self::Label(it) => [&[LABEL], &it.encode_to_vec()[..]].concat(),
+            Self::Aside(bytes) => [&[ASIDE], &bytes[..]].concat(),
             Self::Want(want) => [vec![WANT], encode(want)].concat(),
             Self::Answer(answer) => [vec![ANSWER], encode(answer)].concat(),
         };
@@ -91,6 +95,7 @@ impl Content {
             LABEL => {
                 LabelTexts::decode(&plaintext[..]).map_or(Self::Blank, |it| Self::Label(it.into()))
             }
+            ASIDE => Self::Aside(plaintext),
             WANT => Want::decode(&plaintext).map_or(Self::Blank, Self::Want),
             ANSWER => decode(&plaintext).map_or(Self::Blank, Self::Answer),
             _ => Self::Blank,

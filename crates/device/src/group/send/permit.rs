@@ -73,7 +73,8 @@ pub(in crate::group) enum Class {
     Label { is_queued: bool },
     /// Proof that a member is revoked. It passes holds, as it is what tells the others to hold.
     Evidence,
-    /// A request for missed epochs' secrets. It passes holds, as it gives nothing away.
+    /// A request for missed epochs' secrets, or an aside. It passes holds, as it has nothing that a
+    /// member could not ask for.
     Want,
     /// Such secrets, for a member who asked. It waits for every change of members, earlier or later.
     Answer,

@@ -48,7 +48,6 @@ fn a_backup_brings_back_nothing_that_this_phone_or_a_sibling_knows_to_be_deleted
 
 /// Bug EH1. The new phone has no key for the epoch of the deletion.
 #[test]
-#[should_panic(expected = "a deleted message is back")]
 fn a_backup_does_not_bring_back_what_was_deleted_while_only_the_lost_phone_could_know() {
     let (mut apps, group) = pair(1);
     let regretted = apps.say(1, group, Payload::text("regretted"));

@@ -64,7 +64,7 @@ impl PendingMessage {
         let is_withdrawn = self.refused.is_some();
         match self.content {
             Content::Revocation(_) => Class::Evidence,
-            Content::Want(_) => Class::Want,
+            Content::Want(_) | Content::Aside(_) => Class::Want,
             Content::Answer(_) if is_withdrawn => Class::WithdrawnAnswer,
             Content::Answer(_) => Class::Answer,
             // Release 0.1.0 queued both the user's names and repeats of them, which are now blanks.

@@ -1,0 +1,138 @@
+//! A restored phone asks its groups what has become of the backup's messages. Bugs EH1 and XF4.
+
+use hawser_device::internal::encode;
+use hawser_device::{GroupEvent, Intent};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Policy, Who};
+
+use super::apps::Apps;
+use crate::world::{World, account};
+
+const ADMIN: usize = 0;
+const OWNER: usize = 1;
+const AUTHOR: usize = 2;
+const OTHER: usize = 3;
+
+fn crew() -> (Apps, GroupId) {
+    let mut world = World::new(1);
+    let group = world.form_group(4, Policy::default());
+    (Apps::new(world), group)
+}
+
+/// Gives the owner a new phone, and loses her old one.
+fn replace(apps: &mut Apps) -> usize {
+    let new = apps.link(OWNER, false);
+    apps.run(5000);
+    apps.world.go_offline(OWNER);
+    let lost = apps.world.id(OWNER);
+    apps.world.phones[new].device.revoke(lost, apps.world.now_ms);
+    apps.run(5000);
+    new
+}
+
+fn logged(apps: &Apps, group: GroupId) -> usize {
+    apps.world.relay.records(group).len()
+}
+
+#[test]
+fn an_author_or_an_admin_has_old_words_hidden_and_nobody_else_speaks() {
+    for witness in [AUTHOR, ADMIN] {
+        let (mut apps, group) = crew();
+        let [deleted, edited, _] =
+            ["regretted", "code 4411", "kept"].map(|it| apps.say(AUTHOR, group, Payload::text(it)));
+        let early = apps.say(OTHER, group, Payload::text("berth 4"));
+        apps.say(OTHER, group, Payload::edit(early, "berth 5"));
+        let file = apps.back_up(OWNER);
+        apps.say(AUTHOR, group, Payload::deletion(deleted));
+        apps.say(AUTHOR, group, Payload::edit(edited, "code 9035"));
+        let later = apps.say(OTHER, group, Payload::text("later"));
+        apps.say(OTHER, group, Payload::deletion(later));
+        let new = replace(&mut apps);
+        [AUTHOR, ADMIN].into_iter().for_each(|it| apps.world.go_offline(it));
+        let before = logged(&apps, group);
+        apps.restore(new, &file).unwrap();
+        apps.run(5000);
+        assert_eq!(logged(&apps, group), before + 1, "only the question");
+        apps.crash(new);
+        apps.world.go_online(witness);
+        apps.run(10_000);
+        for _ in 0..2 {
+            assert_eq!(apps.reads(new, group), ["-", "kept", "berth 5"]);
+            assert!(
+                ["regretted", "code 4411", "code 9035"].iter().all(|it| !apps.apps[new].holds(it))
+            );
+            apps.restore(new, &file).unwrap();
+        }
+        assert!(apps.transcript(new, group).contains("one from p2 was edited after your backup"));
+
+        // A copy that has the new words takes the notice's place.
+        let view = apps.world.view(new, group);
+        assert!(view.unsent().next().is_none());
+        let file = apps.back_up(OWNER);
+        apps.restore(new, &file).unwrap();
+        assert_eq!(apps.reads(new, group), ["-", "code 9035", "kept", "berth 5", "-"]);
+    }
+}
+
+#[test]
+fn a_member_who_may_not_post_asks_all_the_same() {
+    let (mut apps, group) = crew();
+    let spam = apps.say(AUTHOR, group, Payload::text("spam"));
+    let admins = vec![account("p0")];
+    let policy = Policy { post: Who::Admins.into(), admins, ..Policy::default() };
+    apps.world.grant(ADMIN, group, Intent::SetPolicy(policy));
+    let file = apps.back_up(OWNER);
+    apps.say(ADMIN, group, Payload::admin_deletion(spam));
+    let new = replace(&mut apps);
+    apps.restore(new, &file).unwrap();
+    apps.run(10_000);
+    let words = apps.items(new, group)[0].said().unwrap().words.clone();
+    assert_eq!(words, hawser_chat::conversation::Words::DeletedByAdmin);
+    let mut events = apps.world.phones.iter().flat_map(|it| it.events(group));
+    assert!(!events.any(|it| matches!(it, GroupEvent::Alarm { .. } | GroupEvent::Failed { .. })));
+}
+
+#[test]
+fn a_member_hides_only_her_own_and_only_what_a_backup_brought() {
+    let (mut apps, group) = crew();
+    let mut records =
+        Vec::from([AUTHOR, OTHER].map(|it| apps.say(it, group, Payload::text("old"))));
+    let file = apps.back_up(OWNER);
+    let new = replace(&mut apps);
+    records.push(apps.say(OTHER, group, Payload::text("read here")));
+    apps.restore(new, &file).unwrap();
+    apps.run(5000);
+    // An answer which says that an admin has deleted each.
+    let answer = encode(&(1_u8, Vec::from_iter(records.iter().map(|it| (*it, 1_u8)))));
+    assert!(apps.world.phones[OTHER].device.send_aside(group, answer.into(), apps.world.now_ms));
+    apps.run(5000);
+    assert_eq!(apps.reads(new, group), ["old", "-", "read here"]);
+    let words = apps.items(new, group)[1].said().unwrap().words.clone();
+    assert_eq!(words, hawser_chat::conversation::Words::Deleted);
+    assert_eq!(apps.reads(AUTHOR, group), ["old", "old", "read here"]);
+}
+
+#[test]
+fn many_changes_take_several_answers_and_many_questions_take_few() {
+    let (mut apps, group) = crew();
+    (0..700).for_each(|_| apps.queue(AUTHOR, group, Payload::text("regretted")));
+    apps.run(10_000);
+    let file = apps.back_up(OWNER);
+    for item in apps.items(AUTHOR, group) {
+        apps.queue(AUTHOR, group, Payload::deletion(item.said().unwrap().record.unwrap()));
+    }
+    apps.run(10_000);
+    let new = replace(&mut apps);
+    apps.world.go_offline(ADMIN);
+    let before = logged(&apps, group);
+    apps.restore(new, &file).unwrap();
+    apps.run(10_000);
+    assert_eq!(apps.reads(new, group), ["-"; 700]);
+    assert_eq!(logged(&apps, group), before + 3);
+    for _ in 0..20 {
+        let question = encode(&(0_u8, 700_u64)).into();
+        assert!(apps.world.phones[OTHER].device.send_aside(group, question, apps.world.now_ms));
+        apps.run(2000);
+    }
+    assert_eq!(logged(&apps, group), before + 3 + 20 + 2);
+}
