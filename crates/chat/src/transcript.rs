@@ -3,15 +3,16 @@
 //! Only a message's first line begins in the first column, and all that is not the sender's own word
 //! comes before its first colon and space. So no sender can make up a line, or drive a terminal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hawser_device::Device;
 use hawser_protocol::GroupId;
 
-use crate::conversation::{Body, Item};
-use crate::earlier::{Store, queued_deletions};
+use crate::conversation::Item;
+use crate::earlier::{Store, position_of, queued_deletions};
 pub use crate::plain_text::line;
+use crate::preferences::Line;
 use crate::siblings::Siblings;
 use crate::timeline::{Kind, LATEST_MS, Position};
 
@@ -26,8 +27,9 @@ pub struct Transcript {
     doomed: BTreeSet<u64>,
     /// The messages from here on have been written.
     before: Position,
-    /// Newest first.
-    lines: Vec<String>,
+    /// Once all have, the gaps up to here have been too.
+    after: Option<Position>,
+    lines: BTreeMap<Position, String>,
     messages: usize,
 }
 
@@ -38,36 +40,43 @@ impl Transcript {
         let title = siblings.seatless(device).remove(&group).map(|it| it.name);
         let name = line(title.as_deref().or(view.map(|it| it.name()))?);
         let (doomed, before) = (queued_deletions(view), Position::MAX);
-        Some(Self { group, name, doomed, before, lines: Vec::new(), messages: 0 })
+        Some(Self { group, name, doomed, before, after: None, lines: BTreeMap::new(), messages: 0 })
     }
 
     /// Reads a page. Returns whether it is time to [finish](Self::finish).
     pub fn advance<S: Store>(&mut self, store: &mut S) -> Result<bool, S::Error> {
-        let Some((first, items)) = store.page(self.group, self.before)? else { return Ok(true) };
+        if let Some(after) = self.after {
+            let page = store.lines(self.group, after, Position::MAX)?;
+            self.lines.extend(page.iter().filter_map(|(at, it)| Some((*at, gap(it)?))));
+            self.after = page.last().map(|it| it.0).or(self.after);
+            return Ok(page.is_empty());
+        }
+        let Some((first, items)) = store.page(self.group, self.before)? else {
+            let earlier = store.earlier_position(Some(self.group))?;
+            self.after = Some(earlier.map_or(0, |it| position_of(0, it)));
+            return Ok(false);
+        };
         let is_doomed = |it: &Item| {
             it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
         };
-        for item in items.iter().rev().filter(|it| !is_doomed(it)) {
-            let message = message(item);
-            self.messages += usize::from(message.is_some());
-            self.lines.extend(message.or_else(|| gap(item)));
-        }
-        self.before = first;
+        let kept = items.iter().filter(|it| !is_doomed(it));
+        self.lines.extend(kept.filter_map(|it| Some((it.position, message(it)?))));
+        (self.before, self.messages) = (first, self.lines.len());
         Ok(false)
     }
 
     /// The text, and how many messages it holds.
     pub fn finish(self) -> (String, usize) {
         let mut text = format!("# {}\n", self.name);
-        text.extend(self.lines.into_iter().rev());
+        text.extend(self.lines.into_values());
         (text, self.messages)
     }
 }
 
-fn gap(item: &Item) -> Option<String> {
-    let what = match &item.body {
-        Body::Notice(Kind::Gap { reason, .. }) => format!("Messages are missing here: {reason}"),
-        Body::Notice(Kind::Undecryptable { sender, .. }) => {
+fn gap(notice: &Line) -> Option<String> {
+    let what = match notice {
+        Line::Notice(Kind::Gap { reason, .. }) => format!("Messages are missing here: {reason}"),
+        Line::Notice(Kind::Undecryptable { sender, .. }) => {
             format!("A message from {} could not be decrypted", sender.person)
         }
         _ => return None,

@@ -167,3 +167,36 @@ pub(crate) fn queued_deletions(group: Option<GroupView>) -> BTreeSet<u64> {
     let targets = group.into_iter().flat_map(|it| it.pending()).filter_map(|it| Target::of(it.1));
     targets.filter(|it| it.aspect == Aspect::Whole).map(|it| it.record).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::wire::Payload;
+    use hawser_protocol::wire::payload::Kind;
+
+    use super::*;
+    use crate::conversation::Conversation;
+    use crate::samples::{entry, message};
+
+    /// Bug KA41. A new kind does not compile until it is in this list. If it keeps anything in a
+    /// message's `extras`, a parcel must then be made to carry that.
+    #[test]
+    fn no_kind_keeps_what_a_parcel_would_leave_behind() {
+        let next = |it: &Payload| match it.kind.as_ref()? {
+            Kind::Text(_) => Some(Payload::reaction(1, "+")),
+            Kind::Reaction(_) => Some(Payload::edit(1, "Berth 5")),
+            Kind::Edit(_) => Some(Payload::deletion(1)),
+            Kind::Deletion(_) => None,
+        };
+        let mut conversation = Conversation::new(GroupId::default());
+        for (record, payload) in
+            (1..).zip(std::iter::successors(Some(Payload::text("Berth 4")), next))
+        {
+            conversation
+                .push(record, entry(GroupId::default(), 0, message("ada", record, payload)));
+            assert!(
+                conversation.items().iter().filter_map(Item::said).all(|it| it.extras.is_empty())
+            );
+            assert!(conversation.items().iter().all(|it| Earlier::of(it).is_some()));
+        }
+    }
+}

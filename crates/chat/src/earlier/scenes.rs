@@ -7,6 +7,7 @@ use hawser_device::internal::DeviceRng;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
+use super::corrections::{correct, corrections};
 use super::intake::{Seat, Standing};
 use super::{FLOOR, Intake, Obstacle, Outcome, Outstanding, Packing, Parcel, Store, position_of};
 use crate::conversation::{Conversation, Item};
@@ -56,6 +57,7 @@ macro_rules! store_scenes {
             what_the_device_reads_itself_takes_over_from_an_imported_copy,
             a_flood_of_empty_amendments_keeps_nothing_out,
             no_words_are_kept_for_a_message_that_has_disappeared,
+            a_correction_takes_old_words_and_a_later_copy_brings_the_new,
             any_holes_and_any_order_of_parcels_come_to_what_the_log_says
         );
     };
@@ -195,6 +197,26 @@ pub fn no_older_copy_passes_for_a_message_that_the_limit_took_after_its_edit<D: 
     assert_eq!(phone.take(&older), (0, vec![(Obstacle::Outdated, 1)]));
     assert_eq!(phone.take(&newer), (1, vec![]));
     assert_eq!(phone.lines()[0], "gate 5");
+}
+
+/// Bugs EH1 and XF4.
+pub fn a_correction_takes_old_words_and_a_later_copy_brings_the_new<D: Driver>() {
+    let (mut author, mut new) = (Phone::<D>::new(), Phone::<D>::new());
+    author.read([1, 2, 3].map(|it| ("eve", it, Payload::text(format!("m{it}")))));
+    author.read([("eve", 4, Payload::edit(2, "gate 4")), ("bo", 5, Payload::reaction(2, "+"))]);
+    let backup = author.pack(true);
+    author.read([("eve", 6, Payload::deletion(1)), ("eve", 7, Payload::edit(2, "gate 5"))]);
+    author.read([("bo", 8, Payload::deletion(3))]);
+    let (found, _) = author.driver.step(|it| corrections(it, (GROUP, None), 0..5, |_, at| at >= 5));
+    new.take(&backup);
+    for _ in 0..2 {
+        new.driver.step(|store| correct(store, (GROUP, None), &found));
+        assert_eq!(new.lines(), ["-", "m3"]);
+        assert!(new.driver.listed(GROUP).iter().all(|it| ![2, 4].contains(it)));
+        assert_eq!(new.take(&backup), (0, vec![(Obstacle::Outdated, 1)]));
+    }
+    new.take(&author.pack(true));
+    assert_eq!(new.lines(), ["-", "gate 5+", "m3"]);
 }
 
 /// Bug ZD2.

@@ -287,7 +287,7 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         Some(DirectState::AwaitingSeat) => {
             return Some(format!(
-                "messages wait until this device is added: by {peer}'s once that is online, or by `hawser devices share` on another of yours"
+                "messages wait until this device is added: by {peer}'s once that is online, or by `hawser devices share` on another of yours. If the device that began it is lost, revoke that"
             ));
         }
         _ => {}

@@ -238,6 +238,22 @@ fn a_founder_that_is_lost_before_it_has_added_anybody_locks_nobody_out() {
     assert_eq!(world.phones[new].heard(id), ["again"]);
 }
 
+/// Bug KA25.
+#[test]
+#[should_panic(expected = "the conversation waits for a lost phone")]
+fn a_founder_that_is_lost_and_never_revoked_locks_nobody_out() {
+    let mut world = scene(1);
+    let laptop = world.enrol_sibling(ANA);
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Claim).then(Vec::new));
+    say(&mut world, ANA, "bo", "lost with the phone");
+    world.go_offline(ANA);
+    world.intercept = Box::new(|_| None);
+    say(&mut world, BO, "ana", "held");
+    world.skip_days(7);
+    let id = say(&mut world, BO, "ana", "again");
+    assert!(!world.phones[laptop].heard(id).is_empty(), "the conversation waits for a lost phone");
+}
+
 #[test]
 fn a_message_that_races_a_leave_fails_or_reaches_the_leavers_other_device() {
     let mut fates = std::collections::BTreeSet::new();

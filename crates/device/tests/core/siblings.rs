@@ -13,6 +13,7 @@ mod unread;
 use hawser_chat::conversation::Item;
 use hawser_chat::earlier::{FLOOR, Store};
 use hawser_chat::siblings::Exchange;
+use hawser_chat::timeline::{Entry, Kind, Message};
 use hawser_device::{GroupEvent, Intent, Status};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy, Request, SiblingPayload, Text, request};
@@ -170,6 +171,29 @@ fn a_new_phone_gets_its_history_although_the_old_one_is_revoked_first() {
         assert_eq!(apps.reads(new, group), ["Berth 4"]);
         assert_eq!(apps.apps[new].siblings.exchange(apps.device(new)), Exchange::default());
     }
+}
+
+/// Bug KA5.
+#[test]
+#[should_panic(expected = "made-up history is taken")]
+fn a_new_phone_takes_no_made_up_history_from_one_that_is_then_revoked() {
+    let (mut apps, group) = pair(1);
+    let record = apps.say(1, group, Payload::text("Berth 4"));
+    let new = apps.link(0, false);
+    apps.run(5000);
+    apps.world.go_offline(new);
+    // The thief of phone 0 puts other words in its store, and shares that.
+    let sender = apps.world.view(0, group).member(apps.world.id(1)).unwrap();
+    let payload = Payload::edit(record, "Berth 9").to_bytes();
+    let kind = Kind::Message(Message { sender, record: Some(record + 1), epoch: Some(1), payload });
+    apps.apps[0].history.push(Entry { group, time_ms: apps.world.now_ms, ends: None, kind });
+    let (old, to) = (apps.world.id(0), apps.world.id(new));
+    apps.apps[0].siblings.give_history(&apps.world.phones[0].device, to, apps.world.now_ms);
+    apps.run(10_000);
+    apps.world.phones[new].device.revoke(old, apps.world.now_ms);
+    apps.world.go_online(new);
+    apps.run(20_000);
+    assert_ne!(apps.reads(new, group), ["Berth 9"], "made-up history is taken");
 }
 
 #[test]

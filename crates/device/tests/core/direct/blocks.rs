@@ -130,7 +130,7 @@ fn a_block_stops_his_messages_while_no_device_that_could_end_it_is_connected() {
             _ => world.go_online(BO),
         }
         world.run(30_000);
-        assert_eq!(world.view(ANA, id).unsent().count(), 0, "{ending}");
+        assert_eq!(open_ones(&world, ANA).is_empty(), ending != "she unblocks him", "{ending}");
         world.go_online(BO);
         world.run(10_000);
         let is_taken = usize::from(ending == "she unblocks him");

@@ -402,3 +402,21 @@ fn a_linked_device_that_was_removed_does_not_come_back_when_its_owners_place_fal
     world.settle();
     assert!(!is_in(&world, tablet, group) && awaited(&world, tablet).is_empty());
 }
+
+/// Bug YP4.
+#[test]
+#[should_panic(expected = "the new phone is passed by")]
+fn a_new_phone_is_seated_however_long_every_member_stays_away() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    crate::roll::lose(&mut world, 1);
+    let invitation = crate::roll::invite(&mut world, "p1", 1);
+    let wait_ms = invitation.grant.seat_by_ms() - world.now_ms;
+    let new = crate::roll::switch_on(&mut world, invitation);
+    world.skip_days(wait_ms / crate::world::DAY_MS + 2);
+    world.send(0, group, "gate 4");
+    world.go_online(0);
+    world.run(60_000);
+    assert!(is_saved(&world, 0, group));
+    assert_eq!(heard_on_return(&mut world, new, group), ["gate 4"], "the new phone is passed by");
+}
