@@ -164,6 +164,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [The state is paged and packed, and all that walks it is sliced or on a worker](decisions/a-month-of-churn.md)
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 - [A stall is not a full link](decisions/the-quorums-wait-at-the-peak.md)
+- [A restored phone asks its groups what has changed](decisions/a-restored-phone-asks-its-groups.md)
 
 ### Devices
 
@@ -384,9 +385,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [EH1: A backup can bring back a deleted message](bugs/eh1-a-backup-brings-back-a-deleted-message.md) (not reached)
-- [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md) (not reached)
-- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
@@ -419,7 +417,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md) (not reached)
 - [KA10: A captured relay can offer a seat in a restarted group to a phone that was revoked after the backup](bugs/ka10-a-captured-relay-can-offer-a-seat-in-a.md)
 - [KA11: A browser can delete a device when its disk is full, or lose words if it is killed just after Send](bugs/ka11-a-browser-can-delete-a-device-when-its-disk.md)
-- [KA14: A decline on one device undoes an acceptance on another that has yet to reach the relays](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
 - [KA15: A contact who uses a group's name first gets what is sent to that name](bugs/ka15-a-contact-who-uses-a-groups-name-first-gets.md)
 - [KA16: A lying relay can make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
 - [KA17: A captured relay can end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
@@ -434,14 +431,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
-- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
 - [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
-- [KA37: `remove` ends a direct conversation, and after a restore one has no name](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post, and very many groups list slowly or in part](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
-- [KA4: A sender is not told when a confirmed message passes a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
-- [KA5: A phone that is later revoked can plant made-up history on a device that is under a week old](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
+- [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
 - [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
@@ -474,7 +468,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XK5: Nobody can be removed from a group that a program of an earlier release founded without admins](bugs/xk5-nobody-can-be-removed-from-a-group-that-a.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
-- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
 - [XO1: After a restart, a roster brings back everyone who had been removed](bugs/xo1-after-a-restart-a-roster-brings-back-everyone-who.md)
 - [XO11: `devices revoke-this` gives up a frozen group](bugs/xo11-devices-revoke-this-gives-up-a-frozen-group.md)
@@ -486,14 +479,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
 - [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
 - [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
-- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
 - [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
 - [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
 - [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
 - [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
 - [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
 - [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
-- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
 - [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
 - [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
 - [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
@@ -503,28 +494,21 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
 - [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
 - [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
-- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
 - [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
 - [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
-- [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
-- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
-- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
-- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
 - [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
-- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
-- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
 - [XP32: A send waited 74 s on an edge, after a region had returned](bugs/xp32-a-send-waited-74-s-on-an-edge.md)
 - [XP33: A crowd that reads home copies delays the log](bugs/xp33-home-copies-are-not-paced.md)
 - [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
-- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
-- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
-- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
-- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
+- [YP3: Earlier messages arrive behind a reader that resumes](bugs/yp3-earlier-messages-arrive-behind-a-reader.md)
+- [YP4: A new phone is not seated once its invitation is 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
+- [YP6: A backup has no copies of files](bugs/yp6-a-backup-has-no-files.md)
+- [YP5: One `leave` prints three failures](bugs/yp5-one-leave-prints-three-failures.md)
 - [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
 
 ### Fixed
@@ -1466,3 +1450,27 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
 - [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
 - [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
+- [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
+- [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md)
+- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
+- [KA14: `accept` reported success for what a decline elsewhere could still undo](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
+- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
+- [KA37: `remove` ends a direct conversation, and after a restore one has no name](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
+- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
+- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
+- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
+- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
+- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
+- [XD18: A block did not stop a direct conversation that no connected device had joined](bugs/xd18-a-block-leaves-some-conversations-open.md)
+- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
+- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
+- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
+- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
+- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [YP1: A queued removal undid an honest addition](bugs/yp1-a-queued-removal-undid-an-honest-addition.md)
+- [YP2: Deleted words stayed on disk behind a delayed message](bugs/yp2-deleted-words-waited-behind-a-delayed-message.md)
+- [KA41: A new kind of payload's state would not reach a new phone](bugs/ka41-a-new-kinds-state-would-not-travel.md)
+- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
+- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
+- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
+- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)

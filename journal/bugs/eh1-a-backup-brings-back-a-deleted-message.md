@@ -1,15 +1,15 @@
-# A backup can bring back a deleted message
+# A backup brought back deleted messages, and the old words of edited ones
 
-Bug: EH1
+Bug: EH1, XF4
 
 Found by: [the design of earlier history](../decisions/earlier-history.md#deletions).
 
-Open: A backup brings back a message deleted between it and the new phone's joining, if no other device is left.
+**How it showed.** Ana makes a backup. Ben deletes one message, and edits a gate code (XF4). Ana loses her only phone. Her new one restores the backup, and shows the deleted message, and the old code with no mark.
 
-**How it shows.** Ana makes a backup, Ben deletes a message, and Ana loses her only phone. Her new one restores the backup and shows the message. A deletion that is logged after its seat is honoured.
+**Cause.** The new phone has no key for those epochs, relays cannot tell a deletion from a message, and only her own devices were asked.
 
-**Cause.** The new phone has no key for the epoch of the deletion, relays cannot tell a deletion from a message, and only her own devices are asked.
+**Fix.** [The phone asks each group](../decisions/a-restored-phone-asks-its-groups.md), and authors and admins answer. A deleted message is erased, and a notice takes an edited one's place.
 
-**Not tried.** Other members could be asked which earlier records are deleted.
+**What is left.** The old words are shown until one of those connects, which must be within the retention period. Nobody answers for a change that her device read before it had this release, or for a group that the new phone is not in.
 
-**Test.** `a_backup_does_not_bring_back_what_was_deleted_while_only_the_lost_phone_could_know`, expected to fail.
+**Test.** `a_backup_does_not_bring_back_what_was_deleted_while_only_the_lost_phone_could_know`, the tests of `siblings::rechecks`, `a_correction_takes_old_words_and_a_later_copy_brings_the_new` on both stores, and `audit/bugs/device/eh1_xf4_a_backup_brings_back_old_words.py`.

@@ -2,15 +2,12 @@
 
 Bug: KA25
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
 Open: A direct conversation whose only seated device is lost waits until that is revoked.
 
-- **What.** A direct conversation waits for good if its only seated device is lost, until that is revoked
-- **Harm.** Hang
-- **Recorded in.** `decisions/direct-conversations.md:65`
-- **Evidence.** Inferred
+**How it shows.** Ana's phone begins a conversation with Bo, and is lost before it has added him. His messages, and her laptop's, wait until that phone is revoked or expires.
 
-**Fix.** None has been tried.
+**Why it stays.** A lost phone looks like one that is switched off, which has the only keys and her first message. Beginning another generation meanwhile would fail that message whenever she is merely slow to connect. Nothing is lost by waiting, and the warning now says to revoke a device that is lost.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `a_founder_that_is_lost_and_never_revoked_locks_nobody_out`, expected to fail.

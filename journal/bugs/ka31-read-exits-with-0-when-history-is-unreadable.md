@@ -2,14 +2,12 @@
 
 Bug: KA31
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
-Open: `read` exits with 0 when history is unreadable.
+**How it showed.** With every fragment of a backlog spoilt, `read` printed none of it, warned that it might be out of date, and exited with 0.
 
-- **What.** `read` exits with 0 when history is unreadable, and says only that it may be out of date
-- **Recorded in.** `runs/trying-to-break-cold-starts.md:29`
-- **Evidence.** Read: `crates/cli/src/member/session.rs:246-254`
+**Cause.** It treated a backlog that would not come like having no signal.
 
-**Fix.** None has been tried.
+**Fix.** If a relay has answered and the device still lacks some of the log, `read` prints what it has and exits with 5. With no relay in reach it exits with 0, as before.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `audit/bugs/device/xu6_ka31_what_is_missing_is_said.py`.

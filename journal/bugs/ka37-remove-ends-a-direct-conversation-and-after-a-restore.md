@@ -2,14 +2,12 @@
 
 Bug: KA37
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
-Open: `remove` ends a direct conversation, and after a restore one has no name.
+**How it showed.** `remove @ben ben` ended the conversation, though the guide says that it has no admins.
 
-- **What.** `remove` ends a direct conversation, though the guide says that it has no admins. After a restore one is listed with no name. A `leave` prints three failures for one message
-- **Recorded in.** `runs/trying-to-break-direct-conversations.md:33-37`
-- **Evidence.** Read, for `remove`: `crates/chat/src/action.rs:151-157` has no check
+**Cause.** Its policy names both people as admins, and nothing checked for a removal.
 
-**Fix.** None has been tried.
+**Fix.** The device refuses to remove a person from a direct conversation. [YP5](yp5-one-leave-prints-three-failures.md) has the rest of that report.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `audit/bugs/device/ka37_remove_in_a_direct_conversation.py`.

@@ -1,16 +1,17 @@
-# A sender is not told when a confirmed message passes a new phone by
+# A sender was not told when a confirmed message passed a new phone by
 
 Bug: KA4
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
-Open: A sender is not told when a confirmed message passes a new phone by.
+**How it showed.** A confirmed message never reached a member's new phone if its sender was suspended, the group was full, or the phone's key package was bad. `send` said only that it was saved.
 
-- **What.** A confirmed message passes by a new phone, and its sender is not told. It takes a full group, a suspended sender, a bad key package, a linked phone that its parent has yet to add, or an invitation 30 days stale
-- **Harm.** Loss, wrong answer
-- **Recorded in.** `runs/trying-to-break-seating.md:26`, `runs/ending-the-known-losses.md:49`, `decisions/seating-comes-before-sending.md:58`. Guide: `docs/reliability.md:32`, without the silence
-- **Evidence.** Inferred
+**Cause.** The gate let a message through if its sender could not seat the phone, and told her nothing.
 
-**Fix.** None has been tried.
+**Fix.** A suspended sender now waits until another member has seated the phone, or her suspension ends. Her leave does not wait behind that. Where waiting would let one member stop the group, the message goes, and `Seated` says how many devices it passes by. `send` warns of those, and `GroupView::passed_by` has the count. The phone itself lists the group as awaited.
 
-**Test.** `a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone`, expected to fail. It shows the case of a suspended sender.
+**Cost.** A suspended person's messages wait while somebody is due and no other member is online.
+
+**What is left.** The web app and the bindings do not show the count. [YP4](yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md) has the case of a stale invitation.
+
+**Test.** `a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone`, `a_suspended_persons_message_that_waits_for_a_seating_holds_up_no_leave_and_goes_once_she_may_commit`, and the counts in `a_seat_that_keeps_failing_holds_up_one_message_briefly_and_no_other_seat` and `a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once`.

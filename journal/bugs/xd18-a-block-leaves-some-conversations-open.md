@@ -1,11 +1,15 @@
-# A block does not end every direct conversation
+# A block did not stop a direct conversation that no connected device had joined
 
 Bug: XD18
 
 Found by: the design of [the fix of XD2](../decisions/only-declining-stops-reading.md), as what it leaves.
 
-Open: A block does not end a direct conversation that none of your connected devices has joined. `block` says so.
+**How it showed.** Bo blocks Ana on a tablet that is not in their conversation, while his phone is off. She goes on writing, and her messages are saved.
 
 **Cause.** A block ends a conversation by a leave, which only a device that has joined can make.
 
-**Test.** None is expected to fail for it. KA35's shows what `block` says.
+**Fix.** The group's leader takes no message there from somebody whom the other has blocked. It says "not now", so that a relay's word alone ends nothing and fails nothing. Her messages wait as `blocked`, and fail when one of his devices makes the leave, or go if he unblocks her. Her own leave does not wait behind them.
+
+**Cost.** One lookup for each of the two people, for each message of a direct conversation.
+
+**Test.** `a_block_stops_his_messages_while_no_device_that_could_end_it_is_connected`.

@@ -2,9 +2,7 @@
 
 Bug: XL8
 
-Found by: the independent test of limits at `598afa08`. What follows is of that commit.
-
-Open: Nobody is told that the daily quota is spent.
+Found by: the independent test of limits at `598afa08`.
 
 `xl8_nobody_is_told_that_the_daily_quota_is_spent.py`. **Minor. Plain use.** It sets `person_mib_per_day = 2`.
 
@@ -17,6 +15,6 @@ Open: Nobody is told that the daily quota is spent.
 - **Cause (read).** The device knows that the wait is long (`device/src/base/retry_timer.rs`, `is_long`), but `Wait` has no such reason.
 - **Rule.** Every refusal that sets a timer also sets a `wait`, with its end.
 
-**Fix.** None has been tried.
+**Fix.** Such a message waits as `quota`, and any command that gives up behind the quota says so. When it ends is not shown.
 
-**Test.** `audit/bugs/signal/xl8_nobody_is_told_that_the_daily_quota_is_spent.py`, expected to fail.
+**Test.** `a_message_says_that_it_waits_for_the_quota`, and `audit/bugs/signal/xl8_nobody_is_told_that_the_daily_quota_is_spent.py`.

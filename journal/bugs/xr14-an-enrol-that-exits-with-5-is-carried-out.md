@@ -2,9 +2,7 @@
 
 Bug: XR14
 
-Found by: the independent check of a record of requests at `598afa08`. What follows is of that commit.
-
-Open: An `enrol` that exits with 5 is carried out by the next command.
+Found by: the independent check of a record of requests at `598afa08`.
 
 - **Harm:** wrong answer, which can revoke all her devices. **Takes:** an ordinary fault: no signal.
 - **Steps:** offline, `enrol` with a recovery code exits with 5, "not enrolled yet". She finds her phone. Later she runs `groups` in that home.
@@ -13,6 +11,6 @@ Open: An `enrol` that exits with 5 is carried out by the next command.
 - **Cause:** the device is saved before it connects (crates/client/src/native/enrolment.rs:104), and any command opens and greets with it.
 - **Rule:** only `enrol` may connect a device that no relay has heard. Others exit with 6.
 
-**Fix.** None has been tried.
+**Fix.** On the command line, only `enrol` connects a device that no relay has confirmed. Any other command exits with 6, and says to repeat it. A program that opens the device itself still finishes the enrolment, as the library documents.
 
-**Test.** `audit/bugs/record/xr14_a_failed_enrol_is_carried_out_later.py`, expected to fail.
+**Test.** `audit/bugs/record/xr14_a_failed_enrol_is_carried_out_later.py`.

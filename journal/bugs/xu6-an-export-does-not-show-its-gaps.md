@@ -2,9 +2,7 @@
 
 Bug: XU6
 
-Found by: the independent test as a member of the public at `598afa08`. What follows is of that commit.
-
-Open: An export does not show its gaps.
+Found by: the independent test as a member of the public at `598afa08`.
 
 **Harm:** wrong answer. **Takes:** plain use.
 
@@ -19,6 +17,6 @@ An export that had lost 3,105 messages to the storage limit said nothing either 
 
 **Rule:** every view of a conversation shows its gaps.
 
-**Fix.** None has been tried.
+**Fix.** An export has a line that begins with `#` for each gap, and each message that could not be decrypted. That takes a second pass over the group.
 
-**Test.** None yet: it has only the steps above.
+**Test.** `audit/bugs/device/xu6_ka31_what_is_missing_is_said.py`.

@@ -2,9 +2,7 @@
 
 Bug: XW7
 
-Found by: the independent trial of a pilot at `598afa08`. What follows is of that commit.
-
-Open: A recovered phone calls its owner's groups requests, so they cannot be named.
+Found by: the independent trial of a pilot at `598afa08`.
 
 - **Harm:** minor. **Takes:** plain use, and a lost phone.
 - **Steps:** a worker from the roster has not yet written in her group. She recovers, or is invited again, and runs `send "Night shift"` in a script.
@@ -14,6 +12,6 @@ Open: A recovered phone calls its owner's groups requests, so they cannot be nam
 - **Cause:** `crates/cli/src/member/naming.rs:271`.
 - **Rule:** a seat that a clerk gave keeps its standing on a new phone. Or else the guide and the error name `accept`.
 
-**Fix.** None has been tried.
+**Fix.** The check stays: a new phone inherits every seat of the old one, and cannot tell a roster's group from a stranger's that she never saw. The error and the guide now say that `accept` mends it.
 
-**Test.** `audit/bugs/pilot/xw7_a_new_phone_cannot_send_to_its_groups_by_name.py`, expected to fail.
+**Test.** `audit/bugs/pilot/xw7_a_new_phone_cannot_send_to_its_groups_by_name.py`.

@@ -4,10 +4,10 @@ Bug: ZG3
 
 Found by: the independent test of the fixes to history's debts and unread messages.
 
-Open: Unread messages of a conversation that has ended are not new on a linked device, and reading them there does not clear them on the old one.
+**How it showed.** Unread messages of a conversation that had ended were not new on a linked device, and reading them there did not clear them on the old one.
 
-**Cause.** A giver surveys only groups in which the taker has a seat, and read marks are kept alike only in those. This is what is left of XF5.
+**Cause.** A giver surveyed only groups in which the taker had a seat, and read marks were kept alike only in those.
 
-**Fix.** None has been tried.
+**Fix.** A giver surveys every group that it sends, and a taker keeps read marks alike in those of which it has only the history.
 
-**Test.** `audit/bugs/device/zg3_unread_in_an_ended_conversation.py`, expected to fail.
+**Test.** `audit/bugs/device/zg3_unread_in_an_ended_conversation.py`.

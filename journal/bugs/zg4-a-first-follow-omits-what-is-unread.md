@@ -4,10 +4,10 @@ Bug: ZG4
 
 Found by: the independent test of the fixes to history's debts and unread messages.
 
-Open: As a linked device's first command, `read --new --follow` omits the unread earlier messages, and `chat` leaves them unread. Run `status` first.
+**How it showed.** As a linked device's first command, `read --new --follow` omitted the unread earlier messages, and `chat` left them unread.
 
-**Cause.** Not traced. Both probably take the read mark before the history has come, and then move it, so that it is not put back. The messages stay unread on the old device.
+**Cause.** Both took the read mark before the history had come.
 
-**Fix.** None has been tried.
+**Fix.** If the user has another device and a relay answers at once, both first take in what her devices have sent.
 
-**Test.** `audit/bugs/device/zg4_a_first_follow_omits_what_is_unread.py`, expected to fail.
+**Test.** `audit/bugs/device/zg4_a_first_follow_omits_what_is_unread.py`.

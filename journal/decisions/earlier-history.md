@@ -64,7 +64,7 @@ Parcels are queued a few at a time, so a device's revocation of itself also wait
 | Before the parcel or backup was made, or was queued then | The parcel has only what is left of the message. |
 | After the new device's seat | It keeps such deletions for good, and holds each against the sender when the message comes. |
 | In between, and another of her devices has read it | A restore asks every sibling, which answers with its deleted messages when it next runs. |
-| In between, and no other device is left | **Nothing.** The new device has no key for that epoch, and relays cannot tell a deletion from a message. |
+| In between, and no other device is left | At first nothing did. [The phone now asks its groups](a-restored-phone-asks-its-groups.md). |
 
 Edits and reactions that overtake their messages are kept likewise. An edit may be of a disappearing message, so its words go within the 30 days for which an unshown one lasts. Its message is then left out, and not shown with old words.
 Any member can send amendments of empty records. Beyond 16,384 in a group, that group takes no more history, as forgetting one could bring a message back.

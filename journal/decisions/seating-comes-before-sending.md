@@ -55,4 +55,4 @@ Three relays, a roster for one group, and everybody enrols while the clerk is of
 
 ## Left as it is
 
-A sender is not told whom a message has passed by, in [the few cases](../../docs/reliability.md) in which it cannot seat them. A relay that hides a due device can do so, as it could always withhold a key package.
+A sender is told [how many devices](../bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md), but not which, a message has passed by, in [the few cases](../../docs/reliability.md) in which it cannot seat them. A relay that hides a due device can do so, as it could always withhold a key package.

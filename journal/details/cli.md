@@ -89,7 +89,7 @@ A queued change is made at most once, to the group as it is by then, and is refu
 No clock decides the order: a change that was asked for with no relay in reach counts as earlier than all that the device had not read by then.
 The command that finds a change refused says so on standard error, and the timeline keeps it. Changes that were queued for longer than the relays keep
 records are given up if the group has changed meanwhile, except for a `remove`. A `remove` fails for somebody who
-was added again after it was asked for, unless the log shows that one of those being removed could have arranged that. Then it undoes
+was added again after it was asked for, unless the log shows that one of those being removed asked for that, or had first added somebody else. Then it undoes
 even an honest addition. A `leave` is refused if the device was added again after it. Nobody can `remove` themselves: that is `leave`.
 
 A `remove` waits for nothing, but on a slow link for [a little of a backlog](../bugs/n241-a-removal-can-still-wait-for-a-backlog.md). It calls off a queued `add` of the same person. If it overtakes messages, the timeline says how many those
