@@ -22,7 +22,7 @@ An aside is a new kind of plaintext under the purpose that answers for missed ep
 
 ## What it costs
 
-The question is one number: the record from which the backup knows nothing. Each device looks in its ledger, which now has the record of each account's last change to each message, at one page for 4,096 records. It answers only if a message from before that record has changed since.
+The question is one number: the record from which the backup knows nothing. Each device looks in its ledger, at one page for 4,096 records. A page now dates each deletion, and each account's last edit. Dating each edit too made a flood of edits grow the page. It answers only if a message from before that record has changed since.
 So a restore costs a group one message, and one more for each device of an admin, and of an author who has changed an older message. In the tests, a member who had changed only earlier or later messages sent nothing, and 700 deletions took two answers.
 It was not run in a large group.
 

@@ -18,8 +18,9 @@ use crate::timeline::{Entry, Kind};
 
 /// The most that are given at once, at up to 11 bytes each.
 const CORRECTIONS: usize = 512;
-/// How many of the ledger's pages are read for that.
+/// How many of the ledger's pages are read for that, and about how many messages.
 const PAGES: usize = 64;
+const MESSAGES: usize = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Correction {
@@ -47,32 +48,39 @@ pub(crate) fn corrections<S: Store>(
     is_news: impl Fn(u64, u64) -> bool,
 ) -> Result<(Vec<Correction>, u64), S::Error> {
     let is_meant = |by: AccountId| author.is_none_or(|it| it == by);
-    let mut changed = BTreeSet::new();
+    let (mut found, mut read) = (Vec::new(), 0);
     for _ in 0..PAGES {
-        if records.is_empty() || changed.len() > CORRECTIONS {
+        if records.is_empty() || found.len() > CORRECTIONS || read >= MESSAGES {
             break;
         }
-        let found = store.ledger(group, Page::first_record(records.start)..=records.end - 1)?;
-        let changes = found.iter().flat_map(|(_, page)| page.changes());
-        let news = changes
-            .filter(|&(of, by, at)| records.contains(&of) && is_meant(by) && is_news(of, at));
-        changed.extend(news.map(|(of, ..)| of));
-        records.start = found.and_then(|it| Page::next_record(it.0)).unwrap_or(records.end);
-    }
-    let next = changed.iter().nth(CORRECTIONS).copied().unwrap_or(records.start);
-    let items = store.messages(group, &Vec::from_iter(changed.range(..next).copied()))?;
-    let said = items.iter().flatten().filter_map(Item::said);
-    let found =
-        said.filter(|it| is_meant(it.sender.account) && it.expires_ms.is_none()).filter_map(|it| {
-            let record = it.record?;
-            let fate = match it.words {
-                Words::Deleted => Fate::Deleted,
-                Words::DeletedByAdmin => Fate::DeletedByAdmin,
-                _ => is_news(record, it.edited_in()).then_some(Fate::Edited(it.edited_in()))?,
+        let page = store.ledger(group, Page::first_record(records.start)..=records.end - 1)?;
+        let changes = page.iter().flat_map(|(_, page)| page.deleted_in());
+        let is_wanted = |&(of, by, at): &(u64, AccountId, u64)| is_meant(by) && is_news(of, at);
+        let deleted = BTreeSet::from_iter(changes.filter(is_wanted).map(|it| it.0));
+        let next = page.as_ref().and_then(|it| Page::next_record(it.0)).unwrap_or(records.end);
+        let edits = page.iter().flat_map(|(_, page)| page.edited_in());
+        let edited =
+            edits.filter(is_wanted).map(|it| it.0).min().unwrap_or(next)..next.min(records.end);
+        let all = BTreeSet::from_iter(deleted.iter().copied().chain(edited));
+        let all = Vec::from_iter(all.range(records.clone()).copied());
+        for said in store.messages(group, &all)?.iter().flatten().filter_map(Item::said) {
+            let is_lasting = said.expires_ms.is_none();
+            let record = said.record.filter(|_| is_lasting && is_meant(said.sender.account));
+            let Some(record) = record else { continue };
+            let fate = match said.words {
+                Words::Deleted if deleted.contains(&record) => Fate::Deleted,
+                Words::DeletedByAdmin if deleted.contains(&record) => Fate::DeletedByAdmin,
+                _ if is_news(record, said.edited_in()) => Fate::Edited(said.edited_in()),
+                _ => continue,
             };
-            Some(Correction { record, fate })
-        });
-    Ok((found.collect(), next))
+            found.push(Correction { record, fate });
+        }
+        read += all.len();
+        records.start = next;
+    }
+    let next = found.get(CORRECTIONS).map_or(records.start, |it| it.record);
+    found.truncate(CORRECTIONS);
+    Ok((found, next))
 }
 
 /// Takes the corrections of one author, or of an admin. Doing this again has no further effect.

@@ -47,8 +47,10 @@ pub struct Page {
     wordless: Vec<u8>,
     /// The accounts whose deletions and edits have been dropped. None of their messages is taken.
     forgotten: BTreeSet<AccountId>,
-    /// The record in which each account last edited or deleted each message that was here.
-    changed: BTreeMap<(u64, AccountId), u64>,
+    /// The record in which each account last tried to delete each message that was here.
+    deleted_in: BTreeMap<(u64, AccountId), u64>,
+    /// The first of those messages that each account has tried to edit, and the record of her last edit.
+    edited_in: BTreeMap<AccountId, (u64, u64)>,
 }
 
 /// A request to erase a message, which has yet to be held against that message's sender.
@@ -75,14 +77,18 @@ impl Ledger {
         let Some(target) = traits.target.filter(|_| traits.fits) else { return };
         // The device's own has no record if that expired unread.
         let (group, record) = (entry.group, message.record.unwrap_or(target.record + 1));
-        if is_found && target.record < record && !target.aspect.is_response() {
-            self.page(group, target.record).note_change((target.record, sender.account), record);
-        }
         match target.aspect {
             _ if record <= target.record => {}
             Aspect::Whole => {
                 let by = (traits.sender != Sender::Admin).then_some(sender.account);
                 self.delete(group, Deletion { record: target.record, by });
+                if is_found {
+                    let page = self.page(group, target.record);
+                    page.date_deletion((target.record, sender.account), record);
+                }
+            }
+            Aspect::Words if is_found => {
+                self.page(group, target.record).date_edit(sender.account, (target.record, record));
             }
             _ if is_found => {}
             Aspect::Words => {
@@ -181,7 +187,8 @@ impl Page {
         self.wordless.resize(self.wordless.len().max(other.wordless.len()), 0);
         self.wordless.iter_mut().zip(other.wordless).for_each(|(own, other)| *own |= other);
         self.forgotten.extend(other.forgotten);
-        other.changed.into_iter().for_each(|(key, record)| self.note_change(key, record));
+        other.deleted_in.into_iter().for_each(|(key, record)| self.date_deletion(key, record));
+        other.edited_in.into_iter().for_each(|(by, edit)| self.date_edit(by, edit));
         self.drop_outdated();
         self.drop_excess();
         *self != before
@@ -216,14 +223,24 @@ impl Page {
         from.take_while(move |(key, _)| key.0 == record).map(|(key, it)| (it.0, &key.1, &it.1))
     }
 
-    /// Each message that somebody has tried to edit or delete, who has, and in which record she last did.
-    pub(super) fn changes(&self) -> impl Iterator<Item = (u64, AccountId, u64)> {
-        self.changed.iter().map(|(&(target, by), &record)| (target, by, record))
+    /// Each message that somebody has tried to delete, who has, and in which record she last did.
+    pub(super) fn deleted_in(&self) -> impl Iterator<Item = (u64, AccountId, u64)> {
+        self.deleted_in.iter().map(|(&(of, by), &at)| (of, by, at))
     }
 
-    fn note_change(&mut self, key: (u64, AccountId), record: u64) {
-        let last = self.changed.entry(key).or_default();
+    /// The same for edits, but with only the first message for each person. Her last may be of a later one.
+    pub(super) fn edited_in(&self) -> impl Iterator<Item = (u64, AccountId, u64)> {
+        self.edited_in.iter().map(|(&by, &(of, at))| (of, by, at))
+    }
+
+    fn date_deletion(&mut self, key: (u64, AccountId), record: u64) {
+        let last = self.deleted_in.entry(key).or_default();
         *last = record.max(*last);
+    }
+
+    fn date_edit(&mut self, by: AccountId, (target, record): (u64, u64)) {
+        let (first, last) = self.edited_in.entry(by).or_insert((target, record));
+        (*first, *last) = (target.min(*first), record.max(*last));
     }
 
     fn edit(&mut self, key: (u64, AccountId), edit: Edit) {
@@ -258,8 +275,8 @@ impl Page {
         let edits = self.edits.iter_mut().filter(|(key, _)| wordy.contains(&key.1));
         edits.for_each(|(_, edit)| edit.words = None);
 
-        let restless = heaviest(self.changed.keys().map(|it| (it.1, 1)), CHANGES);
-        self.changed.retain(|key, _| !restless.contains(&key.1));
+        let restless = heaviest(self.deleted_in.keys().map(|it| (it.1, 1)), CHANGES);
+        self.deleted_in.retain(|key, _| !restless.contains(&key.1));
 
         let responsive = heaviest(self.responses.keys().map(|it| (it.1.clone(), 1)), RESPONSES);
         self.responses.retain(|key, _| !responsive.contains(&key.1));

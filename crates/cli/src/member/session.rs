@@ -47,6 +47,8 @@ pub(super) struct Session {
     waited: Cell<Duration>,
     /// Whether it has [waited for a relay](Self::await_relay) in vain.
     has_given_up: Cell<bool>,
+    /// Whether its last wait had made no progress for a while.
+    was_stalled: Cell<bool>,
 }
 
 impl Session {
@@ -57,7 +59,8 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, named, ahead, has_flushed_all, waited, has_given_up) = Default::default();
+        let (failed, named, ahead, has_flushed_all, waited, has_given_up, was_stalled) =
+            Default::default();
         let session = Self {
             client: client?,
             options,
@@ -67,6 +70,7 @@ impl Session {
             has_flushed_all,
             waited,
             has_given_up,
+            was_stalled,
         };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
@@ -275,14 +279,14 @@ impl Session {
         self.freshen_or_say_why().await.map(drop)
     }
 
-    /// The same. It returns why not, if a relay has answered and the device still lacks some of a log.
+    /// The same. It returns why not, if a relay has answered and the rest of a log has stopped coming.
     pub(super) async fn freshen_or_say_why(&self) -> Result<Option<Stop>> {
         let on = self.scope();
         if !self.try_catch_up(on).await? {
             let look = move |me: &Device| {
                 behind(me, on).filter(|_| on.pending(me).any(|it| !it.is_caught_up()))
             };
-            return Ok(self.client.inspect(look).await?);
+            return Ok(self.client.inspect(look).await?.filter(|_| self.was_stalled.get()));
         }
         self.hear_siblings().await?;
         self.flush().await.map(|()| None)
@@ -425,6 +429,7 @@ impl Session {
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
+            self.was_stalled.set(since.elapsed() >= SHORT_TIMEOUT);
             // Room will hardly come soon, but a removal needs none, and may still be on its way.
             let time_limit =
                 time_limit.map(|it| if state.relays_full { SHORT_TIMEOUT } else { it });

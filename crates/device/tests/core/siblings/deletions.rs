@@ -17,6 +17,8 @@ fn outdated_backup() -> (Apps, GroupId, usize, Vec<u8>) {
     apps.say(1, group, Payload::deletion(regretted));
     let new = apps.link(0, false);
     apps.run(5000);
+    // Its author would say so too.
+    apps.world.go_offline(1);
     (apps, group, new, file)
 }
 
