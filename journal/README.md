@@ -1470,6 +1470,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YP1: A queued removal undid an honest addition](bugs/yp1-a-queued-removal-undid-an-honest-addition.md)
 - [YP2: Deleted words stayed on disk behind a delayed message](bugs/yp2-deleted-words-waited-behind-a-delayed-message.md)
 - [KA41: A new kind of payload's state would not reach a new phone](bugs/ka41-a-new-kinds-state-would-not-travel.md)
+- [WW1: A link left out the chats that the old device had yet to join](bugs/ww1-a-link-missed-chats-that-its-giver-had-yet-to-join.md)
 - [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
 - [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)

@@ -16,7 +16,7 @@ use super::order::{NO_SEAT, Order, Progress, Scope};
 use super::unread::Survey;
 use crate::conversation::amended_record;
 use crate::earlier::{Intake, Outcome, Outstanding, Store};
-use crate::timeline::{Entry, Kind};
+use crate::timeline::{Cause, Entry, Kind};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Orders(pub(super) Vec<Order>);
@@ -100,6 +100,9 @@ impl Orders {
 
     /// Takes each of the device's own entries. Returns whether it has changed.
     pub(super) fn note(&mut self, device: &Device, entry: &Entry, now_ms: u64) -> bool {
+        if let Kind::Epoch { cause: Cause::Added { .. }, .. } = entry.kind {
+            return self.take_in(device, entry.group);
+        }
         let Kind::Message(message) = &entry.kind else { return false };
         let mut is_changed = false;
         for order in self.0.iter_mut().filter(|it| it.scope == Scope::Everything) {
@@ -128,6 +131,20 @@ impl Orders {
             for to in channel::linked(device).into_iter().filter(|it| !can_read(it)) {
                 self.deletions(to, entry.group, now_ms).add_records([record]);
                 is_changed = true;
+            }
+        }
+        is_changed
+    }
+
+    /// The device has entered a group, perhaps by a seat that is older than a sibling's. Returns whether
+    /// any order stands, and so is to pass on what the sibling cannot read there.
+    fn take_in(&mut self, device: &Device, group: GroupId) -> bool {
+        let mut is_changed = false;
+        for order in self.0.iter_mut().filter(|it| it.scope == Scope::Everything) {
+            let seat = device.group(group).and_then(|it| it.seated_in(order.to));
+            let progress = order.progress(group);
+            if progress.seat == Some(0) {
+                (progress.seat, is_changed) = (seat.or(Some(NO_SEAT)), true);
             }
         }
         is_changed

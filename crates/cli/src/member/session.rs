@@ -429,11 +429,12 @@ impl Session {
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
-            self.was_stalled.set(since.elapsed() >= SHORT_TIMEOUT);
+            let idle = since.elapsed();
+            self.was_stalled.set(idle >= SHORT_TIMEOUT);
             // Room will hardly come soon, but a removal needs none, and may still be on its way.
             let time_limit =
                 time_limit.map(|it| if state.relays_full { SHORT_TIMEOUT } else { it });
-            if time_limit.is_some_and(|time_limit| since.elapsed() >= time_limit) {
+            if time_limit.is_some_and(|time_limit| idle >= time_limit) {
                 return None;
             }
             if began.elapsed() > QUIET {

@@ -204,3 +204,22 @@ fn history_whose_order_has_expired_is_lost_and_no_longer_awaited() {
     }
     assert_eq!(exchange(&apps, new), Exchange { lost: true, ..Exchange::default() });
 }
+
+/// Bug WW1.
+#[test]
+fn an_order_covers_a_group_that_its_giver_enters_only_afterwards() {
+    let (mut apps, _) = pair(1);
+    apps.world.go_offline(0);
+    let device = &mut apps.world.phones[1].device;
+    let crane = device.create_group("crane", Policy::open(), apps.world.now_ms).unwrap();
+    apps.world.grant(1, crane, Intent::AddPeople(vec!["p0".into()]));
+    apps.say(1, crane, Payload::text("Berth 4"));
+    let tablet = apps.link(0, false);
+    apps.run(3000);
+    let (to, now_ms) = (apps.world.id(tablet), apps.world.now_ms);
+    apps.apps[0].siblings.give_history(&apps.world.phones[0].device, to, now_ms);
+    apps.world.go_online(0);
+    apps.run(20_000);
+    assert_eq!(apps.reads(tablet, crane), ["Berth 4"]);
+    assert_eq!([0, tablet].map(|it| exchange(&apps, it)), [Exchange::default(); 2]);
+}
