@@ -495,8 +495,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YP3: Earlier messages arrive behind a reader that resumes](bugs/yp3-earlier-messages-arrive-behind-a-reader.md)
 - [YP4: A new phone is not seated once its invitation is 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 - [YP6: A backup has no copies of files](bugs/yp6-a-backup-has-no-files.md)
-- [YP5: One `leave` prints three failures](bugs/yp5-one-leave-prints-three-failures.md)
 - [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
+- [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
 
 ### Fixed
 
@@ -1466,6 +1466,16 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YP2: Deleted words stayed on disk behind a delayed message](bugs/yp2-deleted-words-waited-behind-a-delayed-message.md)
 - [KA41: A new kind of payload's state would not reach a new phone](bugs/ka41-a-new-kinds-state-would-not-travel.md)
 - [WW1: A link left out the chats that the old device had yet to join](bugs/ww1-a-link-missed-chats-that-its-giver-had-yet-to-join.md)
+- [WW2: A direct conversation's first id sent, but read nothing](bugs/ww2-a-conversations-first-id-read-nothing.md)
+- [WW3: A request's unread messages often did not follow a link](bugs/ww3-a-requests-unread-messages-did-not-follow-a-link.md)
+- [WW4: `devices revoke-this` gave up a message that waited for its reader](bugs/ww4-revoke-this-gave-up-a-waiting-message.md)
+- [WW5: A roster made a group of a failed formula](bugs/ww5-a-roster-made-groups-of-failed-formulas.md)
+- [WW8: A request's deleted message stayed after a restore](bugs/ww8-a-requests-deleted-message-stayed-after-a-restore.md)
+- [WW6: The guide promised a `queued` line that `send` does not print](bugs/ww6-the-guide-promised-a-queued-line.md)
+- [WC2: A linked phone queued an offline message in a conversation that had ended](bugs/wc2-a-linked-phone-wrote-into-an-ended-conversation.md)
+- [WC3: An offline start of a direct conversation reported changes that nobody had asked for](bugs/wc3-an-offline-start-reported-changes-that-nobody-asked-for.md)
+- [WC4: History waited for a conversation in which its giver had no seat](bugs/wc4-history-waited-for-a-conversation-that-its-giver-had-no-seat-in.md)
+- [YP7: `devices link` could stall for a minute](bugs/yp7-a-link-could-stall-for-a-minute.md)
 - [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
 - [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
@@ -1480,3 +1490,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
 - [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
 - [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [YP5: One `leave` printed three failures](bugs/yp5-one-leave-prints-three-failures.md)

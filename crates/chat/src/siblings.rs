@@ -17,9 +17,9 @@ mod unread;
 use std::collections::BTreeMap;
 
 use hawser_device::internal::{decode, encode};
-use hawser_device::{Device, Event, GroupEvent, LoadError, Received, Via};
+use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
 use hawser_protocol::limits::{DAY_MS, PERSON_DEVICES};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::earlier::{Intake, Origin, Outcome, Parcel, Store, Title};
@@ -134,6 +134,16 @@ impl Siblings {
     /// they are not among [its groups](Device::groups), and can only be read.
     pub fn seatless(&self, device: &Device) -> BTreeMap<GroupId, Title> {
         self.intake.seatless(device)
+    }
+
+    /// The generation to give [`Device::find_direct`] with no connection, if the device has only earlier
+    /// messages of its latest conversation with this person. If that one is still open, the queue moves there.
+    pub fn next_generation(&self, device: &Device, peer: AccountId) -> Option<u32> {
+        let ids = GroupId::direct([device.account(), peer], 0).generations();
+        let latest = *self.intake.seatless(device).range(ids.clone()).next()?.0;
+        let is_later =
+            |it: GroupView| ids.contains(&it.id()) && it.id().generation() > latest.generation();
+        (!device.groups().any(is_later)).then(|| latest.generation() + 1)
     }
 
     /// The pair to save, if that has changed.

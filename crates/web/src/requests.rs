@@ -346,6 +346,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
                 Some(account) => Person { account: account.parse()?, person },
                 None => phone.device.known_person(&person).ok_or(Error::UnknownPerson)?,
             };
+            let generation =
+                generation.or_else(|| phone.siblings.next_generation(&phone.device, peer.account));
             phone.device.find_direct(peer, generation, now_ms)?.to_string().into()
         }
         Request::Send(Sending { group, text, reply_to, lifetime_s, replaces }) => {

@@ -67,18 +67,29 @@ const SEPARATORS: &[char] = &[
     '\u{2028}', '\u{2029}',
 ];
 
-/// What spreadsheets save for a formula that has failed.
-const FORMULA_ERRORS: &[&str] = &[
-    "#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!",
-    "#ERROR!",
-];
+/// Whether spreadsheets save this for a formula that has failed. They translate the word, but keep its
+/// shape: `#REF!`, `#NAME?`, `#N/A`, `#Н/Д`. A few languages' "not available" lacks that, and
+/// LibreOffice has numbers too.
+fn is_failed_formula(text: &str) -> bool {
+    let text = text.trim();
+    if let Some(number) = text.strip_prefix("Err:") {
+        return number.len() == 3 && number.bytes().all(|it| it.is_ascii_digit());
+    }
+    let Some(word) = text.strip_prefix('#') else { return false };
+    let is_capitals = word.contains(char::is_uppercase)
+        && !word.contains(|it: char| it.is_lowercase() || it.is_whitespace());
+    is_capitals
+        && (word.ends_with(['!', '?'])
+            || word.contains('/')
+            || ["NV", "YOK", "HIÁNYZIK", "NENÍ_K_DISPOZICI", "NEDOSTUPNÝ"].contains(&word))
+}
 
 impl RosterRow {
     fn read(&mut self, column: Column, cell: &str, number: usize) -> Result<(), BadList> {
         match column {
             Column::Other => {}
             _ if cell.contains(is_garbled) => return Err(BadList::Encoding(number)),
-            _ if FORMULA_ERRORS.contains(&cell.trim()) => {
+            _ if cell.split(SEPARATORS).any(is_failed_formula) => {
                 self.problem = Some(BadList::FailedFormula(number));
             }
             Column::Name if self.name.is_empty() => self.name = one_line(cell),

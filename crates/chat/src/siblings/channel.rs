@@ -89,9 +89,12 @@ impl Note {
     }
 }
 
-/// When each sibling may next be added, if its last addition has come to nothing.
+/// When each sibling may next be added, if its last addition has come to nothing, and how long that rest is.
 #[derive(Default)]
-pub(super) struct Channels(std::collections::BTreeMap<DeviceId, u64>);
+pub(super) struct Channels(std::collections::BTreeMap<DeviceId, (u64, u64)>);
+
+/// The first rest. A device that has just been listed may be about to have key packages.
+const FIRST_REST_MS: u64 = 1000;
 
 impl Channels {
     /// A channel that a sibling is in. If there is none, this sees to it that there will be.
@@ -105,14 +108,15 @@ impl Channels {
             return Some(channel.id());
         }
         can_add(device, to).then_some(())?;
-        let retry_ms = self.0.entry(to).or_default();
+        let (retry_ms, rest_ms) = self.0.entry(to).or_default();
         if usable(device).any(|it| it.intents().next().is_some()) || is_behind(device) {
             return None;
         } else if turn.now_ms < *retry_ms {
             turn.wake_by(*retry_ms);
             return None;
         }
-        *retry_ms = turn.now_ms + RETRY_MS;
+        *rest_ms = (2 * *rest_ms).clamp(FIRST_REST_MS, RETRY_MS);
+        *retry_ms = turn.now_ms + *rest_ms;
         let known = usable(device).next().map(|it| it.id());
         let channel = known.or_else(|| device.create_own_channel(turn.now_ms).ok())?;
         drop(device.request_change(channel, Intent::Add(vec![to]), turn.now_ms));

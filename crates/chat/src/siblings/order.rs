@@ -434,6 +434,7 @@ fn awaits_seat(device: &Device, group: GroupView, sibling: DeviceId) -> bool {
     !group.is_staying(sibling)
         && group.status() != Status::Removed
         && group.request().is_none()
+        && !group.awaits_seat()
         && !(group.is_leaving(device.id()) || group.is_rolled_back() || group.is_set_aside())
         && group.direct_state() != Some(DirectState::Ended)
         && !has_tried()

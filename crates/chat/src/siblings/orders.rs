@@ -101,7 +101,7 @@ impl Orders {
     /// Takes each of the device's own entries. Returns whether it has changed.
     pub(super) fn note(&mut self, device: &Device, entry: &Entry, now_ms: u64) -> bool {
         if let Kind::Epoch { cause: Cause::Added { .. }, .. } = entry.kind {
-            return self.take_in(device, entry.group);
+            return self.take_in(device, entry);
         }
         let Kind::Message(message) = &entry.kind else { return false };
         let mut is_changed = false;
@@ -122,13 +122,18 @@ impl Orders {
         }
         if device.device_list().devices().len() > 1
             && let Some(Target { record, aspect: Aspect::Whole }) = Target::of(&message.payload)
-            && let Some(group) = device.group(entry.group).filter(|it| it.request().is_none())
+            && let Some(group) = device.group(entry.group)
         {
             let can_read = |to: &DeviceId| {
                 let seat = group.seated_in(*to).filter(|_| group.is_staying(*to));
                 seat.is_some() && seat <= message.epoch
             };
-            for to in channel::linked(device).into_iter().filter(|it| !can_read(it)) {
+            // A stranger must not be able to make it send, so in a request only those who have asked are told.
+            let has_asked =
+                |to| self.0.iter().any(|it| (it.to, it.scope) == (to, Scope::Deletions));
+            let mut unaware = channel::linked(device);
+            unaware.retain(|it| !can_read(it) && (group.request().is_none() || has_asked(*it)));
+            for to in unaware {
                 self.deletions(to, entry.group, now_ms).add_records([record]);
                 is_changed = true;
             }
@@ -138,12 +143,16 @@ impl Orders {
 
     /// The device has entered a group, perhaps by a seat that is older than a sibling's. Returns whether
     /// any order stands, and so is to pass on what the sibling cannot read there.
-    fn take_in(&mut self, device: &Device, group: GroupId) -> bool {
+    fn take_in(&mut self, device: &Device, &Entry { group, time_ms, .. }: &Entry) -> bool {
         let mut is_changed = false;
         for order in self.0.iter_mut().filter(|it| it.scope == Scope::Everything) {
             let seat = device.group(group).and_then(|it| it.seated_in(order.to));
+            // Otherwise the sibling has been left out, or has left.
+            let is_owed = seat.is_some()
+                || device.device_list().device(order.to).is_some_and(|it| time_ms < it.enrolled_ms)
+                || device.shared_with(order.to).is_none_or(|it| it.iter().any(|it| it.0 == group));
             let progress = order.progress(group);
-            if progress.seat == Some(0) {
+            if is_owed && progress.seat == Some(0) {
                 (progress.seat, is_changed) = (seat.or(Some(NO_SEAT)), true);
             }
         }

@@ -42,8 +42,9 @@ impl Pages {
             true => self.client.groups_with(self.group).await?,
             false => Vec::new(),
         };
-        groups.retain(|it| *it != self.group);
-        groups.push(self.group);
+        let own = self.client.moved_to(self.group).await?;
+        groups.retain(|it| *it != self.group && *it != own);
+        groups.push(own);
         Ok(groups)
     }
 
@@ -71,7 +72,8 @@ impl Pages {
         &mut self,
         mut end: Position,
     ) -> Result<Vec<(Position, Entry)>, Error> {
-        let (groups, mut group) = (self.groups().await?, self.group);
+        let groups = self.groups().await?;
+        let mut group = *groups.last().expect("the named one is among them");
         if groups.len() > 1 {
             let mut firsts = BTreeMap::new();
             for group in groups {
@@ -82,7 +84,8 @@ impl Pages {
             (group, end) = (earliest, firsts.pop_first().map_or(end, |(next, _)| next.min(end)));
         }
         let mut page = self.client.entries_after(Some(group), self.cursor(group), PAGE).await?;
-        page.retain(|(position, _)| *position <= end);
+        // Another group's are left for the next call, if this one has just moved.
+        page.retain(|(position, entry)| *position <= end && entry.group == group);
         self.cursors.extend(page.last().map(|(position, _)| (group, *position)));
         Ok(page)
     }

@@ -368,7 +368,15 @@ impl Session {
         }
         let told = self.client.mark(Mark::Failures).await?;
         let (failures, after) = self.client.failures_after(told).await?;
+        let is_of_message = |it: &&Entry| matches!(it.ends, Some(Operation::Message(_)));
+        let written_in =
+            HashSet::<_>::from_iter(failures.iter().filter(is_of_message).map(|it| it.group));
         for Entry { group, ends, kind, .. } in failures {
+            // The start of a direct conversation is part of its first message.
+            if ends == Some(Operation::Creation) && group.is_direct() && written_in.contains(&group)
+            {
+                continue;
+            }
             let (fate, reason) = match kind {
                 Kind::Failed { reason, .. } => ("has failed", reason),
                 Kind::Partial { reason } => ("was done only in part", reason),

@@ -206,6 +206,7 @@ pub(super) fn caught_up_to(
     store: &Store,
     group: Option<GroupId>,
 ) -> Result<Option<Position>, Error> {
+    let group = group.map(|it| store.moved_to(it)).transpose()?;
     let prefix = group.map_or(BACKLOG.into(), |group| format!("{BACKLOG}{group}"));
     store.snapshot(|| Ok(store.flags(&prefix)?.is_empty().then_some(store.newest()?)))
 }

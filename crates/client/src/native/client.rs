@@ -411,11 +411,12 @@ impl Client {
     pub async fn next_entries(
         &self,
         group: Option<GroupId>,
-        mut after: Position,
+        after: Position,
     ) -> Result<Vec<(Position, Entry)>, Error> {
-        after = after.max(self.handle.read(Store::floor).await?);
+        let after = after.max(self.handle.read(Store::floor).await?);
+        let mut end = after;
         loop {
-            let end = self.caught_up_past(group, after).await?;
+            end = self.caught_up_past(group, end).await?;
             let mut page = reader::page(&self.handle, group, after, end).await?;
             let timed = page.iter().filter(|(_, entry)| entry.has_lifetime());
             let timed = BTreeSet::from_iter(timed.map(|(_, entry)| entry.group));
@@ -428,7 +429,6 @@ impl Client {
             if !page.is_empty() {
                 return Ok(page);
             }
-            after = end;
         }
     }
 

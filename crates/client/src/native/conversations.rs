@@ -11,7 +11,7 @@ use super::{Client, Error, Preference, catch_up};
 impl Client {
     /// How a group is used on this device.
     pub async fn preferences(&self, group: GroupId) -> Result<GroupPreferences, Error> {
-        self.handle.read(move |store| preferences::load(store, group)).await
+        self.handle.read_in(group, preferences::load).await
     }
 
     /// Changes that.
@@ -22,14 +22,16 @@ impl Client {
     ) -> Result<(), Error> {
         match preference {
             Preference::Read(position) => {
-                let read = move |store: &Store| {
+                let read = move |store: &Store, group| {
                     preferences::show_and_read(store, group, position, wall_ms())
                 };
-                self.handle.read(read).await
+                self.handle.read_in(group, read).await
             }
             Preference::LifetimeS(seconds) => {
                 self.handle
-                    .read(move |store| preferences::set_lifetime_s(store, group, seconds))
+                    .read_in(group, move |store, group| {
+                        preferences::set_lifetime_s(store, group, seconds)
+                    })
                     .await
             }
             Preference::Muted(muted) => {
@@ -51,7 +53,9 @@ impl Client {
         known: Position,
         position: Position,
     ) -> Result<(), Error> {
-        self.handle.read(move |store| preferences::read_on(store, group, known, position)).await
+        self.handle
+            .read_in(group, move |store, group| preferences::read_on(store, group, known, position))
+            .await
     }
 
     /// Whether messages hold all these [keys](Self::send_once) in this group's conversation, so that
@@ -65,10 +69,16 @@ impl Client {
         looking.await
     }
 
+    /// The id that a direct conversation which was begun offline has now. Every call takes either, and
+    /// entries have the new one.
+    pub async fn moved_to(&self, group: GroupId) -> Result<GroupId, Error> {
+        self.handle.read_in(group, |_, group| Ok(group)).await
+    }
+
     /// The groups of this one's conversation that may have entries, in no order. Unlike
     /// [`Device::groups_of`](hawser_device::Device::groups_of), it takes the device from no other process.
     pub async fn groups_with(&self, group: GroupId) -> Result<Vec<GroupId>, Error> {
-        self.handle.read(move |store| preferences::groups_with(store, group)).await
+        self.handle.read_in(group, preferences::groups_with).await
     }
 
     /// [`Self::caught_up_past`], for all the groups of this one's conversation.

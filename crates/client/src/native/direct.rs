@@ -60,9 +60,11 @@ impl Client {
     /// The same with no lookup, if the device [knows](crate::Device::known_person) the person.
     pub async fn find_known_direct(&self, handle: &str) -> Result<Option<GroupId>, Error> {
         let handle = handle.to_owned();
-        self.run(move |it, now| {
-            it.known_person(&handle).map(|peer| it.find_direct(peer, None, now)).transpose()
-        })
-        .await
+        let finding = self.handle.command(move |session, _| {
+            let Some(peer) = session.device.known_person(&handle) else { return Ok(None) };
+            let generation = session.siblings.next_generation(&session.device, peer.account);
+            Ok(Some(session.device.find_direct(peer, generation, session.now_ms())?))
+        });
+        finding.await
     }
 }

@@ -163,6 +163,7 @@ impl Client {
     /// A group's messages as [text](hawser_chat::transcript), and how many there are.
     pub async fn transcript(&self, group: GroupId) -> Result<(String, usize), Error> {
         let beginning = self.handle.command(move |session, _| {
+            let group = session.device.moved_to(group);
             let transcript = Transcript::new(&session.device, &session.siblings, group);
             Ok(transcript.ok_or(CommandError::UnknownGroup)?)
         });

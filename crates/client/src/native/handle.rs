@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 
+use hawser_protocol::GroupId;
 use tokio::sync::{oneshot, watch};
 
 use super::catch_up::OverdueWait;
@@ -70,6 +71,15 @@ impl Handle {
             Ok(result) => result,
             Err(_) => Err(self.stopped().await),
         }
+    }
+
+    /// The same for one group, which is given by the id that it has [now](hawser_device::Device::moved_to).
+    pub(super) async fn read_in<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        read: impl FnOnce(&Store, GroupId) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.read(move |store| read(store, store.moved_to(group)?)).await
     }
 
     /// Reads again whenever the timeline grows or a backlog ends, until there is something.

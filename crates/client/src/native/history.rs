@@ -46,7 +46,7 @@ impl Search {
         while self.hits.is_empty() && self.before > 0 {
             let (group, before, words) = (self.group, self.before, self.words.clone());
             let clock = self.client.clock(wall_ms());
-            let step = move |store: &Store| {
+            let step = move |store: &Store, group| {
                 let found = store.messages(|it| it.before(group, before, clock))?;
                 let Some((first, messages)) = found else { return Ok((0, Vec::new(), false)) };
                 let is_lost = |it: &Item| matches!(&it.body, Body::Notice(kind) if is_damage(kind));
@@ -59,7 +59,7 @@ impl Search {
                 Ok((first, hits, is_damaged))
             };
             let is_damaged;
-            (self.before, self.hits, is_damaged) = self.client.handle.read(step).await?;
+            (self.before, self.hits, is_damaged) = self.client.handle.read_in(group, step).await?;
             self.has_met_damage |= is_damaged;
             self.hits.retain(|item| item.said().is_some());
         }
@@ -71,7 +71,9 @@ impl Client {
     /// The message in this record as it now reads, unless the device does not have it or its time is up.
     pub async fn message(&self, group: GroupId, record: u64) -> Result<Option<Item>, Error> {
         let clock = self.clock(wall_ms());
-        self.handle.read(move |store| store.messages(|it| it.get(group, record, clock))).await
+        self.handle
+            .read_in(group, move |store, group| store.messages(|it| it.get(group, record, clock)))
+            .await
     }
 
     /// A group's messages, newest first: those that [hold these words](Conversation::search), or all.
@@ -99,9 +101,10 @@ impl Client {
         group: GroupId,
         time_ms: u64,
     ) -> Result<Conversation, Error> {
+        let group = self.moved_to(group).await?;
         let (mut conversation, mut after, clock) =
             (Conversation::new(group), 0, self.clock(time_ms));
-        self.handle.read(move |store| store.erase_expired(group, clock)).await?;
+        self.handle.read_in(group, move |store, group| store.erase_expired(group, clock)).await?;
         // Otherwise this would follow a backlog to its end.
         let end = self.newest().await?;
         while after < end {
@@ -112,8 +115,10 @@ impl Client {
                 conversation.push(position, entry);
             }
         }
-        for (position, timer) in
-            self.handle.read(move |store| store.messages(|it| it.timers(group))).await?
+        for (position, timer) in self
+            .handle
+            .read_in(group, move |store, group| store.messages(|it| it.timers(group)))
+            .await?
         {
             conversation.set_timer(position, timer);
         }
@@ -129,18 +134,24 @@ impl Client {
         positions: impl IntoIterator<Item = RangeInclusive<Position>>,
     ) -> Result<(), Error> {
         let positions = Vec::from_iter(positions);
-        self.handle.read(move |store| store.mark_shown(group, positions, wall_ms())).await
+        self.handle
+            .read_in(group, move |store, group| store.mark_shown(group, positions, wall_ms()))
+            .await
     }
 
     /// The same for a message whose file the user has had.
     pub async fn mark_opened(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        self.handle.read(move |store| store.mark_opened(group, position, wall_ms())).await
+        self.handle
+            .read_in(group, move |store, group| store.mark_opened(group, position, wall_ms()))
+            .await
     }
 
     /// The same for a message whose words went to something that may not show them, such as a pipe.
     /// It leaves a gap when it goes.
     pub async fn mark_passed_on(&self, group: GroupId, position: Position) -> Result<(), Error> {
-        self.handle.read(move |store| store.mark_passed_on(group, position, wall_ms())).await
+        self.handle
+            .read_in(group, move |store, group| store.mark_passed_on(group, position, wall_ms()))
+            .await
     }
 
     /// Erases the messages whose time is up, in every group. Deleted ones are erased at once.
@@ -155,7 +166,7 @@ impl Client {
     /// The same, in one group.
     pub async fn erase_expired_in(&self, group: GroupId) -> Result<(), Error> {
         let clock = self.clock(wall_ms());
-        self.handle.read(move |store| store.erase_expired(group, clock)).await
+        self.handle.read_in(group, move |store, group| store.erase_expired(group, clock)).await
     }
 
     /// What waits to be read in a group.
@@ -171,7 +182,9 @@ impl Client {
     ) -> Result<Unread, Error> {
         let clock = self.clock(wall_ms());
         self.handle
-            .read(move |store| store.messages(|it| it.unread(group, range.clone(), clock)))
+            .read_in(group, move |store, group| {
+                store.messages(|it| it.unread(group, range.clone(), clock))
+            })
             .await
     }
 

@@ -22,12 +22,14 @@ pub struct Reader {
     after: Position,
     /// No backlog is partly before this position and partly after.
     end: Position,
+    /// Whether nothing lies between the two. That can change, if the group moves to one that has entries.
+    is_at_end: bool,
     page: VecDeque<(Position, Entry)>,
 }
 
 impl Reader {
     pub(super) fn new(handle: Handle, group: Option<GroupId>, after: Position) -> Self {
-        Self { handle, group, after, end: after, page: VecDeque::new() }
+        Self { handle, group, after, end: after, is_at_end: true, page: VecDeque::new() }
     }
 
     /// The next entry. Dropping the future loses none, so it can be used in `select!`.
@@ -37,13 +39,11 @@ impl Reader {
                 self.after = position;
                 return Ok((position, entry));
             }
-            if self.after == self.end {
-                self.end = caught_up_past(&self.handle, self.group, self.after).await?;
+            if self.after == self.end || self.is_at_end {
+                self.end = caught_up_past(&self.handle, self.group, self.end).await?;
             }
             self.page = page(&self.handle, self.group, self.after, self.end).await?.into();
-            if self.page.is_empty() {
-                self.after = self.end;
-            }
+            self.is_at_end = self.page.is_empty();
         }
     }
 

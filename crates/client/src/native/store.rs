@@ -249,6 +249,7 @@ impl Store {
         end: End,
         limit: usize,
     ) -> Result<Vec<(Position, Entry)>, Error> {
+        let group = group.map(|it| self.moved_to(it)).transpose()?;
         let filter = if group.is_some() { "group_id = ?1" } else { "?1 IS NULL" };
         let order = if let End::Newest = end { "DESC" } else { "ASC" };
         let mut select = self.db.prepare_cached(&format!(
@@ -274,7 +275,7 @@ impl Store {
     }
 
     /// Where a group's operations end. A queue never moves to a group that has given one up.
-    fn moved_to(&self, group: GroupId) -> Result<GroupId, Error> {
+    pub(super) fn moved_to(&self, group: GroupId) -> Result<GroupId, Error> {
         let note = group.is_direct().then(|| self.note(&Self::move_note(group, group).0));
         match note.transpose()?.flatten().map(|it| group.with_generation(it as u32)) {
             Some(to) if to != group => self.moved_to(to),

@@ -29,7 +29,19 @@ impl Device {
             )
         });
         let of_app = || self.account.app_obstacle.clone().filter(|_| !self.account.awaits_app);
-        loses_places.or_else(of_app).map(|why| Reason::Forbidden.because(why))
+        let loses_messages = || {
+            self.messages_at_stake().next().map(|it| {
+                format!(
+                    "a message to {} is still waiting on this device, and would never be sent. Wait \
+                     until it has gone, or leave that conversation",
+                    it.name()
+                )
+            })
+        };
+        loses_places
+            .or_else(loses_messages)
+            .or_else(of_app)
+            .map(|why| Reason::Forbidden.because(why))
     }
 
     /// If there is such an obstacle, takes the revocation back and returns the obstacle.
@@ -88,6 +100,7 @@ impl Device {
             || self.account.app_obstacle.is_some()
             || self.has_work()
             || self.places_at_stake().next().is_some()
+            || self.messages_at_stake().next().is_some()
     }
 
     /// Ends all that is queued in its groups, as a device that has ended can do none of it.
@@ -126,6 +139,15 @@ impl Device {
             || (has_heirs && self.awaits_offers())
             || !self.account.shares.is_settled()
             || unsettled.filter(can_go_on).any(is_needed)
+    }
+
+    /// The direct conversations in which a message waits for another device, perhaps for days.
+    fn messages_at_stake(&self) -> impl Iterator<Item = GroupView<'_>> {
+        self.groups().filter(|it| {
+            it.awaits_other_device()
+                && !it.has_ended()
+                && it.unsent().any(|(id, _)| it.means_to_send(id))
+        })
     }
 
     /// The accepted groups that its person would lose, although she has another device.

@@ -417,6 +417,7 @@ impl Intents {
             done.is_some() && matches!(aim, IntentKind::Add(_) | IntentKind::Remove(_));
         let outcome = match outcome {
             Outcome::Refused(denial) if is_partial => Outcome::Partial(denial),
+            outcome if cx.group.is_direct() && aim.is_made_moot_by(&outcome) => Outcome::Moot,
             outcome => outcome,
         };
         let reason = match &outcome {

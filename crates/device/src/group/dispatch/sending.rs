@@ -232,7 +232,7 @@ impl Group {
 
     /// Whether the device can tell who is a member, and may spend anything on the group.
     pub(crate) fn can_add_sibling(&self) -> bool {
-        self.roster().is_some() && !self.consent.blocks()
+        self.roster().is_some() && !self.consent.blocks() && !self.awaits_direct_seat()
     }
 
     pub(crate) fn is_founded_by(&self, device: DeviceId) -> bool {
@@ -319,6 +319,7 @@ impl Group {
             is_rolled_back: self.feed.is_refused(),
             is_unconfirmed: self.doubt.is_unconfirmed() || !self.seats.suspects.is_empty(),
             is_creating: member.is_some_and(|it| it.metadata.creating),
+            is_starting_direct: self.is_starting_direct(),
             lacks_keys: member.is_none() || self.doubt.is_open(),
             has_backlog: !self.is_caught_up(),
             may_be_copy: member.is_some_and(|it| it.metadata.copied),

@@ -28,6 +28,7 @@ pub(in crate::group) struct SendFacts {
     pub(in crate::group) is_rolled_back: bool,
     pub(in crate::group) is_unconfirmed: bool,
     pub(in crate::group) is_creating: bool,
+    pub(in crate::group) is_starting_direct: bool,
     /// It has none for the current epoch, or does not believe the tree.
     pub(in crate::group) lacks_keys: bool,
     pub(in crate::group) has_backlog: bool,
@@ -135,10 +136,12 @@ pub(in crate::group) fn permit(facts: &SendFacts, class: Class) -> Result<SendPe
     // A message that has been revised may be one that the addition is waiting for.
     let awaits_addition =
         |(intent, awaited)| follows(intent) && user.is_none_or(|it| it.id > awaited);
+    // The user has not asked for the addition with which a direct conversation starts.
+    let addition = if facts.is_starting_direct { Wait::Creation } else { Wait::Addition };
     let members = first_of([
         (facts.has_revoked_member, Wait::Revocation),
         (facts.has_departing_member || facts.first_removal.is_some_and(follows), Wait::Removal),
-        (facts.first_addition.is_some_and(awaits_addition), Wait::Addition),
+        (facts.first_addition.is_some_and(awaits_addition), addition),
         (facts.awaits_seat, Wait::Seat),
         (user.is_some() && facts.lacks_peer, Wait::Peer),
         (facts.is_checking_members, Wait::MemberCheck),

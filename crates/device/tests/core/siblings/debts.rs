@@ -223,3 +223,22 @@ fn an_order_covers_a_group_that_its_giver_enters_only_afterwards() {
     assert_eq!(apps.reads(tablet, crane), ["Berth 4"]);
     assert_eq!([0, tablet].map(|it| exchange(&apps, it)), [Exchange::default(); 2]);
 }
+
+/// Bug YP7.
+#[test]
+fn a_sibling_is_soon_added_to_the_channel_again_if_it_had_no_key_packages() {
+    let (mut apps, _) = pair(1);
+    let is_stock = |it: &Request| matches!(it.kind, Some(request::Kind::Stock(_)));
+    let late = Box::new(move |it: &mut Request| is_stock(it).then(Vec::new));
+    let depot = std::mem::replace(&mut apps.world.intercept, late);
+    let invitation = apps.world.phones[0].device.sponsor(60_000, apps.world.now_ms);
+    let new = apps.world.unbox(invitation);
+    apps.world.go_online(new);
+    apps.run(1000);
+    let (to, now_ms) = (apps.world.id(new), apps.world.now_ms);
+    apps.apps[0].siblings.give_history(&apps.world.phones[0].device, to, now_ms);
+    apps.run(2000);
+    apps.world.intercept = depot;
+    apps.run(20_000);
+    assert!(apps.device(new).own_channels().next().is_some());
+}

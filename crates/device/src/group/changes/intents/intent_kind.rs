@@ -1,8 +1,9 @@
 //! What an intent is for, as it is kept.
 
+use hawser_protocol::wire::Reason;
 use serde::{Deserialize, Serialize};
 
-use crate::base::intent::Intent;
+use crate::base::intent::{Intent, Outcome};
 use crate::group::changes::edit::Edit;
 use crate::group::changes::targets::{Entrants, Leavers};
 
@@ -42,6 +43,17 @@ impl IntentKind {
         match self {
             Self::Policy(edit @ Edit::Parts { .. }) => !edit.asks_for_successor(roster),
             _ => matches!(self, Self::Policy(Edit::Whole(_) | Edit::Succession)),
+        }
+    }
+
+    /// Whether this outcome says only that its direct conversation has ended. That is what a leave is
+    /// for, and no user asks for the addition of both people with which one starts.
+    pub(in crate::group) fn is_made_moot_by(&self, outcome: &Outcome) -> bool {
+        let is_out = matches!(outcome, Outcome::Refused(it) if it.reason == Reason::NotAMember);
+        match self {
+            Self::Add(it) => it.named().len() == 2 && (is_out || *outcome == Outcome::Unknown),
+            Self::Leave => is_out,
+            _ => false,
         }
     }
 
