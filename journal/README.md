@@ -372,6 +372,7 @@ Measurements, soaks and independent checks.
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 - [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
+- [What the guides of `598afa08` admitted about a person's data](runs/what-the-guides-admitted-of-peoples-data.md)
 
 ## Bugs
 
@@ -1456,7 +1457,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
 - [KA14: `accept` reported success for what a decline elsewhere could still undo](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
 - [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
-- [KA37: `remove` ends a direct conversation, and after a restore one has no name](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
+- [KA37: `remove` ended a direct conversation](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
 - [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
 - [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)

@@ -1,4 +1,4 @@
-# `remove` ends a direct conversation, and after a restore one has no name
+# `remove` ended a direct conversation
 
 Bug: KA37
 

@@ -98,10 +98,19 @@ pub(super) async fn list(session: &Session) -> Result<()> {
         groups.push((row, id, object));
     }
     groups.sort_by(|one, two| one.0.cmp(&two.0));
+    // Between two calls the device looks over all its groups, so these are made together.
+    let look_up = |group| {
+        let client = session.client.clone();
+        tokio::spawn(async move {
+            anyhow::Ok((client.unread(group).await?, client.preferences(group).await?.muted))
+        })
+    };
+    let counts = Vec::from_iter(groups.iter().map(|it| look_up(it.1)));
     let mut rows = Vec::new();
-    for ([name, id, status, devices, epoch], group, mut object) in groups {
-        let Unread { count, mentioned } = session.client.unread(group).await?;
-        let muted = session.client.preferences(group).await?.muted;
+    for (([name, id, status, devices, epoch], _, mut object), counts) in
+        groups.into_iter().zip(counts)
+    {
+        let (Unread { count, mentioned }, muted) = counts.await??;
         (object["unread"], object["mentioned"]) = (json!(count), json!(mentioned));
         object["muted"] = json!(muted);
         session.say(object, "")?;

@@ -3,7 +3,7 @@
 use hawser_chat::conversation::Words;
 use hawser_device::{GroupEvent, Intent};
 use hawser_mls::Padding;
-use hawser_protocol::wire::{Payload, Policy, Post};
+use hawser_protocol::wire::{Payload, Policy, Post, Who};
 use hawser_protocol::{GroupId, tagged_data};
 
 use super::{say, shown};
@@ -113,4 +113,17 @@ fn words_that_wait_behind_a_delayed_message_go_with_their_deletion() {
         let left = if is_by_admin { Words::DeletedByAdmin } else { Words::Deleted };
         assert_eq!(words(&world, 3, group, record), left);
     }
+}
+
+/// Bug XF10.
+#[test]
+#[should_panic(expected = "her message stays")]
+fn a_member_deletes_her_own_message_where_only_admins_post() {
+    let mut world = World::new(1);
+    let group = world.form_group(2, led_by(&["p0"]));
+    let record = say(&mut world, 1, group, Payload::text("regretted"));
+    let policy = Policy { post: Who::Admins.into(), ..led_by(&["p0"]) };
+    world.grant(0, group, Intent::SetPolicy(policy));
+    say(&mut world, 1, group, Payload::deletion(record));
+    assert_eq!(words(&world, 0, group, record), Words::Deleted, "her message stays");
 }
