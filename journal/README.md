@@ -429,7 +429,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
-- [KA38, XF10: A member cannot delete her own message where only admins post, and very many groups list slowly or in part](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
+- [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)

@@ -1,22 +1,15 @@
-# A member cannot delete her own message where only admins post, and very many groups list slowly or in part
+# A member cannot delete her own message where only admins post
 
 Bug: KA38, XF10
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
-Open: A member cannot delete her own message where only admins post, and very many groups list slowly or in part.
+Open: A member cannot delete her own message where only admins post, and an account with over 256 entries is not told which groups it awaits.
 
-**As KA38.**
+**A member's own message (XF10).** She has posted, an admin turns on "Only admins can post", and she can no longer delete it. The gate cannot tell a deletion from a post. An [aside](../decisions/a-restored-phone-asks-its-groups.md) would pass it, but earlier releases and a member who is cut off by a poisoned commit drop those, so the words would stay with some readers while she was told that they had gone. An admin can delete it, and the guide now says so.
 
-- **What.** A phone's list of awaited groups is empty beyond 256 entries. `groups` took 70 s for 4,200. A member cannot delete her own message where only admins post
-- **Recorded in.** `runs/ending-the-known-losses.md:50-53`
-- **Evidence.** Inferred
+**Awaited groups.** A phone's list of them is empty if its account's list has over 256 entries, as that is too slow to read for each connection. The groups still seat it.
 
-**As XF10.**
+**Listing.** `groups` took 70 s for 4,200, as it made three calls for each, and the device looked over all its groups between two calls. It now makes them together.
 
-Steps: post as a plain member, have an admin turn on "Only admins can post", and tap the message.
-Expected: "Delete for everyone", as docs/workers.md promises. Got: only Copy.
-
-**Fix.** None has been tried.
-
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `a_member_deletes_her_own_message_where_only_admins_post`, expected to fail.
