@@ -165,6 +165,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Messages are applied in runs, with their cache misses overlapped](decisions/messages-are-applied-in-runs.md)
 - [A stall is not a full link](decisions/the-quorums-wait-at-the-peak.md)
 - [Devices give revocations back](decisions/devices-give-revocations-back.md)
+- [A restored phone asks its groups what has changed](decisions/a-restored-phone-asks-its-groups.md)
 
 ### Devices
 
@@ -373,6 +374,7 @@ Measurements, soaks and independent checks.
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 - [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
 - [Restoring the eased checks](runs/restoring-the-eased-checks.md)
+- [What the guides of `598afa08` admitted about a person's data](runs/what-the-guides-admitted-of-peoples-data.md)
 
 ## Bugs
 
@@ -385,9 +387,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [A25: A captured relay can revive a revoked phone](bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md) (tried)
 - [B7: A backup from before a restock of key packages misses what was sent until it rejoins](bugs/b7-restoring-a-backup-from-before-a-restock.md) (tried)
 - [B14: The upgrade from 0.1.0 brings back a disappearing message that `search` had shown](bugs/b14-the-upgrade-from-0-1-0-brings.md) (tried)
-- [EH1: A backup can bring back a deleted message](bugs/eh1-a-backup-brings-back-a-deleted-message.md) (not reached)
-- [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md) (not reached)
-- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md) (not reached)
 - [F11: `send` waits for all of another group's key changes](bugs/f11-send-waits-for-all-of-another-groups.md) (tried)
 - [FD5: An upgrade without the authority's key strands devices that slept through a shrink](bugs/fd5-an-upgrade-strands-sleepers.md) (tried)
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
@@ -413,7 +412,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VB5: The guide says that `send` waits for no other group's backlog, but it stays for old ones](bugs/vb5-the-guide-says-that-send-waits-for.md) (tried)
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 - [KA11: A browser can delete a device when its disk is full, or lose words if it is killed just after Send](bugs/ka11-a-browser-can-delete-a-device-when-its-disk.md)
-- [KA14: A decline on one device undoes an acceptance on another that has yet to reach the relays](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
 - [KA15: A contact who uses a group's name first gets what is sent to that name](bugs/ka15-a-contact-who-uses-a-groups-name-first-gets.md)
 - [KA17: A captured relay can end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
 - [KA18: Where `f1688e7b` deferred a succession, a later joiner can post against the rule, or displace the heir](bugs/ka18-where-f1688e7b-deferred-a-succession-a-later-joiner-can.md)
@@ -426,12 +424,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
+- [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
-- [KA37: `remove` ends a direct conversation, and after a restore one has no name](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
-- [KA38, XF10: A member cannot delete her own message where only admins post, and very many groups list slowly or in part](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
+- [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
-- [KA4: A sender is not told when a confirmed message passes a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
-- [KA5: A phone that is later revoked can plant made-up history on a device that is under a week old](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
+- [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
 - [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
@@ -456,16 +453,16 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
-- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
 - [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
+- [XO12: A repeated `restart` can give a dead group as the new one](bugs/xo12-a-repeated-restart-can-give-a-dead-group-as.md)
+- [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
 - [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
 - [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
 - [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
 - [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
 - [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
 - [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
-- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
 - [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
 - [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
 - [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
@@ -474,31 +471,31 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
 - [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
 - [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
+- [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
 - [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
-- [XD18: A block does not end every direct conversation](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
-- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
-- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
-- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
-- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
-- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
+- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
 - [ZH6: A roster still makes twins on another device](bugs/zh6-a-roster-still-makes-twins-on-another-device.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
+- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
+- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
 - [XP32: A send waited 74 s on an edge, after a region had returned](bugs/xp32-a-send-waited-74-s-on-an-edge.md)
 - [XP33: A crowd that reads home copies delays the log](bugs/xp33-home-copies-are-not-paced.md)
 - [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
-- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
-- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
-- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
-- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
+- [YP3: Earlier messages arrive behind a reader that resumes](bugs/yp3-earlier-messages-arrive-behind-a-reader.md)
+- [YP4: A new phone is not seated once its invitation is 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
+- [YP6: A backup has no copies of files](bugs/yp6-a-backup-has-no-files.md)
 - [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
 - [YF4: After a power cut, recovery codes wait for the operator](bugs/yf4-a-power-cut-stops-recovery-codes.md)
 - [YF5: A relay that is cut off keeps a revoked device's connection](bugs/yf5-a-relay-that-is-cut-off-keeps-a-revoked-device.md)
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
+- [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
 
 ### Fixed
 
@@ -1439,8 +1436,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO14: A queued removal of somebody with no device does not hold in a restarted group](bugs/xo14-a-queued-removal-of-somebody-with-no-device-does.md)
 - [XO15: A restart can wait for an epoch that no device has](bugs/xo15-a-restart-can-wait-for-an-epoch-that-no.md)
 - [XO3: Nobody can restart a group whose admin has changed since the backup](bugs/xo3-nobody-can-restart-a-group-whose-admin-has-changed.md)
-- [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
-- [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
 - [XR15: A phone that enrols while the disks are full misses messages that are written later](bugs/xr15-a-phone-that-enrols-while-the-disks-are-full.md)
 - [XR16: A repeated `enrol` can succeed, and that device never gets a group](bugs/xr16-a-repeated-enrol-can-succeed-and-that-device-never.md)
 - [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
@@ -1484,3 +1479,41 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR3: A restart left out whoever had changed phones](bugs/yr3-a-restart-left-out-whoever-had-changed-phones.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [WC1: A file's message was confirmed after a rollback had lost the file](bugs/wc1-a-file-was-confirmed-after-a-rollback-had-lost-it.md)
+- [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
+- [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md)
+- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
+- [KA14: `accept` reported success for what a decline elsewhere could still undo](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
+- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
+- [KA37: `remove` ended a direct conversation](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
+- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
+- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
+- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
+- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
+- [XD18: A block did not stop a direct conversation that no connected device had joined](bugs/xd18-a-block-leaves-some-conversations-open.md)
+- [YP1: A queued removal undid an honest addition](bugs/yp1-a-queued-removal-undid-an-honest-addition.md)
+- [YP2: Deleted words stayed on disk behind a delayed message](bugs/yp2-deleted-words-waited-behind-a-delayed-message.md)
+- [KA41: A new kind of payload's state would not reach a new phone](bugs/ka41-a-new-kinds-state-would-not-travel.md)
+- [WW1: A link left out the chats that the old device had yet to join](bugs/ww1-a-link-missed-chats-that-its-giver-had-yet-to-join.md)
+- [WW2: A direct conversation's first id sent, but read nothing](bugs/ww2-a-conversations-first-id-read-nothing.md)
+- [WW3: A request's unread messages often did not follow a link](bugs/ww3-a-requests-unread-messages-did-not-follow-a-link.md)
+- [WW4: `devices revoke-this` gave up a message that waited for its reader](bugs/ww4-revoke-this-gave-up-a-waiting-message.md)
+- [WW5: A roster made a group of a failed formula](bugs/ww5-a-roster-made-groups-of-failed-formulas.md)
+- [WW8: A request's deleted message stayed after a restore](bugs/ww8-a-requests-deleted-message-stayed-after-a-restore.md)
+- [WW6: The guide promised a `queued` line that `send` does not print](bugs/ww6-the-guide-promised-a-queued-line.md)
+- [WC2: A linked phone queued an offline message in a conversation that had ended](bugs/wc2-a-linked-phone-wrote-into-an-ended-conversation.md)
+- [WC3: An offline start of a direct conversation reported changes that nobody had asked for](bugs/wc3-an-offline-start-reported-changes-that-nobody-asked-for.md)
+- [WC4: History waited for a conversation in which its giver had no seat](bugs/wc4-history-waited-for-a-conversation-that-its-giver-had-no-seat-in.md)
+- [YP7: `devices link` could stall for a minute](bugs/yp7-a-link-could-stall-for-a-minute.md)
+- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
+- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
+- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
+- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
+- [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
+- [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
+- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
+- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
+- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
+- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
+- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
+- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [YP5: One `leave` printed three failures](bugs/yp5-one-leave-prints-three-failures.md)

@@ -126,11 +126,11 @@ impl Device {
     /// The direct conversation with the person whom this name selects: the open one, or else the last.
     pub fn direct_with(&self, handle: &str) -> Option<GroupView<'_>> {
         let is_theirs =
-            |it: &GroupView| it.direct_peer().is_some_and(|it| selects(handle, &it.person));
+            |it: &GroupView| it.addressee().is_some_and(|it| selects(handle, &it.person));
         let all = Vec::from_iter(self.groups().filter(is_theirs));
         // If a restore has lost her account, she may have been invited again under that handle.
-        let account = all.iter().min_by_key(|it| self.staleness(it))?.direct_peer()?.account;
-        let is_hers = |it: &GroupView| it.direct_peer().is_some_and(|it| it.account == account);
+        let account = all.iter().min_by_key(|it| self.staleness(it))?.addressee()?.account;
+        let is_hers = |it: &GroupView| it.addressee().is_some_and(|it| it.account == account);
         all.into_iter().filter(is_hers).min_by_key(has_ended)
     }
 
@@ -186,6 +186,7 @@ impl Device {
                 Err(Reason::Invalid.because("nothing has been written in that conversation yet"))
             }
             Intent::SetPolicy(_) | Intent::EditPolicy(_) => Err(Denial::fixed_in_direct()),
+            Intent::RemovePeople(_) => Err(Denial::no_removal_in_direct()),
             Intent::AddPeople(people) if people.iter().any(is_third) => {
                 Err(Denial::third_in_direct())
             }

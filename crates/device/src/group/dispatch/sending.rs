@@ -41,6 +41,18 @@ impl Group {
         Ok(id)
     }
 
+    pub(in crate::group) fn can_send_aside(&self, device: &Context) -> bool {
+        self.status() == Status::Member
+            && self.consent.request().is_none()
+            && !(self.is_leaving(device.id) || self.is_deserted())
+            && self.outbox.has_room_ahead()
+            && may_queue(&self.send_facts(device), Class::Answer)
+    }
+
+    pub(crate) fn send_aside(&mut self, bytes: Bytes, cx: &mut Scope) -> bool {
+        self.can_send_aside(cx.device) && self.outbox.push_ahead(Content::Aside(bytes), cx)
+    }
+
     pub(crate) fn expect_message(&mut self, cx: &Scope) {
         self.turns.expects_message =
             self.right(cx.device) >= Right::Post && !self.is_leaving(cx.device.id);
@@ -220,7 +232,7 @@ impl Group {
 
     /// Whether the device can tell who is a member, and may spend anything on the group.
     pub(crate) fn can_add_sibling(&self) -> bool {
-        self.roster().is_some() && !self.consent.blocks()
+        self.roster().is_some() && !self.consent.blocks() && !self.awaits_direct_seat()
     }
 
     pub(crate) fn is_founded_by(&self, device: DeviceId) -> bool {
@@ -281,7 +293,7 @@ impl Group {
         group: GroupId,
         device: &'a Context,
     ) -> impl Iterator<Item = (MessageId, Option<Wait>)> + use<'a> {
-        let (facts, mut earlier) = (self.send_facts(device), None);
+        let (facts, mut earlier) = (self.send_facts(device), self.outbox.obstacle());
         self.outbox.messages().filter_map(move |pending| {
             let class = pending.class(&device.uploads.clearance(group, pending.id));
             let Class::User(_) = class else { return None };
@@ -307,6 +319,7 @@ impl Group {
             is_rolled_back: self.feed.is_refused(),
             is_unconfirmed: self.doubt.is_unconfirmed() || !self.seats.suspects.is_empty(),
             is_creating: member.is_some_and(|it| it.metadata.creating),
+            is_starting_direct: self.is_starting_direct(),
             lacks_keys: member.is_none() || self.doubt.is_open(),
             has_backlog: !self.is_caught_up(),
             may_be_copy: member.is_some_and(|it| it.metadata.copied),
