@@ -38,14 +38,14 @@ impl Relay {
 }
 
 impl Federation {
-    /// Keeps a few relays, from as many regions as it can, and any fallback address. Different
+    /// Keeps a few relays, from as many regions as it can, and the latest fallback address. Different
     /// seeds keep different relays.
     pub(crate) fn keep_few_relays(&mut self, seed: &[u8]) {
         if self.relays.len() <= LINKED_RELAYS {
             return;
         }
         self.fix_node_count();
-        let fallback = self.relays.iter().find(|it| it.name == FALLBACK).cloned();
+        let fallback = self.relays.iter().rfind(|it| it.name == FALLBACK).cloned();
         self.relays.retain(|it| Some(it) != fallback.as_ref());
         self.relays
             .sort_by_cached_key(|it| (it.retired, hawser_mls::hash(&[seed, it.name.as_bytes()])));
@@ -59,6 +59,23 @@ impl Federation {
         ranked.sort_by_key(|(rank, _)| *rank);
         self.relays =
             ranked.into_iter().map(|(_, it)| it).take(LINKED_RELAYS).chain(fallback).collect();
+    }
+
+    /// Whether this is the latest fallback address.
+    pub fn has_fallback(&self, address: &str) -> bool {
+        self.relays.iter().rfind(|it| it.name == FALLBACK).is_some_and(|it| it.address == address)
+    }
+
+    /// Makes it so. Earlier ones are still tried, and relays keep their places.
+    pub fn learn_fallback(&mut self, address: String) {
+        let fallback = Relay::fallback(address);
+        let known = self.relays.iter().position(|it| *it == fallback);
+        match (known, self.relays.iter().rposition(|it| it.name == FALLBACK)) {
+            (Some(place), Some(latest)) => self.relays.swap(place, latest),
+            _ if !fallback.is_sound(1) => {}
+            _ if self.relays.len() < RELAYS => self.relays.push(fallback),
+            (_, latest) => latest.into_iter().for_each(|it| self.relays[it] = fallback.clone()),
+        }
     }
 
     /// Takes these relays as they are listed, and retires the rest. Known relays keep their places,
@@ -88,6 +105,20 @@ mod tests {
 
     fn relays(numbers: Range<usize>) -> Vec<Relay> {
         numbers.map(|number| Relay { name: format!("n{number}"), ..Relay::default() }).collect()
+    }
+
+    /// Bug XW2.
+    #[test]
+    fn a_link_has_the_latest_fallback_address_and_a_device_keeps_the_earlier_ones() {
+        let mut federation = Federation { relays: relays(0..9), ..Federation::default() };
+        for (address, count) in [("a:1", 10), ("b:1", 11), ("a:1", 11)] {
+            federation.learn_fallback(address.into());
+            let mut linked = federation.clone();
+            linked.keep_few_relays(&[]);
+            assert!(linked.has_fallback(address) && federation.relays.len() == count);
+        }
+        (0..2000).for_each(|it| federation.learn_fallback(format!("{it}:1")));
+        assert!(federation.has_fallback("1999:1") && federation.relays.len() == RELAYS);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! A clerk at work. It needs no operator's key, as it speaks through any enrolled device.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ClerkSession {
     client: Client,
     clerk: Clerk,
-    federation: Federation,
+    federation: Arc<Mutex<Federation>>,
     inviter: AccountId,
 }
 
@@ -35,7 +36,11 @@ impl ClerkSession {
         let delegation = clerk.delegation();
         Trust::from(&federation).verify_delegation(delegation).map_err(refused)?;
         delegation.check(&delegation.prefix, wall_ms()).map_err(refused)?;
-        Ok(Self { client, clerk, federation, inviter })
+        Ok(Self { client, clerk, federation: Arc::new(federation.into()), inviter })
+    }
+
+    fn federation(&self) -> MutexGuard<'_, Federation> {
+        self.federation.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Checks that it may act for this handle.
@@ -46,12 +51,18 @@ impl ClerkSession {
     /// Signs an invitation, whose device takes this device's owner as a contact. [Register](Self::register)
     /// it before passing it on.
     pub fn sign(&self, terms: Terms, rng: &mut impl CryptoRng) -> Result<Invitation, Error> {
-        self.clerk.invite(self.federation.clone(), terms, Some(self.inviter), rng).map_err(refused)
+        self.clerk
+            .invite(self.federation().clone(), terms, Some(self.inviter), rng)
+            .map_err(refused)
     }
 
-    /// What the [`Terms`] of a new invitation must bear, as of the device's last connection.
+    /// What the [`Terms`] of a new invitation must bear, as of the device's last connection. Later
+    /// invitations also name the relays as of then.
     pub async fn restart_nonce(&self) -> Result<u64, Error> {
-        self.client.inspect(|it| it.restart_nonce()).await
+        let (nonce, federation) =
+            self.client.inspect(|it| (it.restart_nonce(), it.federation().clone())).await?;
+        *self.federation() = federation;
+        Ok(nonce)
     }
 
     /// Signs and registers an invitation. If another for that person is registered first, it takes

@@ -321,6 +321,7 @@ impl Device {
         self.handle_awaited(ready.awaited);
         self.inbox.hold.handle_ready(ready.held_ms);
         self.inbox.backlog.handle_ready(ready.offers_id);
+        self.learn_fallback(ready.fallback_address);
         self.push.handle_ready(&ready.push_key);
         self.push.hosts.clone_from(&ready.push_hosts);
         self.account.handle_ready(&ready.list, &mut self.cx);
@@ -334,6 +335,15 @@ impl Device {
         if is_safe && relays_digest(listed) != relays_digest(&self.federation.relays) {
             let listed = self.connection.believed(listed);
             Arc::make_mut(&mut self.federation).learn_relays(&listed);
+            self.use_relays();
+            self.cx.output.touch(Key::Identity);
+        }
+    }
+
+    fn learn_fallback(&mut self, address: String) {
+        let is_news = !address.is_empty() && !self.federation.has_fallback(&address);
+        if is_news && self.connection.edge().is_none() {
+            Arc::make_mut(&mut self.federation).learn_fallback(address);
             self.use_relays();
             self.cx.output.touch(Key::Identity);
         }

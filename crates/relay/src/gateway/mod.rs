@@ -122,6 +122,7 @@ pub struct Gateway {
     retention: Option<Retention>,
     push_key: Bytes,
     push_hosts: Vec<String>,
+    fallback_address: String,
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
@@ -171,6 +172,7 @@ impl Gateway {
             retention: None,
             push_key: Bytes::new(),
             push_hosts: Vec::new(),
+            fallback_address: String::new(),
             sessions: Sessions::default(),
             devices: HashMap::default(),
             capacity: Capacity::new(settings.connections),
@@ -209,6 +211,11 @@ impl Gateway {
     /// Gives the VAPID public key and any allowed hosts, which devices are told as they are greeted.
     pub fn set_push(&mut self, key: Bytes, hosts: Vec<String>) {
         (self.push_key, self.push_hosts) = (key, hosts);
+    }
+
+    /// Gives the federation's fallback address, which devices are told likewise.
+    pub fn set_fallback_address(&mut self, address: String) {
+        self.fallback_address = address;
     }
 
     /// The groups that its sessions follow, now and later.

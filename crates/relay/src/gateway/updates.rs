@@ -284,6 +284,7 @@ impl Gateway {
             ready.retention.clone_from(&self.retention);
             ready.push_key.clone_from(&self.push_key);
             ready.push_hosts.clone_from(&self.push_hosts);
+            ready.fallback_address.clone_from(&self.fallback_address);
             (ready.idle_s, ready.offers_id) = (self.settings.limits.idle_s, offers_id);
             session.owes_sleep = ready.push_subscribed;
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };

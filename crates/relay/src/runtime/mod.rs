@@ -143,6 +143,9 @@ impl Relay {
         let gateways = (0..config.gateways()).map(|index| {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
             gateway.set_push(push_key.clone(), config.push_policy().hosts);
+            gateway.set_fallback_address(
+                config.federation.fallback_address.clone().unwrap_or_default(),
+            );
             gateway
         });
         let posts = front.add_all(gateways.collect())?;
