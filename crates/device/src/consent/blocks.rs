@@ -4,7 +4,8 @@
 //! A device goes on offering what their list lacks, which also restores it after a rollback.
 //!
 //! What an edge shows of that list is acted on, but kept apart and never offered. Otherwise a lying edge
-//! could have the device itself write whatever the edge liked.
+//! could have the device itself write whatever the edge liked. An answer that only an edge has shown
+//! counts only with a signature of the user's, since a group's consent outlasts the list.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use hawser_protocol::wire::{Answer, Block, BlockList, Refusal, Standing};
 use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::base::peer::{Peer, Person};
+use crate::base::peer::Person;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Context;
 use crate::store::{Key, LoadError, decode, encode};
@@ -68,6 +69,11 @@ impl Blocks {
 
     fn latest(&self) -> &BlockList {
         self.hearsay.as_ref().map_or(&self.saved.logged, |it| &it.latest)
+    }
+
+    /// The list that a relay last showed and what the device has added, if an edge has shown another.
+    pub(crate) fn without_hearsay(&self) -> Option<[&BlockList; 2]> {
+        self.hearsay.as_ref().map(|_| [&self.saved.logged, &self.saved.pending])
     }
 
     /// Whether an edge has shown this entry as lifted, whatever it shows now.
@@ -144,16 +150,8 @@ impl Blocks {
         }
         self.noted.insert((answer.group, standing), epoch);
         if !self.list.news_in(&only(answer.clone())).is_empty() {
-            // A forged keep only lifts the quota from a group, and makes nobody a contact.
-            let is_kept = standing == Standing::Kept;
-            self.edit(&only(if is_kept { answer } else { cx.identity.sign_answer(answer) }), cx);
+            self.edit(&only(cx.identity.sign_answer(answer)), cx);
         }
-    }
-
-    /// Whose request a place is, if one of the user's devices has shown it as one.
-    pub(crate) fn asker(&self, group: GroupId, since: u64) -> Option<Peer> {
-        let it = self.list.answer(group, since, Standing::Unanswered)?;
-        Some(Peer { device: it.adder, account: it.account, person: it.handle.clone() })
     }
 
     pub(crate) fn take_still_blocked(&mut self, cx: &mut Context) -> Vec<Person> {

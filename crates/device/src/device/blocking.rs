@@ -76,7 +76,35 @@ impl Device {
 
     /// Whether the user keeps her place in a group that began at this epoch, on any of her devices.
     pub fn has_kept(&self, group: GroupId, since: u64) -> bool {
-        self.blocks.list().keeps(group, since)
+        self.believed(|it| it.group == group && it.epoch >= since && it.standing().is_kept())
+            .is_some()
+    }
+
+    /// Whose request a place is, if one of the user's devices has shown it as one.
+    pub(super) fn requester(&self, group: GroupId, since: u64) -> Option<Peer> {
+        let it = self.believed(|it| {
+            it.group == group && it.epoch >= since && it.standing() == Standing::Unanswered
+        })?;
+        Some(Peer { device: it.adder, account: it.account, person: it.handle.clone() })
+    }
+
+    /// An answer that passes this test, and does not rest on an edge's word alone.
+    fn believed(&self, is_wanted: impl Fn(&&Answer) -> bool) -> Option<&Answer> {
+        let mut shown = self.blocks.list().answers.iter().filter(&is_wanted);
+        let Some(vouched) = self.blocks.without_hearsay() else { return shown.next() };
+        (vouched.into_iter().flat_map(|it| &it.answers).find(&is_wanted))
+            .or_else(|| shown.find(|answer| self.is_signed_by_own(|it| answer.is_signed_by(it))))
+    }
+
+    /// Whether this person is blocked, and not by an edge's word alone.
+    fn is_surely_blocked(&self, person: AccountId) -> bool {
+        let mut blocks = self.blocks.list().entries.iter();
+        let vouched = self.blocks.without_hearsay();
+        blocks.any(|block| {
+            block.blocked() == Some(person)
+                && (vouched.is_none_or(|lists| lists.iter().any(|it| it.blocks(person)))
+                    || self.is_signed_by_own(|it| block.is_signed_by(it)))
+        })
     }
 
     /// Whether she has declined it instead, by the word of a device that she has had. The relays
@@ -137,7 +165,7 @@ impl Device {
         let Some(group) = self.groups.get(&id) else { return };
         let Consent::Pending(pending) = &group.consent else { return self.note_if_kept(id) };
         let since = group.place_since(self.account());
-        if self.blocks.list().keeps(id, since) {
+        if self.has_kept(id, since) {
             let consent = self.kept_consent();
             self.tell(id, |group, cx| group.set_consent(consent, cx));
         } else if pending.paused.is_some() && !group.is_over() && !group.is_between_seats() {
@@ -153,7 +181,7 @@ impl Device {
         let has_entered = group.has_member(self.id());
         let is_kept = match &group.consent {
             // It came before the block, which must not reach the relays without it.
-            Consent::Implied(adder) if self.blocks.list().blocks(adder.account) => {
+            Consent::Implied(adder) if self.is_surely_blocked(adder.account) => {
                 has_entered || group.is_blank()
             }
             Consent::Implied(_) => has_entered && !self.inbox.provisional.contains(&id),

@@ -203,7 +203,7 @@ impl Device {
     fn ends_place(&self, id: GroupId) -> bool {
         match self.declines.open.get(&id) {
             Some(Place { since: 0, .. }) if id.is_direct() => true,
-            Some(place) => !self.blocks.list().keeps(id, place.since),
+            Some(place) => !self.has_kept(id, place.since),
             None => false,
         }
     }

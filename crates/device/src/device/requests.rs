@@ -1,7 +1,7 @@
 //! Being added to groups: the relay's offers, and the user's answers.
 
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Answer, Entry, Offered, Seat, Standing};
+use hawser_protocol::{DeviceId, GroupId};
 
 use super::Device;
 use crate::base::consent::Consent;
@@ -66,13 +66,12 @@ impl Device {
     /// The consent for a place that began at `since`. See [`Inbox::classify`]. The user's answers come
     /// before that. A blocked person's addition can have come before the block, or have raced it.
     fn classify(&self, id: GroupId, since: u64, adder: Peer) -> Consent {
-        let list = self.blocks.list();
-        let consent = match list.blocks(adder.account) {
+        let consent = match self.blocks.list().blocks(adder.account) {
             true => Consent::pending(adder, None),
             false => Inbox::classify(id, adder, &self.groups, &self.cx),
         };
         match consent {
-            Consent::Pending(_) if list.keeps(id, since) => self.kept_consent(),
+            Consent::Pending(_) if self.has_kept(id, since) => self.kept_consent(),
             consent => consent,
         }
     }
@@ -85,18 +84,25 @@ impl Device {
 
     /// A new phone knows nobody, and any member may seat it, even one who is blocked. So it takes over
     /// all its predecessor's groups but those that were requests, or that a blocked person put her in.
+    /// Nothing proves that a seat is a predecessor's, so through an edge only her answers can say so.
     fn classify_offer(&self, seat: &Seat) -> Consent {
         let (id, since, list) = (seat.group, seat.since.unwrap_or(seat.epoch), self.blocks.list());
-        let asker = self.blocks.asker(id, since).filter(|_| seat.is_replacement);
+        let asker = self.requester(id, since).filter(|_| seat.is_replacement);
         let is_unwanted = seat.is_origin && list.blocks(seat.account);
+        let is_hearsay = self.connection.edge().is_some();
         if seat.is_replacement
+            && !is_hearsay
             && !is_unwanted
             && asker.is_none()
             && Inbox::may_inherit(&self.groups, &self.cx)
         {
             return self.kept_consent();
         }
-        let adder = asker.unwrap_or_else(|| Peer::adder(seat));
+        let mut adder = asker.unwrap_or_else(|| Peer::adder(seat));
+        if is_hearsay && adder.device == self.id() {
+            // That would mark the group as inherited.
+            adder.device = DeviceId::default();
+        }
         self.classify(id, since, adder).with_place(since)
     }
 
@@ -189,8 +195,7 @@ impl Device {
             Consent::Given | Consent::Withdrawn { .. } | Consent::Answering(_) => return,
         };
         let adder = self
-            .blocks
-            .asker(id, since)
+            .requester(id, since)
             .filter(|_| since < entry.epoch && adder.account != self.account())
             .unwrap_or(adder);
         let verdict = self.classify(id, since, adder);

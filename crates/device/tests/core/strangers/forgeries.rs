@@ -1,10 +1,10 @@
-//! No relay can make a device leave a group (bug K13).
+//! No relay can make a device leave a group (bug K13), and no edge can make it keep one.
 
-use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Standing, notice};
+use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Seat, Standing, notice, request};
 
 use super::blocking::{PEST, add_victim, block, create};
 use super::{FRIEND, VICTIM, scene};
-use crate::world::account;
+use crate::world::{World, account};
 
 #[test]
 fn a_decline_that_a_relay_forges_leaves_no_group() {
@@ -61,5 +61,76 @@ fn an_acceptance_that_a_relay_forges_makes_no_contacts() {
     });
     add_victim(&mut world, PEST, group);
     let view = world.view(VICTIM, group);
+    assert!(view.request().is_none() && !view.is_accepted());
+}
+
+fn move_to_edge(world: &mut World) {
+    world.refer_to_edge(VICTIM, 2);
+    world.run(1000);
+    assert!(world.phones[VICTIM].device.edge().is_some());
+}
+
+fn scene_with_edges() -> World {
+    let mut world = World::new(1);
+    world.federation.regions = ["east", "west", "south"].map(String::from).into();
+    world.config.unaccepted = Some(super::QUOTA);
+    let real = world.form_group(2, Policy::open());
+    super::accept(&mut world, VICTIM, real);
+    world.enrol("stranger0");
+    world.settle();
+    world
+}
+
+/// Bug ZB3.
+#[test]
+fn an_answer_that_an_edge_forges_leaves_a_request_one_on_every_device() {
+    for standing in [Standing::Kept, Standing::Accepted] {
+        let mut world = scene_with_edges();
+        let tablet = world.enrol_sibling(VICTIM);
+        let group = create(&mut world, PEST, Policy::open());
+        add_victim(&mut world, PEST, group);
+        move_to_edge(&mut world);
+        let forger = world.phones[PEST].device.identity();
+        let answers = vec![forger.sign_answer(Answer::new(group, 9, standing))];
+        world.tell(VICTIM, BlockList { version: 99, answers, ..BlockList::default() });
+        world.run(1000);
+        world.crash(VICTIM);
+        world.run(10_000);
+        assert!([VICTIM, tablet].iter().all(|it| world.view(*it, group).request().is_some()));
+    }
+}
+
+/// Bug ZB3.
+#[test]
+fn a_block_that_an_edge_forges_has_no_offer_kept() {
+    let mut world = scene_with_edges();
+    let (tablet, group) = (world.enrol_sibling(VICTIM), create(&mut world, PEST, Policy::open()));
+    move_to_edge(&mut world);
+    let (adder, friend) = (world.id(FRIEND), account("p0"));
+    world.intercept =
+        Box::new(|it| matches!(it.kind, Some(request::Kind::Enter(_))).then(Vec::new));
+    let seat = Seat { group, record: 1, epoch: 9, adder, account: friend, ..<_>::default() };
+    world.tell(VICTIM, seat.clone());
+    let entries = vec![Block { account: friend, id: 1 << 40, ..<_>::default() }];
+    world.tell(VICTIM, BlockList { version: 99, entries, ..BlockList::default() });
+    world.tell(VICTIM, seat);
+    world.run(500);
+    world.intercept = Box::new(|_| None);
+    world.crash(VICTIM);
+    world.run(10_000);
+    assert!(!world.phones[tablet].device.has_kept(group, 0));
+}
+
+#[test]
+fn what_another_device_has_signed_that_it_keeps_is_believed_through_an_edge() {
+    let mut world = scene_with_edges();
+    let tablet = world.enrol_sibling(VICTIM);
+    world.refer_to_edge(tablet, 2);
+    world.run(1000);
+    // He is a contact only on her first device, by a group that the tablet is not in.
+    let group = create(&mut world, FRIEND, Policy::open());
+    add_victim(&mut world, FRIEND, group);
+    assert!(world.phones[tablet].device.edge().is_some());
+    let view = world.view(tablet, group);
     assert!(view.request().is_none() && !view.is_accepted());
 }
