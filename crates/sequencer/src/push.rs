@@ -37,7 +37,7 @@ use crate::layout::{Layout, ShardId};
 use crate::origin::{Now, Origin};
 use crate::owner::Owner;
 use crate::scheduler::Buckets;
-use crate::state::{State, Subscriber, find_cursor};
+use crate::state::{Span, State, Subscriber, find_cursor};
 
 /// About how many groups are checked before the node's thread is given back.
 const SLICE: usize = 256;
@@ -79,6 +79,8 @@ struct Leader {
     kept_until: HashMap<DeviceId, HashMap<GroupId, Instant>>,
     /// The first subscriber that has yet to be checked in this term.
     unreviewed: Option<DeviceId>,
+    /// For a device in very many groups, the first that has yet to be checked.
+    unchecked: HashMap<DeviceId, Span>,
     /// When each device made its latest report, and when that came.
     reported: HashMap<DeviceId, (u64, Instant)>,
     /// When the term began, by the wall clock and the monotonic one.
@@ -339,6 +341,7 @@ impl Dispatcher {
                 match task {
                     Task::Presence(device) => self.check_awake(device, state, now.instant),
                     Task::Device(device) => work += self.check_device(device, state, now),
+                    Task::Unlisted(device) => work += self.check_unlisted(device, state, now),
                     Task::Group(device, group) => self.check_group(device, group, state, now),
                 }
                 work += 1;
@@ -452,16 +455,31 @@ impl Dispatcher {
         }
     }
 
-    /// Checks the groups that a device lists, and others that it is in. Returns how many.
+    /// Checks the groups that a device lists, and begins on the others that it is in. Returns how many.
     fn check_device(&mut self, device: DeviceId, state: &State, now: Now) -> usize {
         let Some(subscriber) = state.subscriber(device) else { return 0 };
-        let current = state.spans(device).take(GROUPS).filter(|it| it.last_record.is_none());
-        let unlisted =
-            current.map(|it| it.group).filter(|it| find_cursor(&subscriber.cursors, *it).is_none());
-        let mut checked = 0;
-        for group in subscriber.cursors.iter().map(|it| it.group).chain(unlisted) {
-            self.check_group(device, group, state, now);
-            checked += 1;
+        for cursor in &subscriber.cursors {
+            self.check_group(device, cursor.group, state, now);
+        }
+        self.leader(device).map(|it| it.unchecked.remove(&device));
+        subscriber.cursors.len() + self.check_unlisted(device, state, now)
+    }
+
+    /// Checks the next slice of those others. Returns how many.
+    fn check_unlisted(&mut self, device: DeviceId, state: &State, now: Now) -> usize {
+        let first = self.leader(device).and_then(|it| it.unchecked.remove(&device));
+        let Some(subscriber) = state.subscriber(device) else { return 0 };
+        let (mut spans, mut checked) = (state.spans_from(device, first), 0);
+        for span in spans.by_ref().take(GROUPS).filter(|it| it.last_record.is_none()) {
+            if find_cursor(&subscriber.cursors, span.group).is_none() {
+                self.check_group(device, span.group, state, now);
+                checked += 1;
+            }
+        }
+        if let Some((next, leader)) = spans.next().zip(self.leader(device)) {
+            leader.unchecked.insert(device, next);
+            self.agenda.add(now.instant, Task::Unlisted(device));
+            return GROUPS;
         }
         checked
     }

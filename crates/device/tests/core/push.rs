@@ -177,6 +177,47 @@ fn a_relay_s_failure_repeats_no_push_to_a_device_that_had_left() {
     assert_eq!(text(&mut world, group, "two"), NONE);
 }
 
+/// Bug KA29, which is open: the relay fails before the report or the Sleep of a visit has left it.
+#[test]
+#[should_panic = "no push"]
+fn a_visit_that_only_a_failed_relay_knew_of_counts_as_a_return() {
+    let (mut world, group) = asleep();
+    assert_eq!(text(&mut world, group, "one"), MESSAGE);
+    world.intercept =
+        Box::new(|it| matches!(it.kind, Some(Kind::PushReport(_) | Kind::Sleep(_))).then(Vec::new));
+    world.go_online(1);
+    world.run(900);
+    world.go_offline(1);
+    let host = &mut world.relay.host;
+    host.sequencer.note_outage(host.now, 0);
+    assert_eq!(text(&mut world, group, "two"), MESSAGE, "no push");
+}
+
+/// Bug KA29.
+#[test]
+fn a_device_is_woken_in_more_groups_than_a_report_lists() {
+    let (mut world, _) = World::with_group(3);
+    subscribe(&mut world, 1, "first");
+    // Following them all would only slow the test.
+    world.intercept = Box::new(|it| matches!(it.kind, Some(Kind::Follow(_))).then(Vec::new));
+    for _ in 0..hawser_protocol::push::GROUPS + 64 {
+        world.phones[1].device.create_group("own", Policy::open(), world.now_ms).unwrap();
+    }
+    world.run(200);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    assert!(world.relay.host.sequencer.seats(world.id(1)).len() > hawser_protocol::push::GROUPS);
+    let groups = [(); 8].map(|()| {
+        let group =
+            world.phones[0].device.create_group("new", Policy::open(), world.now_ms).unwrap();
+        world.grant(0, group, Intent::Add(vec![world.id(1)]));
+        group
+    });
+    world.relay.fail_over();
+    pushes(&mut world, 60_000, Accepted);
+    groups.into_iter().for_each(|group| assert_eq!(text(&mut world, group, "hello"), MESSAGE));
+}
+
 /// Adds a sleeping phone. After `meanwhile`, a mention of it from the epoch before enters the log.
 fn add_ahead_of_a_message(meanwhile: fn(&mut World, GroupId, usize)) -> (World, GroupId) {
     let (mut world, group) = World::with_group(3);

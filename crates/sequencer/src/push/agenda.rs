@@ -13,6 +13,8 @@ pub(super) enum Task {
     Presence(DeviceId),
     /// Whether a push is due in each of a device's groups.
     Device(DeviceId),
+    /// The same in the next of the groups that it does not list.
+    Unlisted(DeviceId),
     /// The same in one group.
     Group(DeviceId, GroupId),
 }
