@@ -19,6 +19,7 @@
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
 pub mod admin;
+mod answer_quota;
 mod archive_job;
 pub mod backlogs;
 mod balance;

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
+use hawser_protocol::wire::{
+    Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled, request,
+};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
@@ -333,4 +335,10 @@ pub enum Content {
 /// that one, except that a group's creator reads record 0 as its acknowledgement.
 pub(crate) fn has_entered(cursor: u64, seat_record: u64) -> bool {
     cursor > seat_record || seat_record == 0
+}
+
+/// Whether the leader must be sent a Sleep when a session ends that has made this request. The gateway
+/// sends that, or the feeder if an edge is lost.
+pub(crate) fn calls_for_sleep(request: &request::Kind) -> bool {
+    matches!(request, request::Kind::PushReport(_))
 }

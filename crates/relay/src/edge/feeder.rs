@@ -111,11 +111,11 @@ impl Feeder {
     }
 
     /// Takes the node's next update.
-    pub fn handle_update(&mut self, _now: Instant, update: &Update) {
+    pub fn handle_update(&mut self, now: Instant, update: &Update) {
         match update {
             Update::Notify(Caller { session, .. }, _) | Update::Position(session, _) => {
                 let edge = self.edges.get_mut(&EdgeId(session.slot()));
-                edge.into_iter().for_each(|edge| edge.handle_update(update));
+                edge.into_iter().for_each(|edge| edge.handle_update(now, update));
             }
             Update::RevokedEdges(names) => {
                 self.revoked = names.clone();
@@ -139,7 +139,7 @@ impl Feeder {
             Update::Stuck if self.standing == Standing::Closed => {}
             Update::Stuck => self.set_standing(Standing::Stalled(Some(STUCK))),
             Update::Stalled(notice) => self.set_standing(Standing::Stalled(*notice)),
-            _ => self.edges.values_mut().for_each(|edge| edge.handle_update(update)),
+            _ => self.edges.values_mut().for_each(|edge| edge.handle_update(now, update)),
         }
         self.review(|edge, _| edge.check_lag());
     }

@@ -13,6 +13,7 @@
 mod feeder;
 mod grants;
 mod packed;
+mod pieces;
 mod proofs;
 mod reads;
 mod served;

@@ -10,22 +10,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::GroupId;
 use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
 use hawser_protocol::tags::{Proved, Tags};
 use hawser_protocol::wire::{
     Certificate, Hello, Message, Notice, Request, Sleep, notice, request::Kind,
 };
+use hawser_protocol::{AccountId, GroupId};
 use hawser_sequencer::MessageRun;
 
 use super::GATEWAY;
 use super::grants::{Grant, Grants, Serial};
+use super::pieces::SentPieces;
 use super::proofs::Proofs;
 use super::reads::Reads;
 use super::stream::{FRAME_BYTES, Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Form, Standing, Up, put_messages};
+use crate::answer_quota::{AnswerQuota, list_bytes, refusable};
 use crate::gateway::next_request;
-use crate::link::{Caller, Command, Position, Publication, Seating, SessionId, Update};
+use crate::link::{
+    Caller, Command, Position, Publication, Seating, SessionId, Update, calls_for_sleep,
+};
 use crate::overload::{Overload, Refusals, is_removal};
 use crate::queue_quota::{Charge, Payer, Pool, QueueQuota, footprint};
 
@@ -35,6 +39,10 @@ const COMMANDED_BYTES: usize = 32 << 20;
 const INPUT_BYTES: usize = 64 << 20;
 /// So is one with more than this unsent in the live lane.
 const LIVE_BYTES: usize = 64 << 20;
+/// Large lists are left out of that lane beyond this, so that only records can have an edge cut off.
+const LIST_BYTES: usize = 16 << 20;
+/// One person's share of the link for large answers. Two devices can fetch files at their full rate.
+const ANSWER_MEGABYTES_PER_S: u64 = 10;
 /// With this much unsent among its answers, what would be added is dropped. It is asked for again.
 const BULK_BYTES: usize = 128 << 20;
 /// The most Hellos of an edge's that are taken between two ticks. One with an invented certificate costs
@@ -85,6 +93,8 @@ pub(super) struct Served {
     /// Whether a frame of pages, and not of answers, is next.
     is_pages_turn: bool,
     pub(super) reads: Reads,
+    answers: AnswerQuota<AccountId, ANSWER_MEGABYTES_PER_S>,
+    pieces: SentPieces,
     /// The weight of its commands that wait for the node.
     commanded: Arc<AtomicUsize>,
     /// Whether its input waits for those.
@@ -108,6 +118,8 @@ impl Served {
             outbound: [Lane::Live, Lane::Answers, Lane::Pages].map(Outbound::new),
             is_pages_turn: false,
             reads: Reads::default(),
+            answers: AnswerQuota::default(),
+            pieces: SentPieces::default(),
             commanded: Arc::default(),
             is_paused: false,
             is_over: false,
@@ -188,6 +200,10 @@ impl Served {
 
     pub(super) fn tick(&mut self, now: Instant, commands: &mut Commands) -> Result<(), Fault> {
         self.hellos = 0;
+        self.answers.forget_rested(now);
+        if let Some(item) = self.pieces.expire(now) {
+            self.push(Lane::Answers, &item);
+        }
         self.renew_key(now);
         commands.queue.extend(self.reads.sweep(false).into_iter().map(|it| (it, None)));
         if now < self.heard + SILENCE { Ok(()) } else { Err(Fault::Silent) }
@@ -257,11 +273,11 @@ impl Served {
     }
 
     /// Passes on what the edge's sessions are owed of an update.
-    pub(super) fn handle_update(&mut self, update: &Update) {
+    pub(super) fn handle_update(&mut self, now: Instant, update: &Update) {
         let is_owed = match update {
             Update::Messages(runs) => return self.publish_messages(runs),
             Update::Publish(publication) => return self.publish(publication),
-            Update::Notify(caller, notice) => return self.notify(*caller, notice),
+            Update::Notify(caller, notice) => return self.notify(now, *caller, notice),
             Update::Position(session, position) => return self.locate(session.serial(), position),
             Update::Page(_, page) => {
                 self.reads.supply(page);
@@ -405,7 +421,7 @@ impl Served {
             }
             Kind::Follow(_) | Kind::Unfollow(_) => return None,
             kind => {
-                let is_sleep = matches!(kind, Kind::Sleep(_));
+                let (is_sleep, is_owing) = (matches!(kind, Kind::Sleep(_)), calls_for_sleep(&kind));
                 let (payer, request) = (payer(Pool::Requests), Request { kind: Some(kind) });
                 let bytes = footprint(&request);
                 let is_deferrable = !is_sleep && !is_removal(&request, caller.device);
@@ -415,8 +431,7 @@ impl Served {
                     Overload::Person
                 } else {
                     let session = self.grants.session(serial)?;
-                    session.owes_sleep = !is_sleep && session.owes_sleep
-                        || matches!(&request.kind, Some(Kind::PushReport(it)) if it.awake);
+                    session.owes_sleep = !is_sleep && session.owes_sleep || is_owing;
                     self.command(payer, bytes, Command::Request(own, request), commands);
                     return Some(());
                 };
@@ -527,21 +542,39 @@ impl Served {
         self.send(&Down::Update(Update::Publish(publication)));
     }
 
-    fn notify(&mut self, to: Caller, notice: &Notice) {
+    fn notify(&mut self, now: Instant, to: Caller, notice: &Notice) {
         let session = self.grants.session(to.session.serial());
         let Some(session) = session.filter(|it| it.caller.device == to.device) else { return };
         if let Some(notice::Kind::Ready(ready)) = &notice.kind {
             session.is_accepted = true;
             session.owes_sleep |= ready.push_subscribed;
         }
-        let lane = match notice.kind {
-            Some(notice::Kind::Entry(_) | notice::Kind::Range(_) | notice::Kind::Slice(_)) => {
-                Lane::Answers
-            }
-            _ => Lane::Live,
+        let (caller, person, about) = (session.caller, session.person, refusable(notice));
+        // Lists keep their order with the changes to them, which are live.
+        let (lane, bytes, most) = match about {
+            Some(_) => (Lane::Answers, notice.encoded_len(), BULK_BYTES),
+            None => (Lane::Live, list_bytes(notice), LIST_BYTES),
         };
-        let update = Update::Notify(session.caller, Box::new(notice.clone()));
-        self.send_in(lane, &Down::Update(update));
+        let bytes = bytes - self.pieces.saved_bytes(notice);
+        if (bytes > 0 && self.outbound[lane as usize].weight() >= most)
+            || !self.answers.admit(|| person, bytes, now)
+        {
+            let (why, wait) = (Overload::UnreadAnswers, Duration::from_secs(1));
+            if let Some(refusal) = about.map(|it| Refusals::default().refuse(it, why, wait)) {
+                self.send(&Down::Update(Update::Notify(caller, Box::new(refusal.into()))));
+            }
+            return;
+        }
+        let items = match &notice.kind {
+            Some(notice::Kind::Entry(entry)) if self.form() == Form::Packed => {
+                self.pieces.split(now, caller, entry.clone())
+            }
+            _ => {
+                return self
+                    .push(lane, &Down::Update(Update::Notify(caller, notice.clone().into())));
+            }
+        };
+        items.iter().for_each(|item| self.push(lane, item));
     }
 
     fn locate(&mut self, serial: Serial, position: &Position) {
@@ -551,10 +584,15 @@ impl Served {
     }
 
     fn send_in(&mut self, lane: Lane, item: &Down) {
+        if lane == Lane::Live || self.outbound[lane as usize].weight() < BULK_BYTES {
+            self.push(lane, item);
+        }
+    }
+
+    fn push(&mut self, lane: Lane, item: &Down) {
         let form = self.form();
-        let outbound = &mut self.outbound[lane as usize];
-        if !self.is_over && (lane == Lane::Live || outbound.weight() < BULK_BYTES) {
-            outbound.push((), |out| item.encode(form, out));
+        if !self.is_over {
+            self.outbound[lane as usize].push((), |out| item.encode(form, out));
         }
     }
 

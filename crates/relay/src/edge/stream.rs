@@ -48,7 +48,7 @@ pub enum Fault {
 pub(super) enum Lane {
     /// All whose order matters. It goes first.
     Live,
-    /// Trees, ranges and slices of files, each of which somebody waits for.
+    /// Trees, ranges, lookups and slices of files, each of which somebody waits for.
     Answers,
     /// Backlogs, which take turns with those.
     Pages,

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::Stalled;
 use hawser_sequencer::Layout;
 
+use super::pieces::HeldPieces;
 use super::steering::{Identity, Steering};
 use super::stream::{Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, put_command, put_ping};
@@ -93,6 +94,7 @@ pub struct Uplink {
     has_linked: bool,
     phase: Phase,
     inbound: Inbound,
+    pieces: HeldPieces,
     /// When devices should be told that there is no relay.
     hush_ends: Option<Instant>,
     action: Option<Action>,
@@ -111,6 +113,7 @@ impl Uplink {
             has_linked: false,
             phase: Phase::Resting(now),
             inbound: Inbound::default(),
+            pieces: HeldPieces::default(),
             hush_ends: None,
             action: None,
             updates: VecDeque::new(),
@@ -253,7 +256,7 @@ impl Uplink {
             link.silent_pings = 0;
         }
         while let Some(item) = self.inbound.pop()? {
-            let item = Down::decode(item)?;
+            let Some(item) = self.pieces.join(Down::decode(item)?)? else { continue };
             if matches!(&item, Down::Update(update) if self.is_unlisted_by(update)) {
                 return Err(Fault::NotServing);
             }
@@ -344,7 +347,8 @@ impl Uplink {
         let Some(relay) = next.cloned() else { return self.rest(now) };
         let doublings = DIAL.1.min((self.dials / self.relays.len()) as u32);
         self.phase = Phase::Dialling(now + DIAL.0 * (1 << doublings), Vec::new());
-        (self.inbound, self.dials) = (Inbound::default(), self.dials + 1);
+        (self.inbound, self.pieces) = Default::default();
+        self.dials += 1;
         (self.relay, self.action) = (Some(relay.clone()), Some(Action::Dial(relay)));
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use hawser_protocol::wire::{Message, Offers, Relays, Request, Stalled};
+use hawser_protocol::wire::{Entry, Message, Offers, Relays, Request, Stalled};
 use hawser_protocol::{DeviceId, Ending, GroupId};
 use hawser_sequencer::{Layout, LoggedMessage, MessageRun};
 
@@ -43,6 +43,12 @@ pub(super) enum Down {
     Standing(Standing),
     Update(Update),
     Pong(u64),
+    /// The next [piece](super::pieces).
+    Piece(Bytes),
+    /// An Entry that lacks the pieces with these numbers: its tree, and its Welcome.
+    Entry(Caller, [Option<u64>; 2], Box<Entry>),
+    /// No piece before this one will be named again.
+    ForgetPieces(u64),
 }
 
 /// What a relay's gateways would be doing.
@@ -83,6 +89,9 @@ mod kind {
     pub(super) const VERSION: u8 = 47;
     pub(super) const LINK_KEY: u8 = 48;
     pub(super) const PACKED_MESSAGES: u8 = 49;
+    pub(super) const PIECE: u8 = 56;
+    pub(super) const ENTRY: u8 = 57;
+    pub(super) const FORGET_PIECES: u8 = 58;
     pub(super) const ROSTER: u8 = 64;
 }
 
@@ -226,6 +235,20 @@ impl Down {
                 out.put_u8(kind::PONG);
                 out.put_u64(*number);
             }
+            Self::Piece(piece) => {
+                out.put_u8(kind::PIECE);
+                out.put_slice(piece);
+            }
+            Self::Entry(caller, pieces, entry) => {
+                out.put_u8(kind::ENTRY);
+                put_caller(*caller, out);
+                pieces.iter().for_each(|number| put_option(*number, out));
+                entry.encode_raw(out);
+            }
+            Self::ForgetPieces(first) => {
+                out.put_u8(kind::FORGET_PIECES);
+                out.put_u64(*first);
+            }
             Self::Update(update) => put_update(update, form, out),
         }
     }
@@ -242,6 +265,11 @@ impl Down {
                 }));
             }
             kind::PONG => return Ok(Self::Pong(it.u64()?)),
+            kind::PIECE => return Ok(Self::Piece(Bytes::copy_from_slice(&it.0))),
+            kind::ENTRY => {
+                return Ok(Self::Entry(it.caller()?, [it.option()?, it.option()?], it.last()?));
+            }
+            kind::FORGET_PIECES => return Ok(Self::ForgetPieces(it.u64()?)),
             kind::MESSAGES => Update::Messages(Arc::new(vec![it.run()?])),
             kind::PACKED_MESSAGES => {
                 Update::Messages(Arc::new(vec![packed::read_run(&it.0).ok_or(Fault::Unreadable)?]))

@@ -20,7 +20,7 @@ use super::seats::SeatLimit;
 use super::service::{full, is_answered_locally};
 use super::session::Phase;
 use super::session_memory::Holder;
-use crate::link::{Command, SessionId};
+use crate::link::{Command, SessionId, calls_for_sleep};
 use crate::overload::{Overload, is_removal};
 use crate::queue_quota::{Payer, Pool, footprint};
 
@@ -144,7 +144,7 @@ impl Gateway {
             }
             (Some(kind), Phase::Open, Some((caller, payer))) => {
                 session.usage.mark();
-                session.owes_sleep |= matches!(kind, Kind::PushReport(_));
+                session.owes_sleep |= calls_for_sleep(kind);
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
                     true => Err((Overload::NodeThread, Duration::from_secs(1))),

@@ -9,7 +9,7 @@ use hawser_protocol::packed::Recipient;
 use hawser_protocol::wire::{
     Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
 };
-use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
+use hawser_protocol::{About, DeviceId, GroupId, relays_digest};
 use hawser_sequencer::{MessageRun, Now};
 use rand::seq::IteratorRandom;
 
@@ -20,6 +20,7 @@ use super::service::Service;
 use super::session::{Phase, Progress};
 use super::session_memory::Holder;
 use super::usage::Usage;
+use crate::answer_quota::refusable;
 use crate::link::{
     Caller, Command, Content, Page, Publication, STUCK, Seating, SessionId, Update, has_entered,
 };
@@ -213,7 +214,7 @@ impl Gateway {
         };
         let backed_up = session.outbox.weight() > ANSWER_BYTES
             || !self.session_memory.takes_large_answers(session.holder);
-        let about = match (&notice.kind, &session.phase) {
+        let is_large = match (&notice.kind, &session.phase) {
             // The Hello is put to the node again when the stall is over.
             (Some(Kind::Ready(_)), _)
                 if self.service.is_stalled() || self.stale.holds(caller.device) =>
@@ -236,24 +237,12 @@ impl Gateway {
             (Some(Kind::Ready(_) | Kind::Recovery(_)), _) | (_, Phase::Greeting(_)) => return,
             // The device will notice the gap, and ask.
             (Some(Kind::DeviceList(_)), _) if backed_up => return,
-            (Some(Kind::Entry(entry)), Phase::Open) => {
-                About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
-            }
-            (Some(Kind::Range(range)), Phase::Open) => {
-                About { subject: Subject::ReadRange, group: range.group, number: range.first }
-            }
-            (Some(Kind::Found(found)), _) if backed_up => {
-                About { number: found.id, ..About::subject(Subject::Lookup) }
-            }
-            (Some(Kind::Frozen(frozen)), _) if backed_up => {
-                About { subject: Subject::LastKnown, group: frozen.group, number: 0 }
-            }
-            (Some(Kind::Slice(slice)), _) if backed_up => About {
-                subject: Subject::Fetch,
-                group: slice.group,
-                number: digest_number(&slice.digest),
-            },
-            _ => return self.tell(now, id, notice),
+            (Some(Kind::Entry(_) | Kind::Range(_)), Phase::Open) => true,
+            (Some(Kind::Entry(_) | Kind::Range(_)), _) => false,
+            _ => backed_up,
+        };
+        let Some(about) = is_large.then(|| refusable(&notice)).flatten() else {
+            return self.tell(now, id, notice);
         };
         if !backed_up && notice.kind.is_some_and(|it| session.push_answer(about.group, it)) {
             return self.schedule(now, id);

@@ -83,13 +83,29 @@ impl Node {
         })
     }
 
-    /// Tells the region's other nodes of this one's edges, and those edges of everybody.
-    pub(super) fn report_edges(&mut self, own: Report, sites: &[Site]) {
+    pub(super) fn forget_silent_edges(&mut self) {
         let (now, me) = (self.now.instant, self.cluster.id());
         let Edges { heard, to_drain, .. } = &mut self.edges;
         heard.retain(|_, it| now < it.at + FRESH[0]);
         to_drain
             .retain(|it| heard.get(it).is_some_and(|it| it.feeder == me && !it.report.is_draining));
+    }
+
+    /// For a node that takes no part in the balance, and so has no listings to send them with.
+    pub(super) fn send_orders_to_edges(&mut self) {
+        if !self.edges.to_drain.is_empty() {
+            self.send_roster(Vec::new());
+        }
+    }
+
+    fn send_roster(&mut self, listings: Vec<Listing>) {
+        let to_drain = self.edges.to_drain.iter().cloned().collect();
+        self.updates.push_back(Update::Roster(Roster { listings, to_drain }.into()));
+    }
+
+    /// Tells the region's other nodes of this one's edges, and those edges of everybody.
+    pub(super) fn report_edges(&mut self, own: Report, sites: &[Site]) {
+        let (now, me, heard) = (self.now.instant, self.cluster.id(), &mut self.edges.heard);
         if heard.values().all(|it| it.feeder != me) {
             return;
         }
@@ -115,9 +131,7 @@ impl Node {
         let own_site = self.own_site();
         let all =
             self.balance.heard(sites, now).into_iter().chain(own_site.as_ref().zip(Some(own)));
-        let to_drain = self.edges.to_drain.iter().cloned().collect();
-        let roster = Roster { listings: all.map(listing).collect(), to_drain };
-        self.updates.push_back(Update::Roster(roster.into()));
+        self.send_roster(all.map(listing).collect());
     }
 
     /// It runs before the node begins to serve, so a restart lets no revoked edge back in.

@@ -3,15 +3,14 @@
 //! Forwarded requests wait there in front of the logs and of everybody else's. Without a share, one
 //! person who sends faster than the link can carry would fill it, and have all the others refused.
 
-mod answers;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_cluster::{Lane, NodeId, SendError};
+use hawser_protocol::AccountId;
 
-use self::answers::Answers;
+use crate::answer_quota::AnswerQuota;
 use crate::consensus::Handle;
 use crate::queue_quota::{Charge, Payer, QueueQuota};
 
@@ -23,7 +22,7 @@ const SMALL_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub(super) struct Links {
     queues: BTreeMap<(NodeId, usize), Link>,
-    pub(super) answers: Answers,
+    pub(super) answers: AnswerQuota<(NodeId, Option<AccountId>), 1>,
 }
 
 #[derive(Default)]

@@ -40,7 +40,10 @@ impl Node {
     }
 
     pub(super) fn review_balance(&mut self) {
-        let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
+        self.forget_silent_edges();
+        let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else {
+            return self.send_orders_to_edges();
+        };
         self.stats.delivery_lag_ms = own.delay_ms.into();
         self.cluster.set_late(self.balance.is_recovering(self.now.instant));
         self.announce(&Datagram::Report(own));

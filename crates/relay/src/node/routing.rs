@@ -309,7 +309,8 @@ impl Node {
             node if node == self.cluster.id() => self.tell(caller(to), notice),
             node => {
                 let person = || self.sequencer.person(to.device);
-                match self.links.answers.admit(node, person, &notice, self.now.instant) {
+                let bytes = crate::answer_quota::list_bytes(&notice);
+                match self.links.answers.admit(|| (node, person()), bytes, self.now.instant) {
                     true => _ = self.send(node, Datagram::Notice(caller(to), notice)),
                     false => self.stats.unsent_datagrams += 1,
                 }
