@@ -7,7 +7,7 @@ use hawser_relay::{Edge, EdgeConfig};
 
 use crate::relay::{Supervisor, logging};
 
-/// Run one edge, which takes devices off the relays and stores nothing
+/// Run one edge, which takes devices off the relays and stores no messages
 ///
 /// SIGTERM or Ctrl-C makes it send its devices elsewhere, and exit. SIGHUP makes it read its
 /// certificate and key again.

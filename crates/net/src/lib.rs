@@ -8,9 +8,11 @@ mod failure;
 mod listener;
 pub mod quic;
 mod racing;
+mod resolver;
 mod route;
 
 pub use failure::explain;
 pub use listener::listen;
 pub use racing::{ATTEMPT_DELAY, race};
+pub use resolver::Resolver;
 pub use route::{Route, is_loopback};

@@ -1,18 +1,20 @@
-//! The members that a relay last knew, kept beside its key so that they outlast its `data_dir`.
+//! The members that a relay last knew, kept beside its key so that they outlast its `data_dir`. An edge
+//! keeps its relays likewise.
 //!
 //! An emptied node cannot tell a new member from a removed one whose key was thrown away, so it
 //! links only with the nodes that it is configured with. These count as configured.
 
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{self, DirectoryError, Federation, Member};
 use crate::file;
 
 #[derive(Serialize, Deserialize)]
-struct Contents {
-    node: Vec<Member>,
+struct Contents<Nodes> {
+    node: Nodes,
 }
 
 pub(crate) struct LearnedNodes(PathBuf);
@@ -22,14 +24,15 @@ impl LearnedNodes {
         Self(key.with_file_name("learned").join("nodes.toml"))
     }
 
-    pub(crate) fn save(&self, members: &[Member]) -> Result<(), DirectoryError> {
-        let text = toml::to_string(&Contents { node: members.into() }).expect("it is plain data");
+    pub(crate) fn save<T: Serialize>(&self, members: &[T]) -> Result<(), DirectoryError> {
+        let text = toml::to_string(&Contents { node: members }).expect("it is plain data");
         federation::write(&self.0, &text, federation::PUBLIC)
     }
 
     /// None if there is no such file, or it cannot be read.
-    pub(crate) fn load(&self) -> Vec<Member> {
-        let read = || file::read(&self.0).and_then(|it| file::parse_toml::<Contents>(&self.0, &it));
+    pub(crate) fn load<T: DeserializeOwned>(&self) -> Vec<T> {
+        let read =
+            || file::read(&self.0).and_then(|it| file::parse_toml::<Contents<_>>(&self.0, &it));
         let warn = |error: &_| tracing::warn!(%error, "ignoring the learned nodes");
         let saved = self.0.exists().then(read).and_then(|it| it.inspect_err(warn).ok());
         saved.map(|it| it.node).unwrap_or_default()

@@ -9,8 +9,7 @@ use hawser_relay::admin::Status;
 use hawser_relay::federation::{Federation, Member};
 
 /// What to say once a command has changed which nodes the directory lists.
-pub(super) const COPY_THE_LIST: &str =
-    "Copy federation.toml to every node, which finds the others by it if it loses its disk.";
+pub(super) const COPY_THE_LIST: &str = "Copy federation.toml to every node, which finds the others by it if it loses its disk, and to any edge that is not running.";
 
 /// The cluster's entries that the directory should take up. `answers` says whether a node has just
 /// been reached at the directory's address for it, which is then kept. A member's other addresses are

@@ -8,10 +8,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use hawser_net::Resolver;
 use mio::net::TcpStream;
 
 use crate::config::Config;
@@ -49,13 +50,6 @@ struct Attempts {
     warned: Option<(Instant, Duration)>,
 }
 
-#[derive(Default)]
-struct Resolver {
-    lookup: Option<(Instant, JoinHandle<io::Result<Vec<SocketAddr>>>)>,
-    /// The name, and the last addresses that it had.
-    known: (String, Vec<SocketAddr>),
-}
-
 impl Dialer {
     pub(super) fn new(config: &Config, overrides: BTreeMap<String, String>) -> Self {
         let configured = config.nodes.iter().map(|node| (node.uid, node.address.clone())).collect();
@@ -88,7 +82,7 @@ impl Dialer {
             (attempts.count as usize / names.len(), attempts.count as usize % names.len());
         let addresses = match names[turn].parse() {
             Ok(address) => Ok(vec![address]),
-            Err(_) => attempts.resolvers[turn].resolve(names[turn], now)?,
+            Err(_) => attempts.resolvers[turn].resolve(names[turn], LOOKUP, now)?,
         };
         attempts.count += 1;
         attempts.next = Some(now + (FIRST_RETRY * attempts.count).min(LONGEST_RETRY));
@@ -149,33 +143,6 @@ impl Attempts {
     }
 }
 
-impl Resolver {
-    /// `None` while the answer is worth waiting for. It fails only if there has never been one.
-    fn resolve(&mut self, name: &str, now: Instant) -> Option<io::Result<Vec<SocketAddr>>> {
-        if self.known.0 != name {
-            (self.known, self.lookup) = ((name.to_owned(), Vec::new()), None);
-        }
-        let answer = if let Some((_, lookup)) = self.lookup.take_if(|(_, it)| it.is_finished()) {
-            outcome(lookup)
-        } else if let Some((began, _)) = self.lookup {
-            (now >= began + LOOKUP).then(|| Err(io::ErrorKind::TimedOut.into()))?
-        } else {
-            let name = name.to_owned();
-            let lookup = move || name.to_socket_addrs().map(Vec::from_iter);
-            self.lookup = thread::Builder::new().spawn(lookup).ok().map(|thread| (now, thread));
-            return None;
-        };
-        match answer {
-            Ok(addresses) => self.known.1 = addresses,
-            Err(error) if self.known.1.is_empty() => {
-                return Some(Err(io::Error::other(format!("cannot resolve {name}: {error}"))));
-            }
-            Err(error) => tracing::debug!(name, %error, "a peer's last addresses are used"),
-        }
-        Some(Ok(self.known.1.clone()))
-    }
-}
-
 fn outcome<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|_| Err(io::Error::other("its thread panicked")))
 }
@@ -183,22 +150,6 @@ fn outcome<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_last_addresses_are_dialled_while_the_resolver_hangs_and_when_it_fails() {
-        let (name, addresses) = ("quay:7401", vec![SocketAddr::from(([10, 0, 0, 1], 7401))]);
-        let ((release, hang), now) = (std::sync::mpsc::channel(), Instant::now());
-        let lookup = Some((now, thread::spawn(move || hang.recv().unwrap())));
-        let known = (name.into(), addresses.clone());
-        let mut resolver = Resolver { lookup, known };
-        assert!(resolver.resolve(name, now).is_none());
-        assert_eq!(resolver.resolve(name, now + LOOKUP).unwrap().unwrap(), addresses);
-
-        release.send(Err(io::ErrorKind::NotFound.into())).unwrap();
-        while resolver.lookup.is_some() {
-            assert_eq!(resolver.resolve(name, now + LOOKUP).unwrap().unwrap(), addresses);
-        }
-    }
 
     /// Bug XP7.
     #[test]

@@ -60,6 +60,7 @@ use self::tls::Certificate;
 use self::workers::Workers;
 use crate::config::Config;
 use crate::consensus::Consensus;
+use crate::federation::Member;
 use crate::file::FileError;
 use crate::formats;
 use crate::gateway::Gateway;
@@ -126,7 +127,7 @@ impl Relay {
             .and_then(|()| space::check_room_to_upgrade(&config))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
-        driver.also_dial(config.learned_nodes().load().iter().map(Into::into));
+        driver.also_dial(config.learned_nodes().load::<Member>().iter().map(Into::into));
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| hawser_disk::sync_above(data_dir).map(|()| disk))

@@ -60,7 +60,7 @@ impl Edge {
         let state = Arc::new(State { config, certificate, is_told_to_stop, link });
         let remote = EdgeRemote { shared: threads.shared.clone(), state };
         let (EdgeRemote { shared, state }, places) = (remote.clone(), front.places.clone());
-        let uplink = uplink::Thread::new(poll, state.clone(), shared.clone(), places);
+        let uplink = uplink::Thread::new(poll, state.clone(), shared.clone(), places)?;
         threads.spawn("uplink", |_| Ok(uplink.run()?))?;
         front.start(&mut threads)?;
         let runtime = admin::runtime()?;

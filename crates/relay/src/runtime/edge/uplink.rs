@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use hawser_protocol::Versions;
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report};
+use super::control::{FromEdge, FromRelay, Hello, Report};
 use super::{State, dial};
 use crate::config::EdgeConfig;
 use crate::edge::{Action, Identity, Uplink};
@@ -34,7 +34,7 @@ pub(super) struct Thread {
     places: Arc<Places>,
     poll: Poll,
     uplink: Uplink,
-    members: Vec<Member>,
+    relays: dial::Relays,
     /// The relay that was last dialled, and the outcome once there is one.
     dial: Option<(String, mpsc::Receiver<io::Result<Pipe>>)>,
     link: Option<Link>,
@@ -67,9 +67,8 @@ impl Thread {
         state: Arc<State>,
         shared: Arc<Shared>,
         places: Arc<Places>,
-    ) -> Self {
-        let listed = state.config.federation.nodes.iter().filter(|node| node.listed);
-        let (members, now) = (Vec::from_iter(listed.map(Member::from)), Instant::now());
+    ) -> io::Result<Self> {
+        let (relays, now) = (dial::Relays::new(&state.config)?, Instant::now());
         let EdgeConfig { file, federation } = &state.config;
         let identity = Identity {
             name: edge_name(&file.name),
@@ -77,20 +76,20 @@ impl Thread {
             address: file.address.clone(),
             gateways: shared.gateways.len(),
         };
-        Self {
-            uplink: Uplink::new(now, identity, dial::by_preference(&members, &state.config.file)),
+        Ok(Self {
+            uplink: Uplink::new(now, identity, relays.by_preference()),
             batches: shared.gateways.iter().map(|_| Vec::new()).collect(),
             state,
             shared,
             places,
             poll,
-            members,
+            relays,
             dial: None,
             link: None,
             controller: Controller::default(),
             host: Host::default(),
             next_report: now,
-        }
+        })
     }
 
     /// Runs until the edge has drained, or stops.
@@ -154,14 +153,13 @@ impl Thread {
             self.dial = None;
             self.link = None;
             let Action::Dial(name) = action else { continue };
-            let listed = self.members.iter().find(|it| it.name == name).map(|it| &it.address);
-            let address = self.state.config.file.dial.get(&name).or(listed).cloned();
+            let target = self.relays.target(&name);
             let (tls, shared) = (self.state.certificate.for_relays(), self.shared.clone());
             let (sender, outcome) = mpsc::channel();
             self.dial = Some((name.clone(), outcome));
             Builder::new().name("dial".into()).spawn(move || {
                 // Nobody listens if the uplink has given up.
-                drop(sender.send(dial::connect(tls, &name, &address.unwrap_or_default())));
+                drop(sender.send(dial::connect(tls, &name, target)));
                 shared.node.wake();
             })?;
         }
@@ -226,8 +224,8 @@ impl Thread {
                 }
                 Frame::Control(FromRelay::Refused(why)) => return Err(io::Error::other(why)),
                 Frame::Control(FromRelay::Members(members)) => {
-                    self.uplink.set_relays(dial::by_preference(&members, &self.state.config.file));
-                    self.members = members;
+                    self.relays.learn(members);
+                    self.uplink.set_relays(self.relays.by_preference());
                 }
                 Frame::Control(FromRelay::Echo) => {
                     link.last_round_trip = now - link.unechoed.pop_front().unwrap_or(now);
