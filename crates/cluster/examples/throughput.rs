@@ -49,6 +49,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (authorities, chain) = (vec![authority.der().clone()], vec![certificate.der().clone()]);
         let tls = Tls { authorities, chain, key: key.serialize_der().try_into()? };
         let site = Site {
+            lasting_secret: Vec::new(),
             newest_version: hawser_cluster::FIRST_VERSION,
             data_dir: dir.path().join(&node.name),
             run_dir: None,

@@ -12,19 +12,25 @@ use crate::codec::Writer;
 use crate::ids::NodeId;
 use crate::node_list::{NodeList, NodeState};
 
-/// Known to one node alone, and kept outside its log.
-pub(crate) struct ReadmissionKey(Hmac<Sha256>);
+/// Known to one node alone, and kept outside its log. The first signs, and any may have signed.
+pub(crate) struct ReadmissionKey(Vec<Hmac<Sha256>>);
 
 impl ReadmissionKey {
     pub(crate) fn new(secret: &[u8]) -> Self {
         let mac = Hmac::<Sha256>::new_from_slice(secret).expect("HMAC takes a key of any length");
-        Self(mac.chain_update("hawser readmission"))
+        Self(vec![mac.chain_update("hawser readmission")])
+    }
+
+    /// Also takes the proofs that were stored under this secret, as release 0.2.0 used its TLS key.
+    pub(crate) fn or_earlier(mut self, secret: &[u8]) -> Self {
+        self.0.extend(Self::new(secret).0);
+        self
     }
 
     /// Gives a proof to each node that `next` adds again. `branch` is that of shard 0's log.
     pub(crate) fn sign(&self, current: &NodeList, next: &mut NodeList, branch: &Branch) {
         for node in Vec::from_iter(current.removed().filter(|it| next.is_member(*it))) {
-            let tag = self.tag(next.lineage, node, next.version, branch);
+            let tag = Self::tag(&self.0[0], next.lineage, node, next.version, branch);
             next.readmitted.insert(node, (next.version, tag));
         }
     }
@@ -39,19 +45,22 @@ impl ReadmissionKey {
         offered.readmitted.get(&node).is_some_and(|&(version, tag)| {
             own.standing(node) == Some(NodeState::Removed)
                 && version > own.version
-                && tag == self.tag(own.lineage, node, version, branch)
+                && self
+                    .0
+                    .iter()
+                    .any(|key| tag == Self::tag(key, own.lineage, node, version, branch))
         })
     }
 
     /// Truncated to 64 bits, since a forger can only guess online. It covers the branch, so that an
     /// addition which a restore of every disk has lost proves nothing.
-    fn tag(&self, lineage: u64, node: NodeId, version: u64, branch: &Branch) -> u64 {
+    fn tag(key: &Hmac<Sha256>, lineage: u64, node: NodeId, version: u64, branch: &Branch) -> u64 {
         let mut message = Writer::default();
         message.varint(lineage);
         message.node(node);
         message.varint(version);
         branch.encode(&mut message);
-        let digest = self.0.clone().chain_update(message.finish()).finalize().into_bytes();
+        let digest = key.clone().chain_update(message.finish()).finalize().into_bytes();
         u64::from_be_bytes(*digest.first_chunk().expect("a digest is 32 bytes"))
     }
 }
@@ -86,6 +95,11 @@ mod tests {
         key.sign(&removed, &mut added, &branch);
         assert!(key.verify(id, (&removed, &added), &branch));
 
+        // Bug KA23.
+        for [lasting, tls] in [[b"0", b"r"], [b"l", b"0"]] {
+            let key = ReadmissionKey::new(lasting).or_earlier(tls);
+            assert!(key.verify(id, (&removed, &added), &branch));
+        }
         assert!(!ReadmissionKey::new(b"2").verify(id, (&removed, &added), &branch));
         let (removed_again, mut forged) = (after(&added, Change::Remove(id)), added.clone());
         forged.version = 9;

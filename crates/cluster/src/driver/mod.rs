@@ -40,7 +40,6 @@ use crate::readmission::ReadmissionKey;
 use crate::storage::DiskError;
 
 /// Where a node runs.
-#[derive(Debug)]
 pub struct Site {
     /// A directory for the cluster's files alone. It is made if missing.
     pub data_dir: PathBuf,
@@ -56,6 +55,9 @@ pub struct Site {
     pub dial: BTreeMap<String, String>,
     /// How to prove who this node is, and to check its peers.
     pub tls: Tls,
+    /// A secret of this node's alone, which is never renewed. By it, a node that is put back from a
+    /// backup recognises what it has since logged.
+    pub lasting_secret: Vec<u8>,
     /// The highest [version](Cluster::version) that this program supports.
     pub newest_version: u32,
 }
@@ -112,7 +114,8 @@ impl Driver {
         let generation = Generation::open(site.vmclock.as_deref());
         let poll = mio::Poll::new()?;
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), network::WAKER)?));
-        let readmission_key = ReadmissionKey::new(site.tls.key.secret_der());
+        let readmission_key =
+            ReadmissionKey::new(&site.lasting_secret).or_earlier(site.tls.key.secret_der());
         let tls = tls::Authenticator::new(site.tls)?;
         let seed = tls.random_seed()?;
         let listener = hawser_net::listen(site.listen)

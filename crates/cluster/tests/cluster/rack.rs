@@ -130,6 +130,7 @@ impl Rack {
         let config = Config { id: NodeId(node as u16), ..self.config.clone() };
         let run_dir = self.run_dir.as_ref().map(|dir| dir.path().into());
         let site = Site {
+            lasting_secret: Vec::new(),
             data_dir: self.dir(node),
             run_dir,
             vmclock: Some(self.vmclock(node)),

@@ -106,6 +106,7 @@ fn a_restart_marker_that_is_torn_or_held_by_another_process_keeps_no_vote() {
 fn a_second_process_on_one_directory_is_refused_and_costs_the_first_nothing() {
     let mut rack = serving(1);
     let site = Site {
+        lasting_secret: Vec::new(),
         newest_version: hawser_cluster::FIRST_VERSION,
         data_dir: rack.dir(0),
         run_dir: rack.run_dir.as_ref().map(|dir| dir.path().into()),

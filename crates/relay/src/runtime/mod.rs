@@ -120,6 +120,7 @@ impl Relay {
             listen: listen.peers,
             dial,
             tls: certificate.for_peers(),
+            lasting_secret: directory_key.to_bytes(),
             newest_version: hawser_protocol::Versions::default().newest,
         };
         check::check_folders(&config)?;

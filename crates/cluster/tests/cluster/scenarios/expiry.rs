@@ -354,11 +354,24 @@ fn one_old_disk_does_not_ask_for_the_operator_while_cut_links_leave_no_leader() 
 /// Bug SD3. The three founders know the other two only as removed.
 #[test]
 fn a_minority_that_is_restored_from_after_a_call_off_rejoins_once_the_partition_heals() {
-    restore_two_from_after_a_call_off(uncapped(), Duration::ZERO);
-    restore_two_from_after_a_call_off(three_nodes(), LIFETIME);
+    restore_two_from_after_a_call_off(uncapped(), Duration::ZERO, |_| {});
+    restore_two_from_after_a_call_off(three_nodes(), LIFETIME, |_| {});
 }
 
-fn restore_two_from_after_a_call_off(mut world: World, wait: Duration) {
+/// Bug KA23, which is open.
+#[test]
+#[should_panic = "the cluster stays stopped"]
+fn such_a_minority_rejoins_if_a_cold_start_has_followed_its_backups() {
+    restore_two_from_after_a_call_off(three_nodes(), LIFETIME, |world| {
+        ids(0..3).into_iter().for_each(|id| world.cut_power(id));
+        ids(0..3).into_iter().for_each(|id| world.start(id));
+        world.run(secs(5));
+        ids(0..3).into_iter().for_each(|id| world.cluster(id).resume());
+        world.drain(&ids(0..3), secs(10));
+    });
+}
+
+fn restore_two_from_after_a_call_off(mut world: World, wait: Duration, later: fn(&mut World)) {
     world.partition(&ids(0..3), true, true);
     world.holds_changes = !wait.is_zero();
     for change in [|id| Change::Add(node(id)), |id| Change::Remove(NodeId(id))] {
@@ -367,6 +380,7 @@ fn restore_two_from_after_a_call_off(mut world: World, wait: Duration) {
     }
     let backups: Vec<_> = ids(1..3).iter().map(|id| world.hardware.disk(*id).backup()).collect();
     world.run(secs(1));
+    later(&mut world);
     world.holds_changes = false;
     world.config.nodes.extend((3..5).map(node));
     ids(3..5).into_iter().for_each(|id| world.start(id));
