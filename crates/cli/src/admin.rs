@@ -24,6 +24,7 @@ mod returning;
 mod rollback;
 mod status;
 mod time;
+mod transfer;
 mod upgrade;
 mod warnings;
 

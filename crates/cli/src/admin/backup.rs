@@ -4,32 +4,30 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Mutex;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use hawser_disk::Draft;
 use hawser_protocol::wire::restore_step::Stage;
 use hawser_protocol::wire::{BackupPage, ListEntry, Message, RestoreStep};
 use hawser_relay::admin::backup_file::{BadBackup, Reader, Summary, Writer};
-use hawser_relay::admin::{BackupCursor, Base64, Order, OrderError, Phase, Status};
-use hawser_relay::federation::{Member, load_authority};
+use hawser_relay::admin::{BackupCursor, Base64, Order, Phase, Status};
+use hawser_relay::federation::load_authority;
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::accounts::date;
 use super::console::{Console, Survey, member};
 use super::node_count;
 use super::time::own_ms;
-use crate::exit::{Stop, usage};
+use super::transfer::{TIMEOUT, Target, Window, in_parallel};
+use crate::exit::usage;
 
-/// How many orders are under way at once.
-const THREADS: usize = 16;
-/// How long one page is tried for.
-const TIMEOUT: Duration = Duration::from_secs(60);
 /// A file whose date is this far ahead of this machine's clock is taken to be dated wrongly.
 const MISDATED_MS: u64 = 10 * 60 * 1000;
+
+const NO_LEADER: &str = "a shard has no leader. To found the cluster, every node must run, with \
+    `may-found` in its data_dir";
 
 /// What a backup cannot know, and what to do about it.
 const AFTERMATH: &str = "\
@@ -60,13 +58,13 @@ pub(super) fn back_up(console: &Console, path: &Path, from: Option<&str>) -> Res
         Some(node) => Some(node.clone()),
         None => federation.node(&survey.statuses().find(|it| has_all(it))?.name).cloned(),
     };
-    let (source, progress) = (Target::default(), progress(None));
+    let (source, window, progress) = (Target::default(), Window::default(), progress(None));
     in_parallel(0..federation.layout().shards(), |shard| {
         let mut next = Some(BackupCursor::default());
         while let Some(from) = next {
             let page: Base64;
             (page, next) = source.order(
-                console,
+                (console, &window),
                 &Order::Backup(shard, from),
                 choose,
                 "no node is up to date",
@@ -110,7 +108,7 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
 
     let shards = 0..u32::from(federation.layout().shards());
     let leaders = Vec::from_iter(shards.clone().map(|_| Target::default()));
-    let take = |step: RestoreStep| {
+    let take = |window: &Window, step: RestoreStep| {
         let shard = step.shard as usize;
         let step = RestoreStep { backup: summary.digest.to_vec().into(), ..step }.encode_to_vec();
         let signature = Base64(authority.sign_restore_step(&step).into());
@@ -120,13 +118,14 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
         };
         let order = Order::Restore { step: Base64(step), signature };
         let target = leaders.get(shard).context("the backup was made with other shards")?;
-        target.order::<()>(console, &order, leader, "a shard has no leader")
+        target.order::<()>((console, window), &order, leader, NO_LEADER)
     };
     let in_all = |stage: Stage| {
         let stage = stage.into();
         let step =
             |shard| RestoreStep { shard, stage, not_before_ms, clock_ms, ..RestoreStep::default() };
-        in_parallel(shards.clone().map(step), take)
+        let window = Window::default();
+        in_parallel(shards.clone().map(step), |step| take(&window, step))
     };
     in_all(Stage::Check).context("nothing was restored")?;
     // The check has shown that it was this backup.
@@ -139,7 +138,7 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
         in_all(Stage::Begin)?;
         let mut file = read()?;
         // Release 0.2.0 could save an id twice. The live group came first, and a report of it later.
-        let mut ids = HashSet::new();
+        let (mut ids, window) = (HashSet::new(), Window::default());
         let pages = file.by_ref().map(|mut page| {
             page.iter_mut().for_each(|it| it.groups.retain(|it| ids.insert(it.group)));
             page
@@ -147,7 +146,10 @@ pub(super) fn restore(console: &Console, path: &Path) -> Result<()> {
         in_parallel((0..).zip(pages), |(number, page)| {
             let page = page?;
             let (shard, count, stage) = (page.shard, page.accounts.len(), Stage::Page.into());
-            take(RestoreStep { shard, stage, number, page: Some(page), ..RestoreStep::default() })?;
+            take(
+                &window,
+                RestoreStep { shard, stage, number, page: Some(page), ..RestoreStep::default() },
+            )?;
             progress.inc(count as u64);
             Ok(())
         })?;
@@ -189,57 +191,6 @@ fn report_restore(console: &Console, summary: &Summary, has_changed: bool) -> Re
         false => format!("This backup of {date} was restored before, so nothing has changed"),
     };
     console.say(object, format!("{done}. {contents}\n{AFTERMATH}"))
-}
-
-/// The node that some orders go to, which is chosen again whenever it does not answer.
-#[derive(Default)]
-struct Target(Mutex<Option<Member>>);
-
-impl Target {
-    fn order<T: DeserializeOwned>(
-        &self,
-        console: &Console,
-        order: &Order,
-        choose: impl Fn(&Survey) -> Option<Member>,
-        if_none: &str,
-    ) -> Result<T> {
-        let (began, chosen) = (Instant::now(), || self.0.lock().expect("no thread panics"));
-        loop {
-            console.check_deadline()?;
-            let node = {
-                let mut node = chosen();
-                *node = node.take().or_else(|| choose(&console.survey(&[])));
-                node.clone()
-            };
-            let why = match node.map(|node| console.order(&node, order)) {
-                None => if_none.into(),
-                Some(Err(error @ OrderError::Unanswered(_))) => error.to_string(),
-                Some(answer) => return Ok(answer?),
-            };
-            if began.elapsed() > TIMEOUT {
-                return Err(anyhow::Error::from(Stop::Offline).context(why));
-            }
-            *chosen() = None;
-            console.pause().context(why)?;
-        }
-    }
-}
-
-/// Does this for each item on several threads, until one fails.
-fn in_parallel<T>(
-    items: impl Iterator<Item = T> + Send,
-    work: impl Fn(T) -> Result<()> + Sync,
-) -> Result<()> {
-    let items = Mutex::new(Some(items));
-    let rest = || items.lock().expect("no thread panics");
-    let run = || {
-        let mut items = std::iter::from_fn(|| rest().as_mut()?.next());
-        items.try_for_each(&work).inspect_err(|_| *rest() = None)
-    };
-    thread::scope(|scope| {
-        let threads = Vec::from_iter((0..THREADS).map(|_| scope.spawn(run)));
-        threads.into_iter().try_for_each(|it| it.join().expect("no thread panics"))
-    })
 }
 
 /// Counts accounts, visibly if there is a terminal.

@@ -18,7 +18,7 @@ const PAUSE: Duration = Duration::from_millis(300);
 
 pub(super) struct Console {
     pub(super) directory: Directory,
-    operator: Operator,
+    pub(super) operator: Operator,
     json: bool,
     /// Nodes that surveys leave out, since each would wait for their timeout.
     silent: Vec<String>,

@@ -18,8 +18,11 @@ use crate::credentials::{Credentials, roots, validity_s};
 use crate::federation::{Directory, DirectoryError, Federation, Member, OPERATOR};
 use crate::file::FileError;
 
-/// How long to wait for a connection, and then for each read.
-const TIMEOUT: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A write returns only once no more than this is unsent, so that the wait for an answer is not also
+/// that for a large order to cross a slow line.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 4 << 10;
 /// How often to dial a node that hangs up before the handshake is over.
 const ATTEMPTS: usize = 16;
 const ANSWER_BYTES: u64 = 16 << 20;
@@ -44,6 +47,9 @@ pub enum OrderError {
 }
 
 impl Operator {
+    /// How long each read or write may take, unless the caller says otherwise.
+    pub const PATIENCE: Duration = Duration::from_secs(5);
+
     /// The operator whose certificate and key are in this directory.
     pub fn load(directory: &Directory) -> Result<Self, FileError> {
         let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
@@ -85,7 +91,18 @@ impl Operator {
         node: &Member,
         order: &Order,
     ) -> Result<T, OrderError> {
-        let response = self.post(node, &serde_json::to_string(order).expect("it is plain data"))?;
+        self.order_within(Self::PATIENCE, node, order)
+    }
+
+    /// The same, giving up only on a silence of this length.
+    pub fn order_within<T: DeserializeOwned>(
+        &self,
+        patience: Duration,
+        node: &Member,
+        order: &Order,
+    ) -> Result<T, OrderError> {
+        let body = serde_json::to_string(order).expect("it is plain data");
+        let response = self.post(node, &body, patience)?;
         let (head, body) = response.split_once("\r\n\r\n").unwrap_or_default();
         match head.split(' ').nth(1) {
             Some("200") => Ok(serde_json::from_str(body).map_err(io::Error::other)?),
@@ -94,7 +111,7 @@ impl Operator {
         }
     }
 
-    fn post(&self, node: &Member, body: &str) -> io::Result<String> {
+    fn post(&self, node: &Member, body: &str, patience: Duration) -> io::Result<String> {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         // A flooded node may hang up before the pass has reached it. No order has been sent by then.
         let is_hung_up =
@@ -104,6 +121,10 @@ impl Operator {
             stream = stream.or_else(|it| if is_hung_up(&it) { self.dial(node) } else { Err(it) });
         }
         let mut stream = stream?;
+        stream.sock.set_read_timeout(Some(patience))?;
+        stream.sock.set_write_timeout(Some(patience))?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream.sock).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         let head = format!("POST {PATH} HTTP/1.1\r\nContent-Length: {}", body.len());
         stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
         let mut response = String::new();
@@ -115,9 +136,9 @@ impl Operator {
         // A process's first key is slow to make, and the node's timeout runs from the connection.
         let name = node.name.clone().try_into().map_err(io::Error::other)?;
         let mut tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
-        let mut socket = Route::to(&node.admin_address)?.connect_blocking(TIMEOUT[0])?;
+        let mut socket = Route::to(&node.admin_address)?.connect_blocking(CONNECT_TIMEOUT)?;
         socket.write_all(&self.pass)?;
-        socket.set_read_timeout(Some(TIMEOUT[1]))?;
+        socket.set_read_timeout(Some(Self::PATIENCE))?;
         tls.complete_io(&mut socket)?;
         Ok(StreamOwned::new(tls, socket))
     }

@@ -14,11 +14,13 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 const REQUEST_BYTES: usize = 64 << 10;
 /// How long a caller has for its whole request, however the bytes trickle in.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// An operator has any time, but may not be silent for this long in either direction.
+pub(super) const OPERATORS_SILENCE: Duration = Duration::from_secs(15);
 
 pub(super) struct Request {
     pub(super) path: String,
@@ -50,36 +52,48 @@ impl Response {
     }
 }
 
-/// How large a request may be, and when all of it must have come.
+/// How large a request may be, and how slow.
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     bytes: usize,
+    /// When the head must have come, and the body too unless it may be slow.
     deadline: Instant,
+    /// If it may, the longest pause in it.
+    silence: Option<Duration>,
+    /// How long the caller keeps its place at most, if it does not take its answer.
+    call: Duration,
 }
 
 impl Limits {
     pub(super) fn small(deadline: Instant) -> Self {
-        Self { bytes: REQUEST_BYTES, deadline }
+        Self { bytes: REQUEST_BYTES, deadline, silence: None, call: Duration::from_secs(15) }
     }
 
-    /// For an operator, who may send a page of a backup that ends in the longest device list.
+    /// For an operator, who may be on a slow line, and may send a page of a backup that ends in the
+    /// longest device list.
     pub(super) fn large() -> Self {
-        Self { bytes: 8 << 20, deadline: Instant::now() + 4 * REQUEST_TIMEOUT }
+        let (deadline, call) = (Instant::now() + OPERATORS_SILENCE, Duration::from_secs(1800));
+        Self { bytes: 8 << 20, deadline, silence: Some(OPERATORS_SILENCE), call }
     }
 }
 
 /// Answers one request, if it is within the limits, and closes the stream.
 pub(super) async fn converse<F: Future<Output = io::Result<Response>>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    Limits { bytes, deadline }: Limits,
+    Limits { bytes, deadline, silence, call }: Limits,
     answer: impl Fn(Request) -> F,
 ) -> io::Result<()> {
     let answer = &answer;
     let service = service_fn(|request: hyper::Request<Incoming>| async move {
         let path = request.uri().path().to_owned();
-        let body = Limited::new(request.into_body(), bytes).collect();
-        let body = timeout_at(deadline, body).await?.map_err(io::Error::other)?.to_bytes();
-        answer(Request { path, body }).await.map(|response| response.0)
+        let (mut frames, mut body) = (Limited::new(request.into_body(), bytes), Vec::new());
+        let next_due = || silence.map_or(deadline, |it| Instant::now() + it);
+        while let Some(frame) = timeout_at(next_due(), frames.frame()).await? {
+            body.extend_from_slice(
+                &frame.map_err(io::Error::other)?.into_data().unwrap_or_default(),
+            );
+        }
+        answer(Request { path, body: body.into() }).await.map(|response| response.0)
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -89,5 +103,5 @@ pub(super) async fn converse<F: Future<Output = io::Result<Response>>>(
         .half_close(true)
         .title_case_headers(true)
         .serve_connection(TokioIo::new(stream), service);
-    connection.await.map_err(io::Error::other)
+    timeout(call, connection).await?.map_err(io::Error::other)
 }

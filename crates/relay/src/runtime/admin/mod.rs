@@ -22,12 +22,11 @@ mod revoked_operators;
 use std::io::{self, Read};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Runtime;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -48,8 +47,6 @@ use crate::credentials;
 
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
-/// How long a caller keeps its place at most, if it does not take its answer.
-const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 const MONITORS_ONLY: &str = "only this machine may read that, unless `listen.open_metrics` is set";
 const PATHS: &str = "try /healthz, /readyz, /status or /metrics";
@@ -133,6 +130,9 @@ impl Port {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let generation = credentials::operator_generation(&self.config.federation, chain);
         let rank = generation.map_or(rank, Rank::Operator);
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(stream.get_ref().0)
+            .set_tcp_user_timeout(Some(http::OPERATORS_SILENCE))?;
         let limits = generation.map_or(http::Limits::small(deadline), |_| http::Limits::large());
         http::converse(stream, limits, |request| answer(rank, request)).await
     }
@@ -229,8 +229,7 @@ fn attend_all<F: Future<Output = io::Result<()>> + Send + 'static>(
         let place = reserve(&callers, &socket).or_else(|| callers.enter(&socket, peer.ip()));
         let Some(call) = place.map(|caller| attend(socket, caller)) else { continue };
         let call = async move {
-            let outcome = timeout(CALL_TIMEOUT, call).await;
-            if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
+            if let Err(error) = call.await {
                 tracing::debug!(%error, "an administrative request failed");
             }
         };
