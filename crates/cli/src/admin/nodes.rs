@@ -15,7 +15,7 @@ use super::disks::remedy_for_absence;
 use super::forecast::Estimate;
 use super::reconcile::COPY_THE_LIST;
 use super::{holdings, node_count, returning};
-use crate::exit::usage;
+use crate::exit::{Stop, usage};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Goal {
@@ -68,7 +68,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let before = console.directory.federation.clone();
     let survey = console.checked_survey(&names)?;
     console.skip_silent(&survey);
-    let (_, view) = survey.best()?;
+    let (asked, view) = survey.best()?;
     // A `move` saves a new node's addresses before it is recorded. So they are either read here, or
     // recorded after this version, which makes the order void.
     let since = view.list_version;
@@ -92,10 +92,20 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         holdings::check_readable_without(&console, &names)?;
     }
     let estimate = estimate(&survey, &goals)?;
+    let orders = orders(view, &goals, mode);
+    let delay_s = match goals.iter().any(|(node, goal)| goal.begins_change(node, view)) {
+        true => rehearse(&console, asked, &orders)?,
+        false => 0,
+    };
+    let delay = (delay_s > 0).then(|| format!("Note that {}.", describe_delay(delay_s)));
     if mode.dry_run {
-        let (json, text) = estimate.map(|it| (it.json(), it.text())).unzip();
-        return console.say(json.into(), text.as_deref().unwrap_or("Nothing can be forecast."));
+        let (mut json, text) = estimate.map(|it| (it.json(), it.text())).unzip();
+        json.iter_mut().for_each(|it| it["completion_delay_s"] = json!(delay_s));
+        let text = text.unwrap_or_else(|| "Nothing can be forecast.".into());
+        return console
+            .say(json.into(), Vec::from_iter([text].into_iter().chain(delay)).join("\n"));
     }
+    ensure!(delay_s < u64::MAX, "nothing was ordered: {}", describe_delay(delay_s));
     estimate.inspect(|it| eprintln!("{}", it.text()));
     // Nodes that are down may lose their votes before history has been recoded without them.
     let removes_votes = goals.iter().any(|(node, goal)| {
@@ -106,16 +116,6 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         exposed_bytes(&view.archive)?;
     }
 
-    let mut orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
-    if mode.skip_wait {
-        let members = view.nodes.iter().filter(|it| it.standing.is_member()).map(|it| &it.entry);
-        let is_dying = |(node, goal): &(Member, Goal), member: &Member| {
-            node.uid == member.uid && matches!(goal, Goal::Dead { .. })
-        };
-        let members = members.filter(|member| !goals.iter().any(|it| is_dying(it, member)));
-        let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
-        orders.extend(members.chain(added).map(|node| Order::SkipWait(node.clone())));
-    }
     let is_death = goals.iter().any(|(_, goal)| matches!(goal, Goal::Dead { .. }));
     let mut said = String::new();
     loop {
@@ -127,7 +127,11 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
                     .with_context(|| names.join(", "))?;
                 let waits = goals.iter().any(|it| matches!(it.1, Goal::Active | Goal::Removed));
                 let is_endless = is_recorded && waits && view.completion_delay_s == u64::MAX;
-                ensure!(!is_endless || mode.skip_wait, describe_delay(view.completion_delay_s));
+                ensure!(
+                    !is_endless || mode.skip_wait,
+                    "{}. The order stands until then, or until `hawser admin call-off`",
+                    describe_delay(view.completion_delay_s)
+                );
                 let is_reached = goals.iter().all(|(node, goal)| goal.is_reached(node, &survey));
                 // No list records the death of a node that it has never had.
                 let is_recorded = is_recorded || is_death && is_reached;
@@ -166,6 +170,29 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     Ok(())
 }
 
+fn orders(view: &Status, goals: &[(Member, Goal)], mode: Mode) -> Vec<Order> {
+    let mut orders = Vec::from_iter(goals.iter().map(|(node, goal)| goal.order(node)));
+    if mode.skip_wait {
+        let members = view.nodes.iter().filter(|it| it.standing.is_member()).map(|it| &it.entry);
+        let is_dying = |(node, goal): &(Member, Goal), member: &Member| {
+            node.uid == member.uid && matches!(goal, Goal::Dead { .. })
+        };
+        let members = members.filter(|member| !goals.iter().any(|it| is_dying(it, member)));
+        let added = goals.iter().filter(|(_, goal)| *goal == Goal::Active).map(|(node, _)| node);
+        orders.extend(members.chain(added).map(|node| Order::SkipWait(node.clone())));
+    }
+    orders
+}
+
+/// How many seconds the change would wait for images of the old nodes to expire.
+fn rehearse(console: &Console, asked: &Member, orders: &[Order]) -> Result<u64> {
+    match console.order(asked, &Order::Rehearse(orders.into())) {
+        // Release 0.2.0 has no such order. Any other reason will refuse the change itself.
+        Err(OrderError::Refused(_)) => Ok(0),
+        answer => answer.map_err(|error| anyhow::Error::from(Stop::Offline).context(error)),
+    }
+}
+
 /// Drained nodes stay ready while no active node takes devices, so a drain would then never be done.
 fn check_drain(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
     let (_, view) = survey.best()?;
@@ -191,14 +218,7 @@ fn estimate(survey: &Survey, goals: &[(Member, Goal)]) -> Result<Option<Estimate
     let nodes = |stay| goals.iter().filter(move |(_, goal)| goal.stays() == stay).map(|it| &it.0);
     let estimate =
         Estimate::new(survey, &Vec::from_iter(nodes(true)), &Vec::from_iter(nodes(false)));
-    let begins = |(node, goal): &(Member, Goal)| {
-        let standing = view.node(&node.name).map(|it| it.standing);
-        match goal {
-            Goal::Active => !standing.is_some_and(NodeState::is_member),
-            Goal::Removed => matches!(standing, Some(NodeState::Active | NodeState::Draining)),
-            _ => false,
-        }
-    };
+    let begins = |(node, goal): &(Member, Goal)| goal.begins_change(node, view);
     if goals.iter().any(begins) { estimate.map(Some) } else { Ok(estimate.ok()) }
 }
 
@@ -351,6 +371,16 @@ impl Goal {
             Self::Drained => Order::Drain(node.uid),
             Self::Removed => Order::Remove(node.uid),
             Self::Dead { .. } => Order::DeclareDead(node.uid),
+        }
+    }
+
+    /// Whether it would begin to add or remove a vote.
+    fn begins_change(self, node: &Member, view: &Status) -> bool {
+        let standing = view.node(&node.name).map(|it| it.standing);
+        match self {
+            Self::Active => !standing.is_some_and(NodeState::is_member),
+            Self::Removed => matches!(standing, Some(NodeState::Active | NodeState::Draining)),
+            _ => false,
         }
     }
 

@@ -447,6 +447,14 @@ impl Cluster {
         self.context.request(since, changes)
     }
 
+    /// How long the list's changes would [wait](Status::completion_delay) if these were made too.
+    pub fn completion_delay_after(&self, changes: &[Change]) -> Result<Duration, ChangeError> {
+        let (expiry, mut next) = (&self.context.expiry, self.context.node_list.successor());
+        changes.iter().try_for_each(|change| next.apply(change))?;
+        expiry.review_cap(&mut next);
+        Ok(expiry.completion_delay(&next))
+    }
+
     /// The nodes that this one has been told are dead, though the list does not show it yet.
     pub fn declared_dead(&self) -> Vec<NodeId> {
         self.context.declared_dead()

@@ -69,6 +69,8 @@ pub enum Order {
     /// read. They are refused if a later version has touched any of their nodes. A change that is
     /// given by itself goes by the version that the node has.
     Since(u64, Vec<Order>),
+    /// Makes no change, and is answered with the [`Status::completion_delay_s`] that these would have.
+    Rehearse(Vec<Order>),
     /// Calls off every joining and leaving, and voids the changes that are not recorded yet, if the
     /// list is still at this version. Answered with a [`Withdrawn`] for each that waited on the node.
     CallOff(u64),

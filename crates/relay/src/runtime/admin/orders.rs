@@ -53,6 +53,13 @@ pub(super) fn obey(
                 }
             })
         }
+        Order::Rehearse(orders) => {
+            let federation = config.federation.clone();
+            shared.visit_consensus(move |it| match rehearse(it.cluster(), &orders, &federation) {
+                Ok(delay_s) => Response::json(&delay_s),
+                Err(error) => Response::text(409, error),
+            })
+        }
         Order::Resume => {
             tracing::info!("an operator let the cluster resume");
             Some(Response::json(&shared.visit_consensus(|it| it.cluster_mut().resume())?))
@@ -179,6 +186,15 @@ fn change_nodes(
         tracing::info!(?order, "an operator asked for a change of nodes");
     }
     Ok(is_recorded)
+}
+
+fn rehearse(
+    cluster: &Cluster,
+    orders: &[Order],
+    federation: &Federation,
+) -> Result<u64, Box<dyn Error>> {
+    let changes = orders.iter().map(|order| change(cluster, order, federation));
+    Ok(cluster.completion_delay_after(&changes.collect::<Result<Vec<_>, _>>()?)?.as_secs())
 }
 
 fn change(cluster: &Cluster, order: &Order, federation: &Federation) -> Result<Change, String> {
