@@ -498,6 +498,26 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="HawserOverloaded", severity="page"}' }
 
+  - name: one edge is down, one has no relay, and one turns requests away
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_overloads_total{job="hawser", instance="a"}', values: 0x30 }
+      - { series: 'up{job="hawser-edge", instance="x"}', values: 1x4 0x20 }
+      - { series: 'hawser_edge_ready{job="hawser-edge", instance="y"}', values: 1x4 0x20 }
+      - { series: 'hawser_requests_total{job="hawser-edge", instance="z"}', values: 0+1000x30 }
+      - { series: 'hawser_throttled_total{job="hawser-edge", instance="z"}', values: 0x4 20+20x25 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserEdgeDown", severity="ticket", instance="x"}' }
+          - { value: 1, labels: '{alertname="HawserEdgeNotReady", severity="ticket", instance="y"}' }
+          - { value: 1, labels: '{alertname="HawserOverloaded", severity="page"}' }
+
   - name: a certificate has 30 days and five minutes left
     interval: 1m
     input_series:

@@ -24,6 +24,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has taken no devices for half an hour"
+      - alert: HawserEdgeDown
+        expr: up{job="hawser-edge"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The edge {{ $labels.instance }} does not answer"
+      - alert: HawserEdgeNotReady
+        expr: hawser_edge_ready == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The edge {{ $labels.instance }} takes no devices"
       - alert: HawserShardLeaderless
         expr: max by (shard) (hawser_shard_has_leader) == 0
         for: 30s
@@ -133,7 +145,8 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing its leader"
       - alert: HawserOverloaded
-        expr: sum(rate(hawser_overloads_total[5m]) + rate(hawser_throttled_total[5m])) > 0.01 * sum(rate(hawser_requests_total[5m]))
+        # Edges have only the second, so the two are summed apart.
+        expr: sum(rate(hawser_overloads_total[5m])) + sum(rate(hawser_throttled_total[5m])) > 0.01 * sum(rate(hawser_requests_total[5m]))
         for: 5m
         labels: { severity: page }
         annotations:
@@ -154,7 +167,7 @@ groups:
         expr: min(hawser_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
         labels: { severity: page }
         annotations:
-          summary: "A relay's certificate expires within 3 days"
+          summary: "A relay's or an edge's certificate expires within 3 days"
       - alert: HawserWebCertificateExpiring
         expr: (hawser_web_certificate_expiry_timestamp_seconds > 0) - time() < 10 * 86400
         labels: { severity: ticket }

@@ -7,3 +7,7 @@ scrape_configs:
   - job_name: hawser
     static_configs:
       - targets: ["relay-1:7402", "relay-2:7412", "relay-3:7422"]
+  # List any edges here.
+  - job_name: hawser-edge
+    static_configs:
+      - targets: []

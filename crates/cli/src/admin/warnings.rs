@@ -20,6 +20,10 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(answers().filter_map(|(_, status)| other_layout(federation, status)));
     warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
     warnings.extend(answers().filter_map(|(_, status)| web_certificate(status)));
+    let edges = survey.statuses().flat_map(|it| &it.edges);
+    warnings.extend(
+        edges.filter_map(|it| Some(format!("on {}, {}.", it.name, it.web_warning.as_ref()?))),
+    );
     warnings.extend(view.nodes.iter().filter_map(unwritable_archive));
     warnings.extend(view.impairments().into_iter().filter_map(impaired));
     warnings.extend(view.nodes.iter().filter_map(|node| waiting_death(survey, node)));

@@ -1,8 +1,9 @@
-//! The dashboard and the alerts, held to what a relay really exports and to the manual.
+//! The dashboard and the alerts, held to what a relay and an edge really export and to the manual.
 
 use std::collections::BTreeSet;
 use std::process::Command;
 
+use crate::edge_process::Edge;
 use crate::fleet::{Fleet, HAWSER, eventually};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
@@ -17,7 +18,9 @@ fn metrics(text: &str) -> BTreeSet<&str> {
 
 #[test]
 fn every_metric_that_is_named_exists() {
-    let exported = Fleet::start(1, "").metrics(0);
+    let fleet = Fleet::init_in(1, 1, "").launched();
+    let _edge = Edge::start(&fleet, "quay", 9);
+    let exported = fleet.metrics(0) + &fleet.metrics(9);
     let samples = exported.lines().filter(|line| !line.starts_with('#'));
     let exported: BTreeSet<_> = samples.flat_map(metrics).collect();
     for named in [ALERTS, ALERT_TESTS, DASHBOARD, MANUAL].map(metrics) {

@@ -18,6 +18,9 @@ pub struct EdgeStatus {
     pub newest_version: u32,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
+    /// What is wrong with its certificate for browsers, or soon will be.
+    #[serde(default)]
+    pub web_warning: Option<String>,
     /// Whether it passes on what its devices ask.
     pub serving: bool,
     /// Whether it is sending its devices elsewhere.

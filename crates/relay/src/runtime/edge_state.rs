@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use super::tls::Certificate;
+use crate::admin::WebCertificate;
 use crate::config::EdgeConfig;
 
 /// What an edge's own threads have in common, besides what a relay's have.
@@ -30,6 +31,10 @@ pub(super) struct LinkFigures {
 }
 
 impl State {
+    pub(super) fn web_certificate(&self) -> Option<WebCertificate> {
+        self.certificate.web_status(&self.config.file.address)
+    }
+
     pub(super) fn link(&self) -> MutexGuard<'_, LinkFigures> {
         self.link.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -32,7 +32,16 @@ impl EdgeReport {
         };
         let gateways = shared.gateways.iter().map(|it| it.figures()).collect();
         let (write_limit, machine) = (shared.write_limit(), Machine::measure());
-        Self { link, waiting_for, gateways, certificate_expires_s, write_limit, machine }
+        let web_certificate = state.web_certificate();
+        Self {
+            link,
+            waiting_for,
+            gateways,
+            certificate_expires_s,
+            web_certificate,
+            write_limit,
+            machine,
+        }
     }
 }
 
@@ -77,7 +86,7 @@ fn answer(request: &Request, is_monitor: bool, shared: &Shared, state: &State) -
             "relay": report.link.relay,
             "connections": report.gateways.iter().map(|it| it.gateway.sessions).sum::<u64>(),
             "certificate_expires_s": report.certificate_expires_s,
-            "web_certificate": state.certificate.web_status(&state.config.file.address),
+            "web_certificate": report.web_certificate,
         })),
         ("/metrics", _) => Response::metrics(metrics::render_edge(&report)),
         _ => Response::text(404, PATHS),

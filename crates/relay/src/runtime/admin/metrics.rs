@@ -5,7 +5,7 @@ use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, MetricFamily, MetricType};
 
 use super::report::{EdgeReport, Report};
-use crate::admin::{NodeState, NodeStatus, ShardStatus};
+use crate::admin::{NodeState, NodeStatus, ShardStatus, WebCertificate};
 use crate::flow::Class;
 use crate::latency::{BOUNDS_US, Latencies, Stage};
 use crate::node;
@@ -22,7 +22,7 @@ const NODE: &[Metric<Report>] = &[
     ("changing_nodes", "Nodes that are joining or leaving.",
         |it| members(it, |node| matches!(node.standing, NodeState::Joining | NodeState::Leaving))),
     ("change_waiting", "Whether a change waits for old images to expire, with every joining node up.",
-        |it| (it.status.completion_delay_s > 0
+        |it| ((1..u64::MAX).contains(&it.status.completion_delay_s)
             && members(it, |node| node.standing == NodeState::Joining && !node.live) == 0).into()),
     ("edges", "Edges that this node feeds.", |it| it.status.edges.len() as u64),
     ("edge_connections", "Devices' connections to them.", |it| it.status.edges.iter().map(|edge| edge.connections).sum()),
@@ -42,10 +42,6 @@ const NODE: &[Metric<Report>] = &[
         |it| it.status.nodes_per_leader.into()),
     ("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
         |it| it.status.certificate_expires_s),
-    ("web_certificate_expiry_timestamp_seconds", "When its certificate for browsers expires; 0 if it has none.",
-        |it| it.status.web_certificate.as_ref().map_or(0, |web| web.expires_s)),
-    ("web_certificate_unusable", "Whether browsers refuse that certificate, for its dates or its host.",
-        |it| it.status.web_certificate.as_ref().is_some_and(|web| !web.usable).into()),
     ("resident_bytes", "The process's memory.", |it| it.machine.resident_bytes),
     ("disk_bytes", "The size of the data directory's file system.", |it| disk(it, |disk| disk.capacity_bytes)),
     ("disk_free_bytes", "What is free of it.", |it| disk(it, |disk| disk.free_bytes)),
@@ -179,6 +175,14 @@ const EDGE: &[Metric<EdgeReport>] = &[
 ];
 
 #[rustfmt::skip]
+const WEB: &[Metric<Option<WebCertificate>>] = &[
+    ("web_certificate_expiry_timestamp_seconds", "When its certificate for browsers expires; 0 if it has none.",
+        |it| it.as_ref().map_or(0, |web| web.expires_s)),
+    ("web_certificate_unusable", "Whether browsers refuse that certificate, for its dates or its host.",
+        |it| it.as_ref().is_some_and(|web| !web.usable).into()),
+];
+
+#[rustfmt::skip]
 const GATEWAYS: &[Metric<Figures>] = &[
     ("connections", "Devices' connections.", |it| it.gateway.sessions),
     ("backlogged_connections", "Connections waiting their turn at history.", |it| it.gateway.backlogged),
@@ -227,7 +231,7 @@ fn shards(report: &Report, test: impl Fn(&ShardStatus) -> bool) -> u64 {
 }
 
 pub(super) fn render(report: &Report) -> String {
-    let mut families = common(&report.gateways, Some(&report.node));
+    let mut families = common(&report.gateways, &report.status.web_certificate, Some(&report.node));
     let mut put =
         |name, help, samples: Vec<(Label, u64)>| families.push(scalars(name, help, samples));
     for (name, help, value) in NODE {
@@ -249,15 +253,22 @@ pub(super) fn render(report: &Report) -> String {
 pub(super) fn render_edge(report: &EdgeReport) -> String {
     let own =
         EDGE.iter().map(|(name, help, value)| scalars(name, help, vec![(None, value(report))]));
-    encode(common(&report.gateways, None).into_iter().chain(own).collect())
+    encode(common(&report.gateways, &report.web_certificate, None).into_iter().chain(own).collect())
 }
 
 /// What relays and edges both have.
-fn common(gateways: &[Figures], node: Option<&node::Stats>) -> Vec<MetricFamily> {
+fn common(
+    gateways: &[Figures],
+    web: &Option<WebCertificate>,
+    node: Option<&node::Stats>,
+) -> Vec<MetricFamily> {
     let mut families = Vec::new();
     let mut put =
         |name, help, samples: Vec<(Label, u64)>| families.push(scalars(name, help, samples));
     put("build_info", "Always 1.", vec![(label("version", &env!("CARGO_PKG_VERSION")), 1)]);
+    for (name, help, value) in WEB {
+        put(name, help, vec![(None, value(web))]);
+    }
     for (name, help, value) in GATEWAYS {
         put(name, help, vec![(None, gateways.iter().map(value).sum())]);
     }

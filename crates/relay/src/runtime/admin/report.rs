@@ -44,6 +44,7 @@ pub(super) struct EdgeReport {
     pub(super) waiting_for: Option<String>,
     pub(super) gateways: Vec<Figures>,
     pub(super) certificate_expires_s: u64,
+    pub(super) web_certificate: Option<crate::admin::WebCertificate>,
     pub(super) write_limit: Option<f64>,
     pub(super) machine: Machine,
 }

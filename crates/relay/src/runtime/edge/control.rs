@@ -21,7 +21,7 @@ pub(crate) struct Hello {
     pub(super) address: String,
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(super) connections: u32,
     /// How many more it could take.
@@ -32,6 +32,9 @@ pub(crate) struct Report {
     pub(super) is_draining: bool,
     /// That of the certificate which it shows devices, and may have renewed since it linked.
     pub(super) certificate_expires_s: u64,
+    /// Of its certificate for browsers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) web_warning: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -235,6 +235,7 @@ impl Thread {
                 version: hello.version.clone(),
                 newest_version: hello.protocol,
                 certificate_expires_s: report.certificate_expires_s,
+                web_warning: report.web_warning.clone().filter(is_printable),
                 serving: report.is_serving,
                 draining: report.is_draining,
                 connections: report.connections.into(),
@@ -249,6 +250,12 @@ impl Thread {
     }
 }
 
+/// Whether an edge's words may reach the operator's terminal.
+fn is_printable(text: &impl AsRef<str>) -> bool {
+    text.as_ref().len() <= 300
+        && text.as_ref().bytes().all(|it| it.is_ascii_graphic() || it == b' ')
+}
+
 /// The version for an edge's link, or why it may not have one.
 fn judge(
     federation: &Federation,
@@ -256,9 +263,7 @@ fn judge(
     edge: &str,
     hello: &Hello,
 ) -> Result<u32, String> {
-    // These reach the operator's terminal.
-    let is_plain =
-        |text: &&String| text.len() <= 300 && text.bytes().all(|it| it.is_ascii_graphic());
+    let is_plain = |text: &&String| is_printable(text) && !text.contains(' ');
     let link = versions.accept(hello.protocol.min(versions.in_force)).map_err(|it| it.detail)?;
     if ![&hello.version, &hello.address].iter().all(is_plain) {
         return Err("its `address` and its version must be plain ASCII".into());

@@ -276,6 +276,7 @@ impl Thread {
                 is_serving,
                 is_draining,
                 certificate_expires_s: self.state.certificate.expires_s(),
+                web_warning: self.state.web_certificate().and_then(|it| it.warning),
             }));
         }
         let (mut figures, relay) = (self.state.link(), self.uplink.relay().filter(|_| is_serving));
