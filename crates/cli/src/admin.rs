@@ -56,7 +56,8 @@ pub(crate) struct Args {
 enum Command {
     /// Show the nodes and edges, what they lead, how far they lag, and how many more may be lost
     ///
-    /// Exits with 9 if writes have stopped, and with 5 if no node answers.
+    /// Exits with 9 if writes have stopped, with 5 if no node answers, and with 1 on any other fault
+    /// that needs you, such as history that cannot be read, or a rollback.
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
@@ -160,6 +161,8 @@ enum Command {
         mode: Mode,
     },
     /// Give nodes or edges new keys and certificates, which they take up on SIGHUP
+    ///
+    /// For a node that does not answer, it also makes whatever else that node's folder lacks.
     Renew {
         /// [default: every node of the cluster, every edge, and the operator]
         nodes: Vec<String>,

@@ -32,6 +32,17 @@ impl Permit {
         self.folders().next().is_some()
     }
 
+    /// What is wrong, if there is such a file and none that counts.
+    pub(crate) fn warning(&self) -> Option<String> {
+        let stray =
+            self.0.iter().map(|it| it.join(FILE)).find(|it| it.exists() && !self.is_held())?;
+        Some(format!(
+            "{} counts for nothing, as this user could not delete it. If a cluster is to be founded, \
+             move it to `data_dir`. Otherwise delete it",
+            stray.display()
+        ))
+    }
+
     /// Whether the operator has said that the cluster is founded for a restore.
     pub(crate) fn is_for_restore(&self) -> bool {
         self.0.iter().any(|it| it.join("await-restore").exists())

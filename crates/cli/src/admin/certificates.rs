@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_relay::federation::{Directory, Member};
+use hawser_relay::federation::{Directory, Member, is_edge_name};
 use serde_json::json;
 
 use super::addresses;
@@ -90,11 +90,14 @@ pub(super) fn renew(
 ) -> Result<()> {
     let federation = &directory.federation;
     let mut edges = directory.edges();
+    let linked = survey.statuses().flat_map(|it| &it.edges).map(|it| it.name.clone());
+    edges.extend(linked.filter(|it| is_edge_name(it)));
     edges.retain(|edge| names.is_empty() || names.contains(edge));
-    if let Some(name) = edges.iter().find(|it| !names.is_empty() && survey.is_edge_revoked(it)) {
+    let is_revoked = |edge: &str| survey.is_edge_revoked(edge) || directory.is_edge_revoked(edge);
+    if let Some(name) = edges.iter().find(|it| !names.is_empty() && is_revoked(it)) {
         bail!("edge {name} is revoked for good; certify its replacement under another name");
     }
-    edges.retain(|edge| !survey.is_edge_revoked(edge));
+    edges.retain(|edge| !is_revoked(edge));
     let nodes: Vec<_> = match names {
         [] => federation.nodes.iter().filter(|node| node.listed).chain(joining).collect(),
         _ => names
@@ -107,16 +110,28 @@ pub(super) fn renew(
         directory.renew_operator(lifetime)?;
     }
     nodes.iter().try_for_each(|node| directory.renew(node, lifetime))?;
+    // A node that answers has its own directory key, and a second would only be one more to steal.
+    let mut remade = Vec::new();
+    for node in nodes.iter().filter(|it| survey.of(&it.name).is_none()) {
+        remade.extend(directory.complete(node)?.then_some(node.name.as_str()));
+    }
     let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
     edges.iter().try_for_each(|edge| directory.renew_edge(edge, lifetime))?;
     let folders = names.iter().map(|it| directory.folder(it));
     let folders = folders.chain(edges.iter().map(|it| directory.edge_folder(it)));
     let folders = Vec::from_iter(folders.map(|it| it.display().to_string()));
-    let text = format!(
-        "Copy the .crt and .key files to each machine, and send it SIGHUP (systemctl reload hawser):\n  {}",
+    let mut text = format!(
+        "Copy the .crt file and its key to each machine, and send it SIGHUP (systemctl reload hawser):\n  {}",
         folders.join("\n  ")
     );
-    say(json, json!({ "nodes": names, "edges": edges, "folders": folders }), text)
+    if !remade.is_empty() {
+        text += &format!(
+            "\nThese did not answer, so their whole folders were made again, with the default settings: {}.\n\
+             Install such a folder only if the node's own is lost.",
+            remade.join(", ")
+        );
+    }
+    say(json, json!({ "nodes": names, "edges": edges, "folders": folders, "remade": remade }), text)
 }
 
 /// Fails if the nodes have a key for Web Push, and this directory has none or another.

@@ -51,6 +51,11 @@ pub(super) fn revoke(console: &Console, name: &str, is_unlisted: bool) -> Result
     let why = "give the edge's name as it was certified: in lower case, and without .edge.invalid";
     ensure!(is_edge_name(name), usage(why));
     console.decree(Decree::RevokeEdge(edge_name(name)))?;
+    if console.directory.edges().contains(name)
+        && let Err(error) = console.directory.note_revoked_edge(name)
+    {
+        eprintln!("Warning: {error}. Delete that edge's folder.");
+    }
     let text = format!("Edge {name} is revoked for good. Give its replacement another name.");
     console.say(json!({ "edge": name, "state": "revoked" }), text)
 }

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use hawser_relay::admin::{Order, Rollback, Status};
 use serde_json::json;
 
@@ -31,6 +31,25 @@ pub(super) fn describe(rollback: Rollback) -> String {
     )
 }
 
+/// The cluster's version, if that is from before an upgrade that was finished from this directory.
+fn undone_upgrade(console: &Console, survey: &Survey) -> Option<u32> {
+    let (_, view) = survey.best().ok().filter(|(_, view)| view.takes_devices())?;
+    let version =
+        survey.statuses().map(|it| it.cluster_version).fold(view.cluster_version, Ord::max);
+    (version < console.directory.finished_version()).then_some(version)
+}
+
+/// Relays of the earlier release cannot check devices' proofs of such a rollback, so they report none.
+pub(super) fn check_version(console: &Console, survey: &Survey) -> Result<()> {
+    let Some(version) = undone_upgrade(console, survey) else { return Ok(()) };
+    bail!(
+        "the logs have been ROLLED BACK: the cluster is at version {version}, though its upgrade to \
+         {} was finished. Whatever was acknowledged since those disks were copied is lost. See \
+         \"After a rollback\" in the operations guide",
+        console.directory.finished_version()
+    )
+}
+
 fn period(rollback: Rollback) -> String {
     let [from, until] = [rollback.from_ms, rollback.until_ms].map(|ms| {
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(ms))
@@ -41,8 +60,12 @@ fn period(rollback: Rollback) -> String {
 pub(super) fn acknowledge(console: &Console) -> Result<()> {
     let mut survey = console.survey(&[]);
     survey.best()?;
+    let undone = undone_upgrade(console, &survey);
+    undone.iter().try_for_each(|version| console.directory.set_finished_version(*version))?;
     let Some(rollback) = reported(&survey) else {
-        return console.say(json!({ "acknowledged": null }), "No rollback is reported.");
+        let text =
+            undone.map_or("No rollback is reported.", |_| "Acknowledged the loss of the upgrade.");
+        return console.say(json!({ "acknowledged": null }), text);
     };
     let (order, began) = (Order::AcknowledgeRollbacks(rollback.until_ms), Instant::now());
     while reported(&survey).is_some_and(|it| it.from_ms < rollback.until_ms) {

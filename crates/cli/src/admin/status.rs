@@ -76,6 +76,7 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     ensure!(!unreadable, "some acknowledged history cannot be read");
     check_one_list(console, survey)?;
     check_not_rolled_back(survey)?;
+    rollback::check_version(console, survey)?;
     call_off::check_none_aborted(view)
 }
 

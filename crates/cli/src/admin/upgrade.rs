@@ -12,6 +12,8 @@ pub(super) fn finish(console: &Console) -> Result<()> {
     ensure!(view.cluster_version > 0, "the relays' release has no rolling upgrades");
     let (version, mut was_ordered) = (goal(&view), false);
     let is_raised = version > view.cluster_version;
+    // Raising it again would hide that.
+    super::rollback::check_version(console, &console.survey(&[]))?;
     loop {
         let survey = console.survey(&[]);
         let (_, view) = survey.best()?;
@@ -32,6 +34,9 @@ pub(super) fn finish(console: &Console) -> Result<()> {
             break;
         }
         console.pause()?;
+    }
+    if is_raised && let Err(error) = console.directory.set_finished_version(version) {
+        eprintln!("Warning: {error}.");
     }
     let text = match is_raised {
         true => format!("The cluster is now at version {version}. No node can be rolled back."),

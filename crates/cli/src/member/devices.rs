@@ -396,6 +396,7 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     let mut object = shape::peer(&me);
     (object["federation"], object["relay"]) = (json!(federation), json!(relay));
     object["queued"] = json!(queued);
+    object["clock_skew_ms"] = json!(client.state().borrow().clock_skew_ms);
     object["waits"] = (waits.iter())
         .map(|(group, _, wait)| json!({ "group": group.to_string(), "wait": wait.name() }))
         .collect();

@@ -77,7 +77,7 @@ fn an_edge_that_loses_its_relay_before_it_hears_the_order_is_not_reported_as_dra
 /// Bug EG5.
 #[test]
 fn no_node_takes_an_edges_name_and_a_revoked_edge_gets_no_new_key() {
-    let fleet = Fleet::init_in(1, 1, "").launched();
+    let mut fleet = Fleet::init_in(1, 1, "").launched();
     for (name, at) in [("quay", 8), ("pier", 9)] {
         fleet.admin(&["certify-edge", &format!("{name},r0,{}", fleet.address(at))]);
     }
@@ -91,6 +91,10 @@ fn no_node_takes_an_edges_name_and_a_revoked_edge_gets_no_new_key() {
     fleet.admin_refuses(&["renew", "pier"], "revoked for good");
     let renewed = fleet.admin(&["renew"]);
     assert!(renewed.contains("quay") && !renewed.contains("pier"), "{renewed}");
+
+    // Bug KA39.
+    fleet.end(0, "KILL");
+    fleet.admin_refuses(&["renew", "pier"], "revoked for good");
 }
 
 #[test]

@@ -19,6 +19,7 @@ use crate::file::{self, FileError};
 use crate::push::{KEY_FILE, VapidKey};
 
 pub(super) const ROOT_KEY: &str = "authority/tls-root.key";
+const FINISHED: &str = "finished-upgrade";
 pub(super) const LIFETIME: Duration = YEAR.saturating_mul(5);
 pub(super) const SECRET: u32 = 0o600;
 pub(crate) const PUBLIC: u32 = 0o644;
@@ -165,10 +166,39 @@ impl Directory {
         self.publish()
     }
 
+    /// The version to which an upgrade was last finished from this directory, or zero.
+    pub fn finished_version(&self) -> u32 {
+        fs::read_to_string(self.path.join(FINISHED)).map_or(0, |it| it.trim().parse().unwrap_or(0))
+    }
+
+    /// Notes that. It is not in the public file, which the earlier release must be able to read.
+    pub fn set_finished_version(&self, version: u32) -> Result<(), DirectoryError> {
+        let _lock = lock(&self.path)?;
+        write(&self.path.join(FINISHED), &format!("{version}\n"), PUBLIC)
+    }
+
     /// Gives a node's folder a new key and certificate.
     pub fn renew(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
         let _lock = lock(&self.path)?;
         self.issue(node, lifetime)
+    }
+
+    /// Makes whatever else a node's folder lacks, as when that was lost with its machine. Returns whether
+    /// it lacked a directory key or settings.
+    pub fn complete(&self, node: &Member) -> Result<bool, DirectoryError> {
+        let (_lock, folder) = (lock(&self.path)?, self.folder(&node.name));
+        let [lacks_key, lacks_config, lacks_push_key] =
+            ["directory.key", "relay.toml", KEY_FILE].map(|it| !folder.join(it).exists());
+        if lacks_key {
+            self.issue_directory_key(&node.name)?;
+        }
+        if lacks_config {
+            write(&folder.join("relay.toml"), &NodePlan::from(node).config(), PUBLIC)?;
+        }
+        if lacks_push_key && self.push_key().exists() {
+            self.copy_push_key(&node.name)?;
+        }
+        write(&folder.join(FILE), &self.text(), PUBLIC).map(|()| lacks_key || lacks_config)
     }
 
     /// Gives the operator a new key and certificate.
@@ -247,14 +277,18 @@ impl Directory {
     ) -> Result<PathBuf, DirectoryError> {
         let config = self.folder(&node.name).join("relay.toml");
         self.issue(self.federation.node(&node.name).expect("it was just described"), lifetime)?;
-        let authority = load_authority(&self.path, &self.federation)?;
-        let key = authority.endorse(SigningKey::from_seed(&rand::random())).to_bytes();
-        write(&config.with_file_name("directory.key"), &(hex::encode(key) + "\n"), SECRET)?;
+        self.issue_directory_key(&node.name)?;
         if self.push_key().exists() {
             self.copy_push_key(&node.name)?;
         }
         write(&config, &node.config(), PUBLIC)?;
         Ok(config)
+    }
+
+    fn issue_directory_key(&self, node: &str) -> Result<(), DirectoryError> {
+        let authority = load_authority(&self.path, &self.federation)?;
+        let key = authority.endorse(SigningKey::from_seed(&rand::random())).to_bytes();
+        write(&self.folder(node).join("directory.key"), &(hex::encode(key) + "\n"), SECRET)
     }
 
     fn lock_and_merge(&mut self) -> Result<File, DirectoryError> {

@@ -18,6 +18,8 @@ use super::node_plan::{NodePlan, fill};
 use super::{FILE, Federation, split_address};
 
 const CONFIG: &str = include_str!("edge.toml");
+/// The file that marks a revoked edge's folder.
+const REVOKED: &str = "revoked";
 
 /// An edge to make.
 #[derive(Debug, Clone)]
@@ -121,6 +123,17 @@ impl Directory {
     pub fn renew_edge(&self, edge: &str, lifetime: Duration) -> Result<(), DirectoryError> {
         let _lock = lock(&self.path)?;
         self.issue_edge(edge, lifetime)
+    }
+
+    /// Notes that an edge is revoked, for when no relay can be asked.
+    pub fn note_revoked_edge(&self, edge: &str) -> Result<(), DirectoryError> {
+        let _lock = lock(&self.path)?;
+        write(&self.edge_folder(edge).join(REVOKED), "This edge is revoked for good.\n", PUBLIC)
+    }
+
+    /// Whether that has been noted.
+    pub fn is_edge_revoked(&self, edge: &str) -> bool {
+        self.edge_folder(edge).join(REVOKED).exists()
     }
 
     /// The host is not a second name, as it is for a node: a later node could be named after it.

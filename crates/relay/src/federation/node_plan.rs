@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
-use super::Member;
+use super::{Member, split_address};
 
 const CONFIG: &str = include_str!("relay.toml");
 
@@ -83,6 +83,26 @@ impl NodePlan {
             ("$data", self.data_dir.to_string_lossy().into()),
         ];
         fill(CONFIG, &values, &self.dial)
+    }
+}
+
+/// The plan by which a node could have been made.
+impl From<&Member> for NodePlan {
+    fn from(node: &Member) -> Self {
+        let listen = |address: &str| {
+            let (host, port) = split_address(address).unwrap_or_default();
+            Self::new("", "", host, [port; 3]).listen_devices
+        };
+        let Member { name, region, address, peer_address, admin_address, .. } = node.clone();
+        Self {
+            listen_devices: listen(&address),
+            listen_peers: listen(&peer_address),
+            listen_admin: listen(&admin_address),
+            address,
+            peer_address,
+            admin_address,
+            ..Self::new(&name, &region, "", [0; 3])
+        }
     }
 }
 

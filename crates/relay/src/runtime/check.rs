@@ -117,6 +117,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     warnings.extend(
         certificate.web_status(&listed.unwrap_or(member).address).and_then(|it| it.warning),
     );
+    warnings.extend(config.permit.warning());
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }

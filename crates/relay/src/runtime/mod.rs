@@ -166,6 +166,7 @@ impl Relay {
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
         let mut node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        config.permit.warning().inspect(|warning| tracing::warn!("{warning}"));
         if config.permit.is_for_restore() {
             node.await_restore();
         }
