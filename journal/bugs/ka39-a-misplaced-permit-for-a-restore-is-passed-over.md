@@ -2,14 +2,14 @@
 
 Bug: KA39
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
-Open: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags.
+**How it showed.** Three things were found by reading.
 
-- **What.** A restore's permit in the wrong folder is passed over in silence, and the error then blames the network. `status --json` does not show that the time lags. `renew` renews a revoked edge if no relay answers
-- **Recorded in.** `runs/a-newcomer-follows-the-guides.md:56,59`, `runs/trying-to-break-cold-starts.md:30`, `bugs/eg5-…:15`
-- **Evidence.** Inferred
+| | Fix |
+|---|---|
+| A `may-found` that the relay could not delete was passed over in silence, and `admin restore` then blamed the network | The relay's log and `relay --check` name the file. `restore` says what a cluster with no leader needs |
+| `hawser status --json` did not show that the relays' time lags | It has `clock_skew_ms` |
+| `renew` gave a revoked edge a new key if no relay answered | `revoke-edge` marks the edge's folder. Another operator's folder has no mark, but relays refuse that key anyway |
 
-**Fix.** None has been tried.
-
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Tests.** [The guide's own steps](../../audit/bugs/pilot/xu7_xw8_xw4_the_guides_own_steps.py), and `no_node_takes_an_edges_name_and_a_revoked_edge_gets_no_new_key`.

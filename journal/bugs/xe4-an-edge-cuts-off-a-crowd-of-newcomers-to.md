@@ -2,23 +2,14 @@
 
 Bug: XE4
 
-Found by: the independent test of edges at `598afa08`. What follows is of that commit.
+Found by: the independent test of edges at `598afa08`.
 
-Open: An edge cuts off a crowd of newcomers to a large group.
+**How it showed.** 400 people on slow links were added to a group of 4,000. Their edge cut off 119, held 662 MB, and was sent 776 MiB for a tree of 2 MB.
 
-**Harm:** broken promise: honest devices are cut off. They finish on a relay. **Takes:** plain use.
+**Cause.** Each Entry crossed whole, and was decoded into memory of its own. A gateway counts a shared tree once by its address, so on an edge each counted in full.
 
-**Steps.** 400 people on links of 2 Mbit/s are added to a group of 4,000 at once. About 240 are online, on one edge with one gateway.
+**Fix.** A tree or a large Welcome [crosses once](../../crates/relay/src/edge/pieces.rs), and later Entries name it by number. The relay compares bytes, as a hash would cost more than that. It also tells the edge what to forget, in the same lane, so the two cannot disagree. An edge of 0.2.0 is sent whole Entries.
 
-**Expected:** nobody is cut off, as on a relay (0 in three controls). **Got:** the edge cut off 119, held 662 MB, and was sent 776 MiB for a tree of 2 MB.
-With 600 added to 7,000 and two gateways, it cut off 390 with "too many records are unread", held 968 MB and was sent 2.7 GB. Entry took up to 50 s, against 43 s with no edge. Four runs of four, in three sizes.
+**Cost.** Each link keeps up to 64 MiB of pieces for a minute, at both ends.
 
-**Promise:** Q179: honest use is refused nothing. R44: large trees work through an edge as through a relay. `one-edge.toml` has a goal of 500 MB.
-
-**Cause** (the refusal and the bytes are confirmed; the rest was read): the feeder encodes each Entry whole (`Served::notify`), and the edge decodes each into its own memory (edge/wire.rs:210). `pins::review` counts a shared tree once by its address (`Outbox::large_pieces`, gateway/outbox.rs:107), so on an edge each counts in full against 256 MiB.
-
-**Rule:** a tree crosses to an edge once, by its hash, and its readers share it.
-
-**Fix.** None has been tried.
-
-**Test.** `audit/bugs/edges/xe4_an_edge_cuts_off_a_crowd_of_newcomers.py`, expected to fail.
+**Tests.** `a_tree_crosses_to_an_edge_once_and_its_readers_share_it`, and [the first case](../../audit/bugs/edges/xe4_an_edge_cuts_off_a_crowd_of_newcomers.py).

@@ -2,20 +2,12 @@
 
 Bug: XE5
 
-Found by: the independent test of edges at `598afa08`. What follows is of that commit.
+Found by: the independent test of edges at `598afa08`.
 
-Open: `admin drain-edge` never ends if `cluster.balance` is false.
+**How it showed.** With `cluster.balance = false`, `drain-edge` printed nothing and never ended.
 
-**Harm:** minor, a hang with no word. **Takes:** plain use of a documented setting.
+**Cause.** The order travelled in the Roster, which a node made only if it was told its load.
 
-**Steps.** Set `balance = false`, start an edge, and run `hawser admin drain-edge east-a`. **Got:** it printed nothing in 60 s, and the edge ran on. Three runs of three. With the default it ends in 0.7 s.
+**Fix.** Such a node sends a Roster with only its orders.
 
-**Promise:** docs/operations.md, Edges: the edge exits within five seconds (R40).
-
-**Cause** (read): the order travels in the Roster, which `review_balance` makes only if the node is told its load (crates/relay/src/node/referrals.rs:43). Such a relay refers no device to an edge either, which the guide does not say.
-
-**Rule:** an order to an edge does not depend on the balance.
-
-**Fix.** None has been tried.
-
-**Test.** `audit/bugs/edges/xe5_drain_edge_never_ends_without_balance.py`, expected to fail.
+**Test.** [The first case](../../audit/bugs/edges/xe5_drain_edge_never_ends_without_balance.py).

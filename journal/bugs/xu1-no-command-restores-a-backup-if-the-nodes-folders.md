@@ -2,27 +2,12 @@
 
 Bug: XU1
 
-Found by: the independent test as a member of the public at `598afa08`. What follows is of that commit.
+Found by: the independent test as a member of the public at `598afa08`.
 
-Open: No command restores a backup if the nodes' folders went with their machines.
+**How it showed.** With `authority/`, `push.key`, `federation.toml` and a backup, but no `nodes/NAME/`, no command gave a node that could start. `renew` wrote no `relay.toml` or `directory.key`, and `certify` refused the old names.
 
-**Harm:** broken promise: the backup is of no use when it is needed. **Takes:** a rare fault, the loss of every machine, and a natural reading of the guide.
+**Cause.** Those files were written only for a new name.
 
-**Steps.** Keep `authority/`, `push.key`, `operator/` and `federation.toml`, and leave each `nodes/NAME/` on its node only. Make a backup. Lose the three machines.
+**Fix.** `renew` makes whatever else the folder of a node lacks, if that node does not answer. It replaces neither file, and makes no second directory key for a node that runs. The guide marks `federation.toml` to be backed up.
 
-**Expected:** whoever has the authority's key can equip nodes and restore. **Got:**
-- `renew` writes only `node.crt` and `node.key`. There is no `relay.toml`, and no `directory.key`, without which a relay does not start.
-- `certify` refuses the old names. With new names it works, but `forget`, `add`, `replace`, `declare-dead` and `restore` all exit with 5, as they ask only the lost nodes.
-
-**Promise:** R133. The guide's table marks only `authority/` and `push.key` "to back up", and says that `nodes/NAME/` is for "that node alone". Its section on backups does say to keep "a copy of your federation folder".
-That copy can be short too. With several operators, a node's folder is only where it was certified, and `admin backup` elsewhere gives no warning. With one such node of three, `declare-dead --accept-loss` got past it (once).
-
-There is a way out that no guide gives (tried once): certify dummy nodes, take their `directory.key` files for the old nodes, and supply each `relay.toml` by hand.
-
-**Cause** (read, and it fits): only `equip` writes those files (relay/src/federation/directory.rs:243), and only for a new name. `renew` (line 169) does not.
-
-**Rule:** the authority's key and `federation.toml` are enough to make any listed node's whole folder again.
-
-**Fix.** None has been tried.
-
-**Test.** `audit/bugs/durability/xu1_a_restore_needs_the_lost_nodes_folders.py`, expected to fail.
+**Test.** [The first case](../../audit/bugs/durability/xu1_a_restore_needs_the_lost_nodes_folders.py), which now also restores at other addresses, with no `operator/`.

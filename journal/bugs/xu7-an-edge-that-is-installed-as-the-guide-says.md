@@ -2,30 +2,12 @@
 
 Bug: XU7, XW8
 
-Found by: the independent test as a member of the public at `598afa08`. What follows is of that commit.
+Found by: the independent test as a member of the public at `598afa08`.
 
-Open: An edge that is installed as the guide says cannot read its key.
+**How it showed.** An edge's folder was copied to `/etc/hawser`, as the guide said. The unit's user could not read `edge.key`.
 
-**As XU7.**
+**Cause.** The key has mode 600, and the guide lacked the `install` line that relays have. No test played the guide.
 
-**Harm:** broken promise. **Takes:** plain use.
+**Fix.** The guide has that line, and the one for renewing an edge.
 
-**Steps.** As the guide says, copy `edges/east-a/` to `/etc/hawser`, and run the unit's command as the unit's user. It was also seen once with the real package.
-
-**Expected:** it runs. **Got:** "cannot read /etc/hawser/edge.key: Permission denied". There is no `edge --check` to find that first.
-
-**Promise:** R30, R165. **Cause** (confirmed by the control): the key has mode 600, and docs/operations.md:122 lacks the `install -g hawser -m 640` that relays have.
-
-**Rule:** `scripts/check-install` plays the guide's steps for a relay and an edge, as the unit's user.
-
-**As XW8.**
-
-- **Harm:** a step that cannot be finished, minor. **Takes:** plain use.
-- **Steps:** copy `edges/east-a/` to `/etc/hawser` as root, and run it as another user, as the unit does. The script uses `setpriv`, not systemd.
-- **Got:** "cannot read /etc/hawser/edge.key: Permission denied". It starts with the relays' `install -g hawser -m 640`.
-- **Runs:** 2 of 2. **Cause:** docs/operations.md:122. The key's mode is 600.
-- **Rule:** `scripts/check-install` starts a relay and an edge by the guide's own lines.
-
-**Fix.** None has been tried.
-
-**Test.** `audit/bugs/durability/xu7_an_edge_installed_by_the_guide_cannot_read_its_key.py` and `audit/bugs/pilot/xw8_an_edge_installed_by_the_guide_cannot_read_its_key.py`, expected to fail.
+**Tests.** [The guide's own steps](../../audit/bugs/pilot/xu7_xw8_xw4_the_guides_own_steps.py) runs its shell blocks as they stand, for three relays and an edge, as the units' user and with a read-only `/etc`. No systemd runs. The first cases are [XU7's](../../audit/bugs/durability/xu7_an_edge_installed_by_the_guide_cannot_read_its_key.py) and [XW8's](../../audit/bugs/pilot/xw8_an_edge_installed_by_the_guide_cannot_read_its_key.py).

@@ -2,19 +2,15 @@
 
 Bug: XW2
 
-Found by: the independent trial of a pilot at `598afa08`. What follows is of that commit.
+Found by: the independent trial of a pilot at `598afa08`.
 
-Open: A fallback address that is set later is in no clerk's invitations.
+**How it showed.** A fallback address was set after the clerk had enrolled. Once the first relays were replaced, the people whom she had invited since, and their recovery codes, found no relay.
 
-- **Harm:** broken promise. Devices and recovery codes are stranded. **Takes:** plain use, and then replacing the first relays.
-- **Steps:** `init` with no fallback. The clerk enrols. Put `fallback_address` in `federation.toml`, as the guide allows, copy it to the nodes and restart them. The operator then invites bob, and the clerk invites ana and makes her a recovery code. Replace the three relays while those phones are away.
-- **Expected:** all three dial the fallback. **Got:** bob does. Ana and her recovery code exit with 5, trying only the old addresses. Nothing warns anybody beforehand. A clerk invites nearly everyone.
-- With the address set before the clerk enrols, all of them find it. `HAWSER_RELAY` is the way out on the command line.
-- **Runs:** 3 of 3.
-- **Promise:** D122, and docs/operations.md:111.
-- **Cause:** `crates/client/src/native/clerk.rs:34` copies the federation that the clerk's own device has. A device learns the address only from its own invitation. By the same reading, a changed address is missed too, and so is a link.
-- **Rule:** relays tell devices the fallback address, with the list of relays.
+**Cause.** A device learned the address only from its own invitation, and a clerk copies her device's list.
 
-**Fix.** None has been tried.
+**Fix.** A relay's Ready has the address. A device keeps earlier ones too, so no relay can take one away, and links name the latest. A clerk takes her device's list again before she signs.
+The list of relays could not carry it: that is sent only if its digest differs, and 0.2.0's devices leave the address out of theirs.
 
-**Test.** `audit/bugs/pilot/xw2_a_clerks_invitations_lack_the_fallback_address.py`, expected to fail.
+**Cost.** The address's length and three bytes, in each greeting by a relay.
+
+**Tests.** `a_link_has_the_latest_fallback_address_and_a_device_keeps_the_earlier_ones`, and [the first case](../../audit/bugs/pilot/xw2_a_clerks_invitations_lack_the_fallback_address.py).

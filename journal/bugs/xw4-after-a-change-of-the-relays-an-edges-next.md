@@ -2,18 +2,12 @@
 
 Bug: XW4
 
-Found by: the independent trial of a pilot at `598afa08`. What follows is of that commit.
+Found by: the independent trial of a pilot at `598afa08`.
 
-Open: After a change of the relays, an edge's next restart strands it.
+**How it showed.** The first three relays were replaced. The edge followed, but after a restart it dialled only the old ones.
 
-- **Harm:** the guide is wrong, and the outage comes much later. **Takes:** plain use.
-- **Steps:** replace the first three relays, and copy `federation.toml` "to every node". The edge follows, and is ready. Restart it.
-- **Expected:** it links. **Got:** it dials only the old relays, and was still unready after 30 s. `status` says "not linked" and exits with 0, and no alert fires (XW5). An edge that was given the file starts. Moving all three relays with `admin move` did the same, in 1 run.
-- **Runs:** 3 of 3.
-- **Promise:** docs/operations.md:100, and "Edges".
-- **Cause:** an edge stores nothing. Neither the guide nor `crates/cli/src/admin/reconcile.rs:12` names edges.
-- **Rule:** every step that says "every node" says "and edge". `status` should warn of an edge whose file is stale.
+**Cause.** An edge stored nothing, and no step gave it the new `federation.toml`.
 
-**Fix.** None has been tried.
+**Fix.** An edge saves its relays in `learned/nodes.toml`, as a relay does and by the same code, and its unit may write there. It starts from both lists, and tries both addresses of a relay that has moved. Only an edge that was down throughout a change needs the file, which the guide and the commands now say.
 
-**Test.** `audit/bugs/pilot/xw4_a_restart_strands_an_edge_after_a_change_of_nodes.py`, expected to fail.
+**Tests.** [The first case](../../audit/bugs/pilot/xw4_a_restart_strands_an_edge_after_a_change_of_nodes.py), which no longer copies the file if the guide says to, and [the guide's own steps](../../audit/bugs/pilot/xu7_xw8_xw4_the_guides_own_steps.py).

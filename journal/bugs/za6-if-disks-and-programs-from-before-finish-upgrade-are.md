@@ -4,15 +4,12 @@ Bug: ZA6
 
 Found by: the independent test of the fixes that followed `598afa08`.
 
-Open: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not.
+**How it showed.** Machines were put back, program and all, from before an upgrade that had been finished. Devices were told of the rollback, but `admin status` exited with 0.
 
-- **Harm.** Minor. Devices are told, but `admin status` exits with 0, until the relays are upgraded again and such a device reconnects.
-- **It takes** images from before the upgrade, put back after `finish-upgrade`.
-- **Runs.** 3 of 3; control (upgrade not finished) 2 of 2. **Promise.** D14.
-- **Cause.** The old program cannot verify a tag that names a branch, so takes it for a forgery. It is a cost of the new format.
-- **Rule.** Probably only a line in docs/upgrades.md and the decision, as the old program cannot be changed.
-- **Script.** za6_status_misses_a_rollback_to_images_that_have_the_old_program.py, with `HAWSER_PREVIOUS`.
+**Cause.** The old program cannot verify a tag that names a branch, so it takes a device's proof for a forgery.
 
-**Fix.** None has been tried.
+**Fix.** The old program cannot be changed, but the operator's can tell without it: a cluster's version never falls. `finish-upgrade` notes the version in the operator's folder, and `status` fails while the cluster is below that. So does `finish-upgrade`, which would hide it, until `acknowledge-rollback`.
 
-**Test.** `audit/bugs/restores/za6_status_misses_a_rollback_to_images_that_have_the_old_program.py`, expected to fail.
+**Limit.** Another operator's folder has no such note, and the old relays raise no alert.
+
+**Test.** [The first case](../../audit/bugs/restores/za6_status_misses_a_rollback_to_images_that_have_the_old_program.py).
