@@ -10,6 +10,7 @@
 //! An edge holds nothing that cannot be lost. When it changes relay, it challenges its devices again
 //! on the connections that they have, and they greet the new relay as after any reconnection.
 
+mod answers;
 mod feeder;
 mod grants;
 mod packed;

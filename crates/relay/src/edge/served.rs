@@ -10,22 +10,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_protocol::GroupId;
 use hawser_protocol::limits::{HELLO_GROUPS, LIST_EVENT_BYTES};
 use hawser_protocol::tags::{Proved, Tags};
 use hawser_protocol::wire::{
     Certificate, Hello, Message, Notice, Request, Sleep, notice, request::Kind,
 };
-use hawser_protocol::{AccountId, GroupId};
 use hawser_sequencer::MessageRun;
 
 use super::GATEWAY;
+use super::answers::{Answers, BULK_BYTES};
 use super::grants::{Grant, Grants, Serial};
-use super::pieces::SentPieces;
 use super::proofs::Proofs;
 use super::reads::Reads;
 use super::stream::{FRAME_BYTES, Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Form, Standing, Up, put_messages};
-use crate::answer_quota::{AnswerQuota, list_bytes, refusable};
 use crate::gateway::next_request;
 use crate::link::{
     Caller, Command, Position, Publication, Seating, SessionId, Update, calls_for_sleep,
@@ -39,12 +38,6 @@ const COMMANDED_BYTES: usize = 32 << 20;
 const INPUT_BYTES: usize = 64 << 20;
 /// So is one with more than this unsent in the live lane.
 const LIVE_BYTES: usize = 64 << 20;
-/// Large lists are left out of that lane beyond this, so that only records can have an edge cut off.
-const LIST_BYTES: usize = 16 << 20;
-/// One person's share of the link for large answers. Two devices can fetch files at their full rate.
-const ANSWER_MEGABYTES_PER_S: u64 = 10;
-/// With this much unsent among its answers, what would be added is dropped. It is asked for again.
-const BULK_BYTES: usize = 128 << 20;
 /// The most Hellos of an edge's that are taken between two ticks. One with an invented certificate costs
 /// a leader a signature check, and belongs to no person who could be charged for it.
 const HELLOS: u32 = 5000;
@@ -93,8 +86,7 @@ pub(super) struct Served {
     /// Whether a frame of pages, and not of answers, is next.
     is_pages_turn: bool,
     pub(super) reads: Reads,
-    answers: AnswerQuota<AccountId, ANSWER_MEGABYTES_PER_S>,
-    pieces: SentPieces,
+    answers: Answers,
     /// The weight of its commands that wait for the node.
     commanded: Arc<AtomicUsize>,
     /// Whether its input waits for those.
@@ -118,8 +110,7 @@ impl Served {
             outbound: [Lane::Live, Lane::Answers, Lane::Pages].map(Outbound::new),
             is_pages_turn: false,
             reads: Reads::default(),
-            answers: AnswerQuota::default(),
-            pieces: SentPieces::default(),
+            answers: Answers::default(),
             commanded: Arc::default(),
             is_paused: false,
             is_over: false,
@@ -200,8 +191,7 @@ impl Served {
 
     pub(super) fn tick(&mut self, now: Instant, commands: &mut Commands) -> Result<(), Fault> {
         self.hellos = 0;
-        self.answers.forget_rested(now);
-        if let Some(item) = self.pieces.expire(now) {
+        if let Some(item) = self.answers.expire(now) {
             self.push(Lane::Answers, &item);
         }
         self.renew_key(now);
@@ -549,32 +539,11 @@ impl Served {
             session.is_accepted = true;
             session.owes_sleep |= ready.push_subscribed;
         }
-        let (caller, person, about) = (session.caller, session.person, refusable(notice));
-        // Lists keep their order with the changes to them, which are live.
-        let (lane, bytes, most) = match about {
-            Some(_) => (Lane::Answers, notice.encoded_len(), BULK_BYTES),
-            None => (Lane::Live, list_bytes(notice), LIST_BYTES),
-        };
-        let bytes = bytes - self.pieces.saved_bytes(notice);
-        if (bytes > 0 && self.outbound[lane as usize].weight() >= most)
-            || !self.answers.admit(|| person, bytes, now)
-        {
-            let (why, wait) = (Overload::UnreadAnswers, Duration::from_secs(1));
-            if let Some(refusal) = about.map(|it| Refusals::default().refuse(it, why, wait)) {
-                self.send(&Down::Update(Update::Notify(caller, Box::new(refusal.into()))));
-            }
-            return;
+        let (to, weights) =
+            ((session.caller, session.person), self.outbound.each_ref().map(Outbound::weight));
+        for (lane, item) in self.answers.items(now, to, notice, self.form(), weights) {
+            self.push(lane, &item);
         }
-        let items = match &notice.kind {
-            Some(notice::Kind::Entry(entry)) if self.form() == Form::Packed => {
-                self.pieces.split(now, caller, entry.clone())
-            }
-            _ => {
-                return self
-                    .push(lane, &Down::Update(Update::Notify(caller, notice.clone().into())));
-            }
-        };
-        items.iter().for_each(|item| self.push(lane, item));
     }
 
     fn locate(&mut self, serial: Serial, position: &Position) {
