@@ -21,6 +21,9 @@ pub const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Connects to whichever of these addresses answers first, and blocks meanwhile. They are started
 /// in order, with the families interleaved, and each is given at least `timeout`.
 pub fn race(addresses: Vec<SocketAddr>, timeout: Duration) -> io::Result<std::net::TcpStream> {
+    if let [only] = addresses[..] {
+        return std::net::TcpStream::connect_timeout(&only, timeout);
+    }
     let timeout = timeout + ATTEMPT_DELAY * addresses.len().saturating_sub(1) as u32;
     let mut connector = connector(Resolved(addresses), Some(timeout));
     block_on(async move {

@@ -52,7 +52,7 @@ fn one_relay_on_loopback_grows_to_three_only_on_the_operators_promise() {
     let mut fleet = Fleet::start(1, ATTENDED);
     (0..2).for_each(|_| fleet.spare());
     fleet.admin_refuses(&["add", "n1", "n2"], "--skip-wait");
-    assert_eq!(fleet.status(0)["nodes"][1]["votes"], 0);
+    assert_eq!(fleet.status(0)["nodes"].as_array().unwrap().len(), 1, "nothing is ordered");
     fleet.admin(&["add", "--skip-wait", "n1", "n2"]);
     cut_power(&mut fleet, 3);
 }

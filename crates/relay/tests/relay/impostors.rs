@@ -8,7 +8,7 @@ use hawser_protocol::tags::Tags;
 use hawser_protocol::wire::{
     Amendment, Ask, BlockList, Challenge, Claim, Commit, Create, DatedPost, Enter, Fetch, Grant,
     Hello, Hold, LastKnown, Lookup, OfferSeats, PostGapNote, Propose, PushReport, ReadGapAnswer,
-    ReadRange, Ready, Request, Stock, Upload,
+    ReadRange, Ready, Request, Sleep, Stock, Upload,
 };
 use hawser_protocol::{Identity, V7};
 use hawser_relay::edge::Action;
@@ -28,7 +28,9 @@ fn hellos(who: &Identity, challenge: &Challenge) -> [Hello; 2] {
 impl Pair {
     /// Whether a request reaches the node. If not, its session must have been ended.
     fn passes(&mut self, from: Caller, command: Command) -> bool {
-        let passed = self.command(command);
+        let mut passed = self.command(command);
+        // The relay says that by itself, as it ends the session of a device that uses push.
+        passed.retain(|it| !matches!(it, Command::Request(_, it) if *it == Sleep {}.into()));
         let dismissals = Vec::from_iter(passed.is_empty().then_some(Update::Dismiss(from)));
         assert_eq!(self.exchange(), dismissals);
         if let [Command::Request(far, _)] = passed[..] {

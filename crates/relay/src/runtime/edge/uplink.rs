@@ -1,6 +1,6 @@
 //! The thread that stands in the node's place at an edge: its link, and its flow controller.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -27,6 +27,8 @@ use crate::runtime::shared::{GatewayMail, NodeMail, Shared};
 
 /// How often the relay is told of the load, and the flow controller of the round trip.
 const REPORT: Duration = Duration::from_millis(100);
+/// The most warnings while it has no relay.
+const WARNINGS: usize = 16;
 
 pub(super) struct Thread {
     state: Arc<State>,
@@ -38,6 +40,8 @@ pub(super) struct Thread {
     /// The relay that was last dialled, and the outcome once there is one.
     dial: Option<(String, mpsc::Receiver<io::Result<Pipe>>)>,
     link: Option<Link>,
+    /// Why dials have failed since it last had a relay.
+    warned_of: BTreeSet<String>,
     controller: Controller,
     host: Host,
     next_report: Instant,
@@ -86,6 +90,7 @@ impl Thread {
             relays,
             dial: None,
             link: None,
+            warned_of: BTreeSet::new(),
             controller: Controller::default(),
             host: Host::default(),
             next_report: now,
@@ -192,11 +197,14 @@ impl Thread {
 
     fn fail(&mut self, now: Instant, error: &io::Error) {
         let relay = self.link.take().map(|it| it.relay).or(self.dial.take().map(|it| it.0));
-        let failure = Some(format!("{}: {error}", relay.unwrap_or_default()));
-        // An edge that no relay takes goes round them for ever, so only the first is a warning.
-        match std::mem::replace(&mut self.state.link().failure, failure.clone()) {
-            None => tracing::warn!(failure, "no link to a relay"),
-            Some(_) => tracing::debug!(failure, "still no link to a relay"),
+        let failure = format!("{}: {error}", relay.unwrap_or_default());
+        if self.state.link().failure.replace(failure.clone()).is_none() {
+            self.warned_of.clear();
+        }
+        // An edge that no relay takes goes round them for ever, so each reason is a warning only once.
+        match self.warned_of.len() < WARNINGS && self.warned_of.insert(error.to_string()) {
+            true => tracing::warn!(failure, "no link to a relay"),
+            false => tracing::debug!(failure, "still no link to a relay"),
         }
         self.uplink.handle_closed(now);
     }
