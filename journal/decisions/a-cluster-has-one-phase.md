@@ -6,7 +6,7 @@ Whether a cluster had its directory was decided in several places, by two tests.
 
 ## The rule
 
-A cluster is awaiting a restore, restoring, or open. Each node works that out from what it has applied, so nothing new is stored. Until it is open, it takes no request from a device and no order that reads or changes the directory.
+A cluster is awaiting a restore, restoring, or open. Each node works that out from what it has applied. The wait was at first only each node's own file, which [was wrong](../bugs/wo5-an-emptied-node-opened-a-cluster-that-awaited-a-restore.md), and is now logged too. Until it is open, it takes no request from a device and no order that reads or changes the directory.
 
 The plan was to check that where entries are proposed. But a proposal returns nothing, its callers count it as made, and the sender needs a refusal. So it is checked where requests come in, again when their signatures have been checked, and where orders come in.
 

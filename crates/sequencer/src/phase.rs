@@ -33,8 +33,8 @@ impl Phase {
     pub fn advice(self) -> Option<String> {
         let remedy = match self {
             Self::AwaitingRestore => {
-                "Run `hawser admin restore FILE`. To go without a backup, delete each relay's \
-                 `await-restore` and restart it"
+                "Run `hawser admin restore FILE`. To go without a backup, stop every relay, empty \
+                 each `data_dir` again, and start them with only `may-found`"
             }
             _ => "If `hawser admin restore` was interrupted, repeat it",
         };

@@ -564,6 +564,7 @@ impl Node {
         self.reads.range_limit.forget_idle(self.now.instant);
         self.links.forget_idle(&self.cluster, self.now.instant);
         self.sign_node_count();
+        self.log_awaited_restore();
         self.complete_changes();
         self.abort_blocking_changes();
         self.review_balance();

@@ -114,6 +114,13 @@ impl Node {
         self.sequencer.await_restore();
     }
 
+    pub(super) fn log_awaited_restore(&mut self) {
+        if self.phase() == Phase::AwaitingRestore {
+            self.sequencer.log_awaited_restore(self.now);
+            self.drain_sequencer();
+        }
+    }
+
     /// The cluster's phase, by what this node has applied.
     pub fn phase(&self) -> Phase {
         self.sequencer.phase()

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{
-    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount,
+    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount, restore_step,
 };
 use hawser_protocol::{AccountId, Denial, GroupId};
 use serde::{Deserialize, Serialize};
@@ -144,6 +144,23 @@ impl Sequencer {
     /// Keeps the cluster from opening for as long as its directory is empty.
     pub fn await_restore(&mut self) {
         self.state.await_restore();
+    }
+
+    /// Logs that wait in the shards that this node leads, so that a node which has not been told keeps
+    /// to it too. Call it now and then.
+    pub fn log_awaited_restore(&mut self, now: Now) {
+        self.now = now;
+        // Release 0.2.0 would take it for the beginning of a restore.
+        if self.phase() != Phase::AwaitingRestore || self.versions.in_force < hawser_protocol::V7 {
+            return;
+        }
+        for shard in 0..self.state.layout.shards() {
+            if self.leadership(shard).is_ok() && !self.state.restoration(shard).is_awaited() {
+                let (number, stage) = (shard.into(), restore_step::Stage::Begin.into());
+                let step = RestoreStep { shard: number, stage, ..RestoreStep::default() };
+                self.propose(shard, Action::Restore(step.encode_to_vec().into()));
+            }
+        }
     }
 
     /// The cluster's phase, by what this node has applied.

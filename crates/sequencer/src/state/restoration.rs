@@ -25,7 +25,7 @@ const GENERATION_MS: u64 = 4 * 60 * 1000;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Restoration {
-    /// The hash of the backup, once a restore has begun.
+    /// The hash of the backup, once a restore has begun. It is empty while one is only awaited.
     backup: Option<Bytes>,
     pub(super) began_ms: u64,
     /// The numbers of the pages that have been applied, until it is finished.
@@ -52,6 +52,11 @@ impl Restoration {
     }
 
     pub(crate) fn has_begun(&self) -> bool {
+        self.backup.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Whether the log says that the cluster was founded for a restore.
+    pub(crate) fn is_awaited(&self) -> bool {
         self.backup.is_some()
     }
 
@@ -130,7 +135,7 @@ impl StateMachine {
     fn needs(&self, step: &RestoreStep) -> Result<bool, Denial> {
         let Restoration { backup, pages, is_finished, .. } = &self.restoration;
         let is_empty = self.shard.directory.is_empty() && self.shard.groups.is_empty();
-        match (backup, step.stage()) {
+        match (backup.as_ref().filter(|it| !it.is_empty()), step.stage()) {
             (Some(other), _) if *other != step.backup => {
                 Err(Reason::Invalid.because("the cluster is not empty: it has another backup"))
             }
@@ -152,6 +157,7 @@ impl StateMachine {
         let restoration = &mut self.restoration;
         match step.stage() {
             Stage::Check => {}
+            Stage::Begin if step.backup.is_empty() => restoration.backup = Some(step.backup),
             Stage::Begin => {
                 (restoration.backup, restoration.began_ms) = (Some(step.backup), time_ms)
             }
@@ -224,7 +230,7 @@ impl State {
     pub(crate) fn generations(&self, id: GroupId) -> Generations {
         let shard = self.layout.group_shard(id);
         let restoration = self.restoration(shard);
-        let least = restoration.backup.as_ref().map(|_| restoration.began_ms / GENERATION_MS);
+        let least = restoration.has_begun().then_some(restoration.began_ms / GENERATION_MS);
         // A new cluster's mark is zero.
         let branch =
             self.shard(shard).continuity.branch().filter(|it| it.1 != 0 || least.is_some());
@@ -259,11 +265,12 @@ impl State {
     }
 
     pub(super) fn update_phase(&mut self) {
+        let is_logged = self.machines.iter().any(|it| it.restoration.is_awaited());
         self.phase = if self.is_restored() {
             Phase::Open
         } else if self.machines.iter().any(|it| it.restoration.has_begun()) {
             Phase::Restoring
-        } else if self.awaits_restore && self.is_directory_empty() {
+        } else if (self.awaits_restore || is_logged) && self.is_directory_empty() {
             Phase::AwaitingRestore
         } else {
             Phase::Open

@@ -26,6 +26,20 @@ fn until_a_cluster_is_open_it_logs_no_request_and_gives_no_backup() {
     assert_eq!(dock.refusal(1, dock.hello(1)), None);
 }
 
+/// Bug WO5.
+#[test]
+fn a_node_that_was_never_told_to_await_a_restore_learns_that_from_the_log() {
+    let mut dock = Dock::new(2, Who::Admins);
+    let (steps, now) = (dock.lose(), dock.node.host.now);
+    dock.node.host.sequencer.log_awaited_restore(now);
+    dock.node.tick();
+    dock.node.fail_over();
+    assert_eq!(dock.node.host.sequencer.phase(), Phase::AwaitingRestore);
+    assert_eq!(dock.refusal(0, dock.hello(0)), Some(Reason::Unavailable));
+    steps.iter().for_each(|step| assert_eq!(dock.node.restore_step(step), Ok(true)));
+    assert_eq!(dock.refusal(1, dock.hello(1)), None);
+}
+
 /// Bug RR3.
 #[test]
 fn a_restore_begins_no_earlier_than_it_is_told_and_moves_the_time_only_a_little() {
