@@ -106,7 +106,11 @@ class Relay:
             return None
 
     def ready(self):
-        return self.get("/readyz") is not None
+        """Whether it takes devices, or would but for a restore."""
+        if self.get("/readyz") is not None:
+            return True
+        status = json.loads(self.fetch("/status") or "{}")
+        return status.get("ready", False) and status.get("phase", "open") != "open"
 
     def awaits_operator(self):
         status = json.loads(self.fetch("/status") or "{}")

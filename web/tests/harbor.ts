@@ -113,7 +113,7 @@ export class Harbor {
       for (const file of ["may-found", "await-restore"]) writeFileSync(`${folder}/${file}`, "");
       this.launch(name);
     }
-    for (const name of RELAYS) await this.ready(name);
+    await this.run(["admin", "wait"]);
     await this.run(["admin", "restore", `${this.dir}/backup`]);
   }
 

@@ -61,7 +61,7 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
         view.federation,
         view.name,
         table(&rows),
-        verdict(view, unreadable)
+        verdict(survey, view, unreadable)
     );
 
     let answers = survey.0.iter().chain(&joining.0);
@@ -229,7 +229,7 @@ pub(super) fn table<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String 
     rows.iter().map(line).collect()
 }
 
-fn verdict(view: &Status, unreadable: bool) -> String {
+fn verdict(survey: &Survey, view: &Status, unreadable: bool) -> String {
     let region_of = |name: &String| view.node(name).map(|node| &node.region);
     let (shards, leaders) =
         (view.shards.len(), view.shards.iter().filter(|it| it.leader.is_some()));
@@ -245,7 +245,7 @@ fn verdict(view: &Status, unreadable: bool) -> String {
         (None, 0) => "Writes   will stop if one more node is lost.\n".into(),
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
-    text += &super::upgrade::describe(view);
+    text += &super::upgrade::describe(survey, view);
     text += &super::disks::describe(view);
     text += &format!("Messages are kept for {}.\n", super::retention::describe(view));
     text += &match view.history() {

@@ -63,9 +63,9 @@ pub(super) fn unsupported(own: &Status, view: &Status) -> Option<String> {
 }
 
 /// A line for `status`.
-pub(super) fn describe(view: &Status) -> String {
+pub(super) fn describe(survey: &Survey, view: &Status) -> String {
     let (version, goal) = (view.cluster_version, goal(view));
-    match obstacle(view, goal) {
+    match obstacle(view, goal).or_else(|| old_edges(survey)) {
         _ if version == 0 => String::new(),
         _ if version == goal => format!("Formats  are those of version {version}.\n"),
         Some(obstacle) => {

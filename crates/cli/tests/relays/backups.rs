@@ -20,7 +20,9 @@ pub(crate) fn lose_everything(fleet: &mut Fleet, files: &[&str]) {
         files.iter().for_each(|name| fs::write(data.join(name), "").unwrap());
     }
     nodes.clone().for_each(|node| fleet.launch(node));
-    nodes.for_each(|node| fleet.await_ready(node));
+    // `/readyz` would also wait for the restore.
+    let is_ready = |node| (fleet.status(node)["ready"] == true).then_some(());
+    nodes.for_each(|node| crate::fleet::eventually("readiness", || is_ready(node)));
 }
 
 pub(crate) fn lose_and_restore(fleet: &mut Fleet, file: &str) {

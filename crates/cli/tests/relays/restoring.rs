@@ -33,11 +33,13 @@ fn a_cluster_that_awaits_a_restore_says_so_and_takes_nothing_else() {
     lose_everything(&mut fleet, &["may-found", "await-restore"]);
 
     let waiting = "waiting for a restore. Run `hawser admin restore FILE`";
-    for (command, succeeds) in [(["invite", "cy"], false), (["admin", "status"], true)] {
+    for command in [["invite", "cy"], ["admin", "status"]] {
         let output = fleet.hawser(&command);
         let is_told = String::from_utf8_lossy(&output.stderr).contains(waiting);
-        assert!(is_told && output.status.success() == succeeds, "{output:?}");
+        assert!(is_told && !output.status.success(), "{output:?}");
     }
+    // Bug WO3.
+    assert_eq!((fleet.get(0, "/readyz").unwrap().0, fleet.metric(0, "ready")), (503, 0));
     assert_eq!(fleet.status(0)["phase"], "awaiting_restore");
     for order in [&["backup", "empty"][..], &["people"], &["retention", "90"]] {
         fleet.admin_refuses(order, waiting);

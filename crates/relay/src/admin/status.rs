@@ -317,6 +317,8 @@ impl Status {
             Some(format!("{leaderless} of {} shards have no leader", self.shards.len()))
         } else if !self.nodes.iter().any(|node| node.serving) {
             Some("no node takes devices".into())
+        } else if let Some(why) = self.closed_by_restore() {
+            Some(why)
         } else if self.spare_in_next_list().is_some_and(|spare| spare < 0) {
             Some(
                 "most nodes of the next list are down or full, so files wait. Mend those nodes, or \
@@ -381,6 +383,11 @@ impl Status {
     /// An earlier release says only whether it is ready.
     pub fn takes_devices(&self) -> bool {
         self.serving || self.ready
+    }
+
+    /// Why it turns every device away although it is `serving`, if a restore is awaited or unfinished.
+    pub fn closed_by_restore(&self) -> Option<String> {
+        self.phase.check_open().err().filter(|_| self.takes_devices()).map(|it| it.detail)
     }
 
     /// Whether this node knows that some history cannot be read. One that is not ready may have old

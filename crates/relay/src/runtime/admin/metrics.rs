@@ -15,8 +15,8 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 #[rustfmt::skip]
 const NODE: &[Metric<Report>] = &[
-    ("serving", "Whether the node takes devices.", |it| it.status.serving.into()),
-    ("ready", "Whether the node takes devices, and holds its share of history.", |it| it.status.ready.into()),
+    ("serving", "Whether the node takes devices.", |it| (it.status.serving && is_open(it)).into()),
+    ("ready", "Whether the node takes devices, and holds its share of history.", |it| (it.status.ready && is_open(it)).into()),
     ("member_nodes", "Nodes that are neither removed nor dead.", |it| members(it, |_| true)),
     ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
     ("changing_nodes", "Nodes that are joining or leaving.",
@@ -216,6 +216,10 @@ const SHARDS: &[Metric<ShardStatus>] = &[
         (it.applied + 1).saturating_sub(it.first_index)
     }),
 ];
+
+fn is_open(report: &Report) -> bool {
+    report.status.closed_by_restore().is_none()
+}
 
 fn members(report: &Report, test: impl Fn(&NodeStatus) -> bool) -> u64 {
     report.status.nodes.iter().filter(|node| node.standing.is_member() && test(node)).count() as u64

@@ -194,10 +194,13 @@ impl Port {
                 shared.visit_consensus(|_| ())?;
                 shared.visit(|_| Response::text(200, "healthy"))?
             }
-            "/readyz" => match report()?.status.waiting_for {
-                None => Response::text(200, "ready"),
-                Some(why) => Response::text(503, why),
-            },
+            "/readyz" => {
+                let status = report()?.status;
+                match status.waiting_for.clone().or_else(|| status.closed_by_restore()) {
+                    None => Response::text(200, "ready"),
+                    Some(why) => Response::text(503, why),
+                }
+            }
             "/status" | "/metrics" if rank < Rank::Monitor => Response::text(403, MONITORS_ONLY),
             "/status" => Response::json(&report()?.status),
             "/metrics" => Response::metrics(metrics::render(&report()?)),
