@@ -438,9 +438,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA5: A phone that is later revoked can plant made-up history on a device that is under a week old](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
-- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
-- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
-- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
 - [XB1, KA33: A message that was queued in a frozen group can end as "perhaps sent"](bugs/xb1-a-message-that-was-queued-in-a-frozen-group.md)
 - [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
@@ -470,17 +467,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
 - [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
 - [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
-- [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
 - [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
-- [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
-- [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
-- [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
-- [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
-- [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
-- [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
-- [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
-- [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
-- [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
 - [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
 - [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
@@ -497,7 +484,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZH6: A roster still makes twins on another device](bugs/zh6-a-roster-still-makes-twins-on-another-device.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
-- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
 - [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
 - [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [XP32: A send waited 74 s on an edge, after a region had returned](bugs/xp32-a-send-waited-74-s-on-an-edge.md)
@@ -1452,8 +1438,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
 - [XR15: A phone that enrols while the disks are full misses messages that are written later](bugs/xr15-a-phone-that-enrols-while-the-disks-are-full.md)
 - [XR16: A repeated `enrol` can succeed, and that device never gets a group](bugs/xr16-a-repeated-enrol-can-succeed-and-that-device-never.md)
-- [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
-- [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
 - [ZC2: `block` of a stranger whose flood has paused his request waits 30 s and exits with 4, though the block holds](bugs/zc2-block-of-a-stranger-whose-flood-has-paused-his.md)
 - [ZD3: `read` can list a newer edit before an older one](bugs/zd3-read-can-list-a-newer-edit-before-an-older.md)
 - [ZD4: After a storage limit and a restore, a reaction can be listed twice](bugs/zd4-after-a-storage-limit-and-a-restore-a-reaction.md)
@@ -1465,21 +1449,28 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
 - [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
 - [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
-- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
-- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
-- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
 - [XE1: A lost edge silences a group for a phone that subscribed while asleep](bugs/xe1-a-lost-edge-silences-a-group-for-a-phone.md)
 - [XE3: One device's Lookups can get its whole edge cut off](bugs/xe3-one-devices-lookups-can-get-its-whole-edge-cut.md)
 - [XE4: An edge cuts off a crowd of newcomers to a large group](bugs/xe4-an-edge-cuts-off-a-crowd-of-newcomers-to.md)
 - [XE5: `admin drain-edge` never ends if `cluster.balance` is false](bugs/xe5-admin-drain-edge-never-ends-if-clusterbalance-is-false.md)
 - [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
+- [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
+- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
+- [ZH5: `hawser start` on a folder of 0.2.0 dates messages early](bugs/zh5-start-on-a-folder-of-0-2-0-dates-messages-early.md)
+- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
+- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
+- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
+- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
+- [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
+- [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
+- [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
+- [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
 - [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
 - [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
 - [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
 - [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
 - [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
 - [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
-- [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
-- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
-- [ZH5: `hawser start` on a folder of 0.2.0 dates messages early](bugs/zh5-start-on-a-folder-of-0-2-0-dates-messages-early.md)
-- [XO2: A restart can ignore a connected device that saw a removal](bugs/xo2-a-restart-can-ignore-a-connected-device-that-saw.md)
+- [WO3: A cluster that awaited a restore looked healthy](bugs/wo3-a-cluster-that-awaited-a-restore-looked-healthy.md)
+- [WO4: `admin status` said to finish an upgrade while an old edge forbade it](bugs/wo4-status-said-to-finish-while-an-old-edge-forbade-it.md)
+- [WO5: An emptied node opened a cluster that awaited a restore](bugs/wo5-an-emptied-node-opened-a-cluster-that-awaited-a-restore.md)

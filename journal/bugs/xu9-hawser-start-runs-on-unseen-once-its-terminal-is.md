@@ -2,15 +2,12 @@
 
 Bug: XU9
 
-Found by: the independent test as a member of the public at `598afa08`. What follows is of that commit.
+Found by: the independent test as a member of the public at `598afa08`.
 
-Open: `hawser start` runs on unseen once its terminal is closed.
+**How it showed.** With its terminal closed, `hawser start` ran on unseen, and the same command failed with "Address already in use".
 
-- **Steps.** Close the terminal of `hawser start`. It runs on unseen, and the same command fails with "Address already in use"
-- **Promise.** R169
-- **Cause.** SIGHUP only renews the certificate (cli/src/relay.rs:139)
-- **Rule.** `start` stops on SIGHUP
+**Cause.** SIGHUP only renewed the certificate.
 
-**Fix.** None has been tried.
+**Fix.** It stops `start` if one of its standard streams was a terminal and no longer is. Stopping on every SIGHUP would have broken `nohup`, and renewals. `hawser relay` and `edge` run on, as services.
 
-**Test.** `audit/bugs/durability/xu9_start_outlives_its_terminal.py`, expected to fail.
+**Test.** [The first case](../../audit/bugs/durability/xu9_start_outlives_its_terminal.py).

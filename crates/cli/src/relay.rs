@@ -3,6 +3,7 @@
 pub(crate) mod logging;
 pub(crate) mod resets;
 
+use std::io::{IsTerminal, stderr, stdin, stdout};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -50,18 +51,20 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         let text = format!("{node} can start with {}.", args.config.display());
         return say(json, serde_json::json!({ "node": node, "warnings": warnings }), text);
     }
-    run_until_stopped(&config, || Ok(()))
+    run_until_stopped(&config, false, || Ok(()))
 }
 
-/// Runs a relay, and once it has started runs `beside` too, whose failure stops it.
+/// Runs a relay, and once it has started runs `beside` too, whose failure stops it. So does the
+/// closing of its terminal, if it `ends_with_terminal`.
 pub(crate) fn run_until_stopped(
     config: &Config,
+    ends_with_terminal: bool,
     beside: impl FnOnce() -> Result<()> + Send + 'static,
 ) -> Result<()> {
     // Once an upgrade has replaced the file, the kernel no longer gives this path.
     let program = std::env::current_exe()?;
     logging::start(&config.file.log)?;
-    let outcome = serve(config, beside);
+    let outcome = serve(config, ends_with_terminal, beside);
     let error = outcome.as_ref().err().and_then(|error| error.downcast_ref());
     if error.is_some_and(divergence::has_diverged) {
         return start_afresh(&program, config);
@@ -81,10 +84,15 @@ fn start_afresh(program: &Path, config: &Config) -> Result<()> {
     Err(error).context("cannot start the relay again")
 }
 
-fn serve(config: &Config, beside: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+fn serve(
+    config: &Config,
+    ends_with_terminal: bool,
+    beside: impl FnOnce() -> Result<()> + Send + 'static,
+) -> Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let mut supervisor = Supervisor::new()?;
-    let Some(relay) = start_when_there_is_room(config, &mut supervisor.signals)? else {
+    supervisor.terminals = if ends_with_terminal { terminals() } else { 0 };
+    let Some(relay) = start_when_there_is_room(config, &mut supervisor)? else {
         return Ok(());
     };
     // This comes after the start, which recovers from a damaged log that makes its engine panic.
@@ -107,6 +115,8 @@ fn serve(config: &Config, beside: impl FnOnce() -> Result<()> + Send + 'static) 
 pub(crate) struct Supervisor {
     signals: Signals,
     resets: Option<Child>,
+    /// A SIGHUP stops it if fewer of its standard streams than this are still a terminal.
+    terminals: usize,
 }
 
 impl Supervisor {
@@ -116,7 +126,7 @@ impl Supervisor {
         let resets = resets::start().inspect_err(|error| {
             tracing::warn!(%error, "if this process dies, its idle QUIC devices will be slow to notice");
         });
-        Ok(Self { signals, resets: resets.ok() })
+        Ok(Self { signals, resets: resets.ok(), terminals: 0 })
     }
 
     /// Obeys signals from now on. Keep the result for as long as there may be connections.
@@ -127,7 +137,7 @@ impl Supervisor {
         renew: impl Fn() -> Result<(), FileError> + Send + 'static,
     ) -> Option<Child> {
         // A process that limps on without one of its threads is worse than one that is down.
-        let (report, mut signals) = (std::panic::take_hook(), self.signals);
+        let (report, mut signals, had) = (std::panic::take_hook(), self.signals, self.terminals);
         std::panic::set_hook(Box::new(move |panic| {
             restart_marker.iter().for_each(|path| _ = std::fs::remove_file(path));
             report(panic);
@@ -136,7 +146,7 @@ impl Supervisor {
         }));
         std::thread::spawn(move || {
             for signal in signals.forever() {
-                if signal != SIGHUP {
+                if is_stop(signal, had) {
                     stop();
                 } else if let Err(error) = renew() {
                     tracing::error!(%error, "keeping the old certificate");
@@ -147,10 +157,20 @@ impl Supervisor {
     }
 }
 
+/// A stream whose terminal has hung up no longer counts as one.
+fn terminals() -> usize {
+    let streams = [stdin().is_terminal(), stdout().is_terminal(), stderr().is_terminal()];
+    streams.into_iter().filter(|it| *it).count()
+}
+
+fn is_stop(signal: std::ffi::c_int, had_terminals: usize) -> bool {
+    signal != SIGHUP || terminals() < had_terminals
+}
+
 /// Waits rather than exit, which would only be a crash loop. `None` if told to stop meanwhile.
-fn start_when_there_is_room(config: &Config, signals: &mut Signals) -> Result<Option<Relay>> {
+fn start_when_there_is_room(config: &Config, supervisor: &mut Supervisor) -> Result<Option<Relay>> {
     let mut reported = false;
-    while signals.pending().all(|signal| signal == SIGHUP) {
+    while !supervisor.signals.pending().any(|signal| is_stop(signal, supervisor.terminals)) {
         match Relay::start(config.clone()) {
             Err(error @ RelayError::Full(_)) => {
                 if !std::mem::replace(&mut reported, true) {

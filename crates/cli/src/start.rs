@@ -1,14 +1,12 @@
 //! `hawser start`.
 
-use std::fs::File;
-use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hawser_protocol::handle;
 use hawser_relay::Config;
-use hawser_relay::federation::{NodePlan, Plan, found};
+use hawser_relay::federation::{NodePlan, Plan, found_with_settings, is_unfinished};
 use serde_json::json;
 
 use crate::exit::usage;
@@ -25,8 +23,8 @@ const NO_APP: &str = "This installation has no web app, as cargo cannot build on
 
 /// Run a federation of one relay on this machine, and print a link to join it
 ///
-/// The first time, it makes the federation. Ctrl-C stops it, and the same command starts it again.
-/// Only this machine can reach it: `hawser init` makes one for other people.
+/// The first time, it makes the federation. Ctrl-C or closing its terminal stops it, and the same
+/// command starts it again. Only this machine can reach it: `hawser init` makes one for other people.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  hawser start ~/harborline")]
 pub(crate) struct Args {
@@ -48,7 +46,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     handle::check(&person).map_err(|why| usage(format!("--person: {why}")))?;
     let app = find_app(args.web_app)?;
     let path = args.dir.join("nodes").join(NODE).join("relay.toml");
-    if !path.exists() {
+    if !path.exists() || is_unfinished(&args.dir) {
         make_federation(&args.dir, args.port.unwrap_or(DEFAULT_PORT))?;
     }
     let mut config = Config::load(&path)?;
@@ -68,7 +66,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let web = &mut config.file.web;
     (web.root, web.plain) = (app.or(web.root.take()), true);
     let url = web.root.is_some().then(|| format!("http://{address}/"));
-    relay::run_until_stopped(&config, move || greet(&args.dir, &person, url.as_deref(), json))
+    relay::run_until_stopped(&config, true, move || greet(&args.dir, &person, url.as_deref(), json))
 }
 
 fn find_app(given: Option<PathBuf>) -> Result<Option<PathBuf>> {
@@ -86,7 +84,7 @@ fn find_app(given: Option<PathBuf>) -> Result<Option<PathBuf>> {
 fn make_federation(dir: &Path, port: u16) -> Result<()> {
     let is_empty = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
     let problem = "has other files. Name a new directory, or one that `hawser start` made";
-    ensure!(is_empty, usage(format!("{} {problem}", dir.display())));
+    ensure!(is_empty || is_unfinished(dir), usage(format!("{} {problem}", dir.display())));
     let ports = [port, port + 1, port + 2];
     // Invitations carry the port, so one that is taken must be found out before it is fixed.
     for port in ports {
@@ -100,8 +98,7 @@ fn make_federation(dir: &Path, port: u16) -> Result<()> {
         shards_per_region: None,
         nodes: vec![NodePlan::new(NODE, "local", "127.0.0.1", ports)],
     };
-    let config = &found(dir, &plan)?.configs[0];
-    Ok(File::options().append(true).open(config)?.write_all(SETTINGS.as_bytes())?)
+    Ok(found_with_settings(dir, &plan, SETTINGS).map(drop)?)
 }
 
 /// Waits until the relay takes devices, and says how to join.

@@ -23,6 +23,8 @@ const FINISHED: &str = "finished-upgrade";
 pub(super) const LIFETIME: Duration = YEAR.saturating_mul(5);
 pub(super) const SECRET: u32 = 0o600;
 pub(crate) const PUBLIC: u32 = 0o644;
+/// An empty folder that is there from before the first key until after the last file.
+pub(super) const UNFINISHED: &str = ".hawser-unfinished";
 const HEADER: &str =
     "# A Hawser federation. This file is public, and every node needs a recent copy.
 # `name`, `regions` and `shards_per_region` must never change.\n\n";
@@ -64,6 +66,13 @@ pub enum DirectoryError {
 impl Directory {
     /// Reads the public file.
     pub fn open(path: &Path) -> Result<Self, FileError> {
+        if is_unfinished(path) {
+            // Otherwise its keys could come into use, and then be replaced.
+            return Err(FileError::invalid(
+                path,
+                "it is unfinished: repeat the command that made it",
+            ));
+        }
         Ok(Self::new(path, Federation::load(&path.join(FILE))?))
     }
 
@@ -99,7 +108,7 @@ impl Directory {
                 (1..).zip(nodes).map(|(nth, node)| node.member(last.wrapping_add(nth), false));
             members.extend(new);
         })?;
-        let configs = nodes.iter().map(|node| self.equip(node, lifetime));
+        let configs = nodes.iter().map(|node| self.equip(node, lifetime, ""));
         let configs = configs.collect::<Result<_, _>>()?;
         self.publish()?;
         Ok(configs)
@@ -274,6 +283,7 @@ impl Directory {
         &self,
         node: &NodePlan,
         lifetime: Duration,
+        settings: &str,
     ) -> Result<PathBuf, DirectoryError> {
         let config = self.folder(&node.name).join("relay.toml");
         self.issue(self.federation.node(&node.name).expect("it was just described"), lifetime)?;
@@ -281,7 +291,7 @@ impl Directory {
         if self.push_key().exists() {
             self.copy_push_key(&node.name)?;
         }
-        write(&config, &node.config(), PUBLIC)?;
+        write(&config, &(node.config() + settings), PUBLIC)?;
         Ok(config)
     }
 
@@ -341,6 +351,11 @@ impl Directory {
     pub(super) fn root(&self) -> Result<Root, DirectoryError> {
         Ok(Root::with_key(&self.federation.name, &file::read(&self.path.join(ROOT_KEY))?)?)
     }
+}
+
+/// Whether the making of a federation there was interrupted. It is then made afresh, with new keys.
+pub fn is_unfinished(dir: &Path) -> bool {
+    dir.join(UNFINISHED).is_dir()
 }
 
 /// A three-way merge of one node's entry. Its addresses and whether it is listed change separately.

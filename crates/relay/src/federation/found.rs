@@ -1,13 +1,15 @@
 //! Making a new federation's directory.
 
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use hawser_mls::SigningKey;
 use hawser_protocol::Authority;
 
 use super::certificates::Root;
 use super::directory::{
-    Directory, DirectoryError, LIFETIME, PUBLIC, ROOT_KEY, SECRET, lock, write,
+    Directory, DirectoryError, LIFETIME, PUBLIC, ROOT_KEY, SECRET, UNFINISHED, is_unfinished, lock,
+    write,
 };
 use super::edges::{EdgePlan, check_plans};
 use super::node_plan::NodePlan;
@@ -52,6 +54,24 @@ pub fn found_with_edges(
     plan: &Plan,
     edges: &[EdgePlan],
 ) -> Result<Founded, DirectoryError> {
+    make(dir, plan, edges, "")
+}
+
+/// The same as [`found`], with these tables at the end of each node's config file.
+pub fn found_with_settings(
+    dir: &Path,
+    plan: &Plan,
+    settings: &str,
+) -> Result<Founded, DirectoryError> {
+    make(dir, plan, &[], settings)
+}
+
+fn make(
+    dir: &Path,
+    plan: &Plan,
+    edges: &[EdgePlan],
+    settings: &str,
+) -> Result<Founded, DirectoryError> {
     let seed: [u8; 32] = rand::random();
     let authority = Authority::new(SigningKey::from_seed(&seed));
     let root = Root::generate(&plan.name)?;
@@ -59,9 +79,15 @@ pub fn found_with_edges(
     federation.check().map_err(DirectoryError::Plan)?;
     check_plans(&federation, Default::default(), edges)?;
     let lock = lock(dir)?;
-    if [FILE, AUTHORITY_KEY, ROOT_KEY].iter().any(|file| dir.join(file).exists()) {
+    let has_keys = [FILE, AUTHORITY_KEY, ROOT_KEY].iter().any(|file| dir.join(file).exists());
+    if has_keys && !is_unfinished(dir) {
         return Err(DirectoryError::Exists(dir.into()));
     }
+    let mark = |change: fn(PathBuf) -> io::Result<()>| {
+        let done = change(dir.join(UNFINISHED)).and_then(|()| hawser_disk::sync_folder(dir));
+        done.map_err(|error| DirectoryError::Write(dir.into(), error))
+    };
+    mark(fs::create_dir_all)?;
 
     write(&dir.join(AUTHORITY_KEY), &format!("{}\n", hex::encode(seed)), SECRET)?;
     write(&dir.join(ROOT_KEY), &root.key, SECRET)?;
@@ -69,12 +95,13 @@ pub fn found_with_edges(
     let mut directory = Directory::new(dir, federation);
     directory.make_push_key()?;
     directory.issue_operator(LIFETIME)?;
-    let configs = plan.nodes.iter().map(|node| directory.equip(node, LIFETIME));
+    let configs = plan.nodes.iter().map(|node| directory.equip(node, LIFETIME, settings));
     let configs: Vec<_> = configs.collect::<Result<_, _>>()?;
     for config in &configs {
         write(&config.with_file_name(founding::FILE), founding::TEXT, PUBLIC)?;
     }
     directory.publish()?;
+    mark(fs::remove_dir)?;
     drop(lock);
     let edge_configs = directory.certify_edges(edges, None)?;
     Ok(Founded { federation: directory.federation, authority, configs, edge_configs })

@@ -25,11 +25,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, DnsName};
 use serde::{Deserialize, Serialize};
 
-pub use self::directory::{Directory, DirectoryError};
+pub use self::directory::{Directory, DirectoryError, is_unfinished};
 pub(crate) use self::directory::{PUBLIC, write};
 pub(crate) use self::edges::check_edge;
 pub use self::edges::{EdgePlan, edge_name, is_edge_name, short_edge_name};
-pub use self::found::{Founded, Plan, found, found_with_edges};
+pub use self::found::{Founded, Plan, found, found_with_edges, found_with_settings};
 pub use self::node_plan::NodePlan;
 use crate::file::{self, FileError};
 
