@@ -60,6 +60,7 @@ use self::tls::Certificate;
 use self::workers::Workers;
 use crate::config::Config;
 use crate::consensus::Consensus;
+use crate::federation::Member;
 use crate::file::FileError;
 use crate::formats;
 use crate::gateway::Gateway;
@@ -119,6 +120,7 @@ impl Relay {
             listen: listen.peers,
             dial,
             tls: certificate.for_peers(),
+            lasting_secret: directory_key.to_bytes(),
             newest_version: hawser_protocol::Versions::default().newest,
         };
         check::check_folders(&config)?;
@@ -126,7 +128,7 @@ impl Relay {
             .and_then(|()| space::check_room_to_upgrade(&config))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         let (mut driver, cluster) = Driver::open(config.cluster(), site)?;
-        driver.also_dial(config.learned_nodes().load().iter().map(Into::into));
+        driver.also_dial(config.learned_nodes().load::<Member>().iter().map(Into::into));
         let mut disk = formats::record(data_dir)
             .and_then(|()| FileDisk::open(data_dir.join("archive")))
             .and_then(|disk| hawser_disk::sync_above(data_dir).map(|()| disk))
@@ -143,6 +145,9 @@ impl Relay {
         let gateways = (0..config.gateways()).map(|index| {
             let mut gateway = Gateway::new(now(), config.gateway(index), rand::random());
             gateway.set_push(push_key.clone(), config.push_policy().hosts);
+            gateway.set_fallback_address(
+                config.federation.fallback_address.clone().unwrap_or_default(),
+            );
             gateway
         });
         let posts = front.add_all(gateways.collect())?;
@@ -161,6 +166,7 @@ impl Relay {
         let pushes = push::start(vapid, config.push_policy(), &mut threads)?;
         let (consensus, handle) = Consensus::new(now(), cluster);
         let mut node = Node::new(now(), config.node(directory_key), handle, rand::random());
+        config.permit.warning().inspect(|warning| tracing::warn!("{warning}"));
         if config.permit.is_for_restore() {
             node.await_restore();
         }
