@@ -28,7 +28,7 @@ use crate::{
     model::message::{MAX_REPORTED, Message, Report},
     model::node_list::Node,
     model::stats::{Health, Stats},
-    model::tail::NewRecord,
+    model::tail::{NewRecord, Packer},
     output::{Fault, Output},
     planning::budget::Inventory,
     read::fetch::Fetches,
@@ -175,10 +175,21 @@ impl Archive {
     /// The same for many records, whose data is in one buffer. All of the buffer stays in memory
     /// until they are sealed, so it should hold little else.
     pub fn append_all(&mut self, shard: ShardId, data: &Bytes, records: &[NewRecord]) {
+        self.append_to_pack(shard, data, records, None);
+    }
+
+    /// The same, and has the job that builds their segment pack them. Reads give them packed from then on.
+    pub fn append_to_pack(
+        &mut self,
+        shard: ShardId,
+        data: &Bytes,
+        records: &[NewRecord],
+        packer: Option<Packer>,
+    ) {
         let Context { shards, outbox, config, pace, .. } = &mut self.context;
         pace.pressure.log_bytes += data.len() as u64;
         let state = &mut shards[shard.index()];
-        state.append(data, records, outbox);
+        state.append(data, records, packer, outbox);
         if state.tail().bytes() >= config.seal_bytes {
             self.coordinator.consider_seal(shard, &mut self.context);
         }

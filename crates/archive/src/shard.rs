@@ -22,7 +22,7 @@ use crate::{
     model::segment::{Build, Built, Segment},
     model::snapshot::{Annex, IndexSlot, Segments, Snapshot},
     model::stats::Stats,
-    model::tail::{NewRecord, Tail},
+    model::tail::{NewRecord, Packer, Tail},
     output::{Fault, Outbox, Output},
 };
 
@@ -109,9 +109,15 @@ impl Shard {
         self.sealed.front().map_or(self.catalog.retained().end, |sealed| sealed.number)
     }
 
-    pub(crate) fn append(&mut self, data: &Bytes, mut records: &[NewRecord], outbox: &mut Outbox) {
+    pub(crate) fn append(
+        &mut self,
+        data: &Bytes,
+        mut records: &[NewRecord],
+        packer: Option<Packer>,
+        outbox: &mut Outbox,
+    ) {
         loop {
-            records = self.tail.extend(data, records);
+            records = self.tail.extend(data, records, packer);
             if records.is_empty() {
                 return;
             }

@@ -15,7 +15,7 @@ use hawser_protocol::wire::{Notice, Reason};
 use hawser_protocol::{About, AccountId, GroupId, Versions, stand_in};
 use hawser_sequencer::{RangeRead, Stream};
 
-use crate::link::{Caller, Content, Page, Place, Update};
+use crate::link::{Caller, Content, Page, Update};
 use crate::{ArchiveJob, stored_messages};
 
 /// From a node to its [`History`]. Orders must keep their order, and follow the node's earlier updates.
@@ -131,8 +131,9 @@ impl History {
             }
             Input::Order(Order(Task::Peek { gateway, group, from, prepared })) => {
                 let page = self.reader.peek(*prepared);
-                let content =
-                    page.map_or(Content::NotInMemory, |page| content((group, from), page));
+                let content = page.map_or(Content::NotInMemory, |page| {
+                    content(from, stored_messages::unpack(group, page))
+                });
                 let update = Update::Page(gateway, Page { group, from, content });
                 self.outputs.push_back(Output::Update(update));
             }
@@ -204,8 +205,9 @@ impl History {
     fn answer(&mut self, asker: Asker, result: Result<hawser_archive::Page, Unavailable>) {
         let update = match asker {
             Asker::Gateway { gateway, group, from } => {
-                let content =
-                    result.map_or(Content::Unavailable, |page| content((group, from), page));
+                let content = result.map_or(Content::Unavailable, |page| {
+                    content(from, stored_messages::unpack(group, page))
+                });
                 Update::Page(gateway, Page { group, from, content })
             }
             Asker::Device { caller, permit, about, read } => {
@@ -229,9 +231,8 @@ impl History {
     }
 }
 
-/// What a gateway is given of a page that it asked for at this place.
-pub(crate) fn content((group, from): Place, page: hawser_archive::Page) -> Content {
-    let page = stored_messages::unpack(group, page);
+/// What a gateway is given of a page that it asked for at `from`.
+pub(crate) fn content(from: u64, page: hawser_archive::Page) -> Content {
     if let Some(last) = page.expired_through {
         return Content::Expired(last + 1);
     }

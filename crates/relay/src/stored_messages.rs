@@ -1,24 +1,18 @@
-//! Messages as history holds them from version 7 on: [packed](Series), each by itself.
+//! Messages as segments hold them from version 7 on: [packed](Series), each by itself.
 //!
 //! The archive knows a record's group, number and time already. A packed message shows in its first
 //! byte that it is one, so a stream may mix them with the Records that earlier versions stored.
+//! Neither packing nor unpacking is done on the node's thread, which reads only what is not sealed yet.
 
 use bytes::Bytes;
-use hawser_archive::{NewRecord, Page};
+use hawser_archive::{Page, Stream};
 use hawser_protocol::GroupId;
 use hawser_protocol::packed::{Series, Unpacked};
-use hawser_sequencer::MessageRun;
 
-/// Packs a run into a buffer of its own, and points its `records` there. A restart does this again,
-/// and the archive compares the result with what it stored, so no release may change these bytes.
-pub(crate) fn pack(run: &MessageRun, records: &mut [NewRecord]) -> Bytes {
-    let mut packed = Vec::with_capacity(run.records.len());
-    for (message, record) in run.messages.iter().zip(records) {
-        let (place, start) = ((message.group, message.number), packed.len());
-        Series::near(record.time_ms).pack(place, &run.records[message.range()], &mut packed);
-        record.range = start..packed.len();
-    }
-    packed.into_boxed_slice().into()
+/// The [`Packer`](hawser_archive::Packer) for a group's log. A restart packs again, and the archive
+/// compares the result with what it stored, so no release may change these bytes.
+pub(crate) fn pack(stream: Stream, number: u64, time_ms: u64, record: &[u8], out: &mut Vec<u8>) {
+    Series::near(time_ms).pack((GroupId::from_bytes(stream.id), number), record, out);
 }
 
 /// Gives a page of a group's log as encoded Records. It ends before any that cannot be read.
@@ -47,10 +41,9 @@ pub(crate) fn unpack(group: GroupId, mut page: Page) -> Page {
 
 #[cfg(test)]
 mod tests {
-    use hawser_archive::{Record, Stream};
+    use hawser_archive::Record;
     use hawser_protocol::packed::MessageRecord;
     use hawser_protocol::wire::Stamp;
-    use hawser_sequencer::LoggedMessage;
 
     use super::*;
 
@@ -64,18 +57,16 @@ mod tests {
         let (stamp, mut whole) = (Stamp { time_ms: NOW_MS, tag: 11 }, Vec::new());
         let logged = [&[2][..], &sender, &core].concat();
         MessageRecord::unpack(GROUP, stamp, &logged).unwrap().encode(&mut whole);
-        let messages = vec![LoggedMessage::undated(GROUP, 2, 0..whole.len() as u32)];
-        let run = MessageRun { records: whole.into(), messages };
-        let stream = Stream { kind: 0, id: GROUP.to_bytes() };
-        let mut records = [NewRecord { stream, number: 2, time_ms: NOW_MS + 1, range: 0..0 }];
-        let stored = pack(&run, &mut records).slice(records[0].range.clone());
+        let (stream, mut stored) = (Stream { kind: 0, id: GROUP.to_bytes() }, Vec::new());
+        pack(stream, 2, NOW_MS + 1, &whole, &mut stored);
+        let (whole, stored) = (Bytes::from(whole), Bytes::from(stored));
         assert_eq!(stored, [&[3, 1][..], &11_u64.to_be_bytes(), &sender, &core].concat());
 
         let item =
             |number, data: &Bytes| Record { number, time_ms: NOW_MS + 1, data: data.clone() };
         let page = |records, more| Page { expired_through: None, records, more };
-        let items = vec![item(1, &run.records), item(2, &stored), item(3, &stored.slice(..30))];
-        let read = vec![item(1, &run.records), item(2, &run.records)];
+        let items = vec![item(1, &whole), item(2, &stored), item(3, &stored.slice(..30))];
+        let read = vec![item(1, &whole), item(2, &whole)];
         assert_eq!(unpack(GROUP, page(items, false)), page(read, true));
     }
 }

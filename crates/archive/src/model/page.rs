@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-/// One record of a stream, exactly as it was appended.
+/// One record of a stream, exactly as it was appended or [packed](crate::Packer).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     /// Its place in the stream.

@@ -16,13 +16,15 @@ pub(crate) struct RecordRef<'a> {
     pub data: &'a [u8],
 }
 
+/// Records are scattered over a tail. Reading a byte of each cache line first lets the misses overlap,
+/// which those of one copy after another do not.
+pub(crate) fn prefetch(data: &[u8]) {
+    let lines = data.iter().step_by(CACHE_LINE).chain(data.last());
+    std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
+}
+
 pub(crate) fn write(out: &mut Vec<u8>, records: &[RecordRef<'_>]) {
-    // The records are scattered over a tail. Reading a byte of each cache line first lets the
-    // misses overlap, which those of one copy after another do not.
-    for record in records {
-        let lines = record.data.iter().step_by(CACHE_LINE).chain(record.data.last());
-        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
-    }
+    records.iter().for_each(|record| prefetch(record.data));
     let (mut number, mut time_ms) = (0, 0u64);
     for record in records {
         let elapsed = record.time_ms.wrapping_sub(time_ms);

@@ -3,20 +3,24 @@
 //! A segment is a version byte, then each stream's runs and index pages, in order of stream. The
 //! result depends on nothing but replicated state, so every node builds the same bytes.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
 use crate::{
     model::format,
     model::fragment::Content,
+    model::ids::Stream,
     model::index::{self, FANOUT, Index, Pointer},
     model::run::{self, RecordRef},
-    model::tail::Tail,
+    model::tail::{Slot, Tail},
 };
 
 /// A run is the unit of fetching and caching. It is no larger than this, unless one record is.
 const RUN_BYTES: usize = 64 << 10;
+
+/// So many records fit in the first-level cache.
+const PREFETCHED: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct Segment {
@@ -51,14 +55,9 @@ impl Build {
         let spines =
             self.index.iter().map(|(stream, spine)| (stream, index::pruned(spine, self.floor)));
         let mut spines = spines.peekable();
-        let mut records = Vec::new();
+        let mut packed = Vec::new();
         for (stream, slots) in self.tail.sorted() {
-            records.clear();
-            records.extend(slots.map(|slot| RecordRef {
-                number: slot.number,
-                time_ms: slot.time_ms,
-                data: self.tail.data(slot),
-            }));
+            let records = pack(&self.tail, stream, &Vec::from_iter(slots), &mut packed);
             while let Some((idle, spine)) = spines.next_if(|it| it.0.sort_key() < stream.sort_key())
             {
                 index.push(idle, spine);
@@ -74,6 +73,33 @@ impl Build {
         let segment = Segment { bytes: bytes.into(), content };
         Built { incarnation: self.incarnation, segment, index: Arc::new(index) }
     }
+}
+
+/// A stream's records as the segment is to hold them. Those that have a packer are put in `packed`.
+fn pack<'a>(
+    tail: &'a Tail,
+    stream: Stream,
+    slots: &[Slot],
+    packed: &'a mut Vec<u8>,
+) -> Vec<RecordRef<'a>> {
+    packed.clear();
+    let mut ranges = Vec::with_capacity(slots.len());
+    for slots in slots.chunks(PREFETCHED) {
+        let to_pack = slots.iter().filter(|it| tail.packer(**it).is_some());
+        to_pack.for_each(|it| run::prefetch(tail.data(*it)));
+        ranges.extend(slots.iter().map(|&slot| {
+            let start = packed.len();
+            tail.packer(slot)?(stream, slot.number, slot.time_ms, tail.data(slot), packed);
+            Some(start..packed.len())
+        }));
+    }
+    let packed: &'a [u8] = packed;
+    let record = |(&slot, range): (&Slot, Option<Range<usize>>)| RecordRef {
+        number: slot.number,
+        time_ms: slot.time_ms,
+        data: range.map_or_else(|| tail.data(slot), |range| &packed[range]),
+    };
+    slots.iter().zip(ranges).map(record).collect()
 }
 
 struct Writer {
@@ -139,4 +165,25 @@ fn run_length(records: &[RecordRef<'_>]) -> usize {
         bytes <= RUN_BYTES
     };
     records.iter().take_while(fits).count().max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::tail::{NewRecord, Packer};
+
+    #[test]
+    fn only_the_records_that_came_with_a_packer_are_packed_and_not_in_the_tail() {
+        let (stream, mut tail) = (Stream { kind: 0, id: [1; 16] }, Tail::default());
+        let packer: Packer = |_, number, _, data, out| out.extend([number as u8, data[0]]);
+        for number in 0..200 {
+            let record = [NewRecord { stream, number, time_ms: 5, range: 1..4 }];
+            tail.extend(&"abcd".into(), &record, (number % 3 != 0).then_some(packer));
+        }
+        let (slots, mut buffer) = (Vec::from_iter(tail.find(&stream, 0, u64::MAX)), Vec::new());
+        assert!(slots.iter().all(|slot| tail.data(*slot) == b"bcd"));
+        let expected =
+            (0..200).map(|it| if it % 3 == 0 { b"bcd".to_vec() } else { vec![it, b'b'] });
+        assert!(pack(&tail, stream, &slots, &mut buffer).iter().map(|it| it.data).eq(expected));
+    }
 }

@@ -186,7 +186,7 @@ fn parse_long_term(mut input: &[u8]) -> Option<(Segments, Tail)> {
         let (stream, number, time_ms, length): (Stream, _, _, usize) = format::take(&mut input)?;
         let data = input.split_off(..length)?;
         let record = [NewRecord { stream, number, time_ms, range: 0..length }];
-        tail.extend(&Bytes::copy_from_slice(data), &record).is_empty().then_some(())?;
+        tail.extend(&Bytes::copy_from_slice(data), &record, None).is_empty().then_some(())?;
     }
     Some((Segments::new(catalog, index), tail))
 }

@@ -34,6 +34,10 @@ pub struct NewRecord {
     pub range: Range<usize>,
 }
 
+/// Appends the form in which a segment is to hold a record of a stream, given its number, time and data.
+/// It must give the same bytes on every node, and in every release.
+pub type Packer = fn(Stream, u64, u64, &[u8], &mut Vec<u8>);
+
 /// A record in a tail.
 #[derive(Clone, Copy)]
 pub(crate) struct Slot {
@@ -57,7 +61,7 @@ struct StreamSlots {
 
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
-    buffers: Vec<Bytes>,
+    buffers: Vec<(Bytes, Option<Packer>)>,
     /// In order of arrival.
     slots: Vec<Slot>,
     streams: HashTable<StreamSlots>,
@@ -93,7 +97,12 @@ impl Tail {
     }
 
     /// Adds records until it is [closed](Self::is_closed_to) to one. Returns the rest.
-    pub(crate) fn extend<'a>(&mut self, data: &Bytes, records: &'a [NewRecord]) -> &'a [NewRecord] {
+    pub(crate) fn extend<'a>(
+        &mut self,
+        data: &Bytes,
+        records: &'a [NewRecord],
+        packer: Option<Packer>,
+    ) -> &'a [NewRecord] {
         // Most streams are where their searches begin. In a loop this short, the cache misses overlap.
         for record in records {
             let home =
@@ -117,7 +126,7 @@ impl Tail {
             known.last = number;
             known.places.push(self.slots.len() as u32);
             if self.buffers.len() == buffer {
-                self.buffers.push(data.clone());
+                self.buffers.push((data.clone(), packer));
             }
             let (buffer, start, end) = (buffer as u32, range.start as u32, range.end as u32);
             self.slots.push(Slot { number, time_ms, buffer, start, end });
@@ -160,11 +169,15 @@ impl Tail {
     }
 
     pub(crate) fn data(&self, slot: Slot) -> &[u8] {
-        &self.buffers[slot.buffer as usize][slot.start as usize..slot.end as usize]
+        &self.buffers[slot.buffer as usize].0[slot.start as usize..slot.end as usize]
+    }
+
+    pub(crate) fn packer(&self, slot: Slot) -> Option<Packer> {
+        self.buffers[slot.buffer as usize].1
     }
 
     pub(crate) fn record(&self, slot: Slot) -> Record {
-        let data = self.buffers[slot.buffer as usize].slice_ref(self.data(slot));
+        let data = self.buffers[slot.buffer as usize].0.slice_ref(self.data(slot));
         Record { number: slot.number, time_ms: slot.time_ms, data }
     }
 
@@ -187,7 +200,7 @@ mod tests {
         let records = [(0, 1, 5), (1, 1, 5), (2, 2, 5 + MAX_SPAN_MS), (3, 3, 6 + MAX_SPAN_MS)]
             .map(|(at, number, time_ms)| NewRecord { stream, number, time_ms, range: at..at + 1 });
         let mut tail = Tail::default();
-        assert_eq!(tail.extend(&"abcd".into(), &records), &records[3..]);
+        assert_eq!(tail.extend(&"abcd".into(), &records, None), &records[3..]);
         let kept = Vec::from_iter(tail.find(&stream, 0, u64::MAX).map(|it| tail.record(it).data));
         assert_eq!(kept, ["a", "c"]);
         assert_eq!(tail.bytes(), 2 * (1 + RECORD_OVERHEAD));

@@ -93,7 +93,7 @@ impl Node {
         let stream = archived(Stream::Records(group));
         let mut prepared = self.archive.prepare_read(shard, stream, from..=u64::MAX, bytes);
         let Some(page) = prepared.take_unsealed() else { return Some(prepared) };
-        let page = link::Page { group, from, content: content((group, from), page) };
+        let page = link::Page { group, from, content: content(from, page) };
         self.updates.push_back(Update::Page(gateway, page));
         None
     }
