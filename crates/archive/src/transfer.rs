@@ -6,6 +6,7 @@
 //! - A piece is asked for again only once its [holder](source) has answered a later request.
 //! - A transfer fails only if its holder refuses, goes down, keeps passing it over, or answers nothing.
 
+mod request;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,10 @@ use std::{
 
 use bytes::Bytes;
 
-pub(crate) use self::source::Standing;
+pub(crate) use self::{
+    request::{Miss, Priority, Request},
+    source::Standing,
+};
 use self::{
     source::{Asked, Source},
     window::Window,
@@ -28,7 +32,7 @@ use crate::{
     config::Config,
     model::fragment::Fragment,
     model::ids::NodeId,
-    model::message::{BUSY, Message, PRESSING, Piece},
+    model::message::{Message, PRESSING, Piece},
     output::Outbox,
     pace::{Direction, Pace},
 };
@@ -56,6 +60,9 @@ const LONGEST_STEP: Duration = Duration::from_millis(250);
 /// together has been in a queue all along.
 const DISK_TIME: Duration = Duration::from_millis(50);
 
+/// This node's own disk is slow if a read takes this long, with fewer than so many others ahead of it.
+const SLOW_DISK: (Duration, usize) = (Duration::from_millis(150), 8);
+
 /// The window is reopened after this long with nothing asked.
 const IDLE: Duration = Duration::from_secs(5);
 
@@ -67,60 +74,6 @@ pub(crate) fn is_large(fragment: &Fragment) -> bool {
 /// What a piece costs a link, with its request and both their headers.
 pub(crate) fn wire_bytes(length: u32) -> usize {
     length as usize + 256
-}
-
-/// Which transfers go first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Priority {
-    /// A new fragment, which its leader keeps only until enough other nodes have theirs. It waits for no
-    /// room, as the leader bounds how many there are, and a missed one is repaired at many times the bytes.
-    Perishable,
-    /// An urgent read of a few bytes. It has room of its own in the window, and credit with the pace at
-    /// both ends, so a send waits for no crowd.
-    Pressing,
-    Urgent,
-    Normal,
-    /// Nobody is waiting for it.
-    Background,
-}
-
-impl Priority {
-    const COUNT: usize = 5;
-    const ALL: [Self; Self::COUNT] =
-        [Self::Perishable, Self::Pressing, Self::Urgent, Self::Normal, Self::Background];
-
-    /// What a byte counts as when the priorities take turns. So none starves.
-    fn cost(self) -> u64 {
-        [0, 1, 1, 3, 12][self as usize]
-    }
-}
-
-/// What to get.
-pub(crate) struct Request {
-    pub node: NodeId,
-    pub fragment: Fragment,
-    pub range: Range<u32>,
-    pub priority: Priority,
-    /// Bulk may fill its holder's link, so that holder may be silent for longer.
-    pub is_bulk: bool,
-}
-
-/// Why a transfer failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Miss {
-    /// The node said that those bytes are missing or damaged.
-    Absent,
-    /// It has no room to serve them just now. A transfer that is partly done waits instead.
-    Busy,
-    /// It is down or silent, or could not look.
-    Unknown,
-}
-
-impl Miss {
-    /// That of a holder which could not look, by what follows its answer.
-    pub(crate) fn of_unreadable(payload: &[u8]) -> Self {
-        if payload == BUSY { Self::Busy } else { Self::Unknown }
-    }
 }
 
 struct Transfer {
@@ -261,7 +214,7 @@ impl Transfers {
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.active.is_empty() && self.in_flight() == 0
+        self.active.is_empty() && self.in_flight() == 0 && !self.is_slow(self.me)
     }
 
     /// Queues a transfer of a range that is not empty, and returns its id.
@@ -466,6 +419,7 @@ impl Transfers {
             was_window_limiting: demand_bytes >= self.window.bytes()
                 && 2 * self.in_flight() >= self.window.bytes(),
             passed_at: None,
+            is_unqueued: self.sources[&node].awaited.len() < SLOW_DISK.1,
         };
         let source = self.source(node);
         if is_last {
@@ -521,6 +475,9 @@ impl Transfers {
                 false => self.queue(id, offset),
             }
         }
+        if node == self.me {
+            self.review_disk();
+        }
         let source = self.source(node);
         let Some(oldest) = source.oldest() else { return };
         source.is_late = now >= oldest.at + source.base() + LATE_AFTER * timeout;
@@ -537,6 +494,22 @@ impl Transfers {
             self.give_up(node);
         } else if now >= source.heard_at.max(source.probed_at()) + timeout {
             self.probe(node, outbox);
+        }
+    }
+
+    /// Once this node's disk proves slow, the copies that wait for it are sought elsewhere.
+    fn review_disk(&mut self) {
+        let (me, now) = (self.me, self.now);
+        let source = self.source(me);
+        if !source.oldest().is_some_and(|it| it.is_unqueued && now >= it.at + SLOW_DISK.0) {
+            return;
+        }
+        let was_slow = source.is_slow(now);
+        source.set_slow(now);
+        let is_copy = |it: &Request| it.node == me && it.fragment.is_kept();
+        let copies = self.active.iter().filter(|(_, it)| !was_slow && is_copy(&it.request));
+        for id in Vec::from_iter(copies.map(|(id, _)| *id)) {
+            self.end(id, Err(Miss::Busy));
         }
     }
 

@@ -3,7 +3,7 @@
 //! A keeper's copy and a plain row cost the band's own bytes, and decoding costs them once for each
 //! row that it needs. So a search waits for a cheap holder that is only slow, and moves to a dearer
 //! one only if that holder is down or silent, or has refused. A band of whole rows costs the
-//! same from any, so it goes round slow holders.
+//! same from any, so it goes round slow holders. A node's own copy is the last to be read while its disk is slow.
 
 use std::collections::BTreeSet;
 
@@ -87,7 +87,15 @@ impl Search {
         if band.rows.len() + self.awaited >= target {
             return None;
         }
-        let standing = |(_, node): &Holder| context.transfers.standing(*node);
+        let is_among_keepers = matches!(self.way, Way::Keepers(_));
+        let standing = |&(_, node): &Holder| match context.transfers.standing(node) {
+            standing
+                if is_among_keepers && node == context.me && context.transfers.is_slow(node) =>
+            {
+                standing.max(Standing::Late)
+            }
+            standing => standing,
+        };
         if let Way::Keepers(unlisted) = &mut self.way
             && !self.untried.iter().any(|holder| standing(holder) == Standing::Ready)
             && let Some(segment) = unlisted.take()

@@ -47,6 +47,8 @@ pub(super) struct Asked {
     pub is_bulk: bool,
     pub is_repeat: bool,
     pub was_window_limiting: bool,
+    /// Whether few others were awaited from its holder when it was made.
+    pub is_unqueued: bool,
     /// When a later request was first seen to have been answered.
     pub passed_at: Option<Duration>,
 }

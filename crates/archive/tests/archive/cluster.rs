@@ -110,6 +110,8 @@ pub(crate) struct Cluster<D> {
     pub uplinks: BTreeMap<NodeId, (u64, Duration)>,
     /// The jobs of the nodes whose disks are held up.
     held_jobs: BTreeMap<NodeId, Vec<Job>>,
+    /// How much longer some nodes' disks take over each of their readers' jobs.
+    pub read_delays_ms: BTreeMap<NodeId, u64>,
     /// How long a reader's reports wait for its node's thread.
     pub report_delay_ms: u64,
     /// Whether nodes take snapshots.
@@ -142,6 +144,7 @@ impl<D: Disk> Cluster<D> {
             links: BTreeMap::new(),
             uplinks: BTreeMap::new(),
             held_jobs: BTreeMap::new(),
+            read_delays_ms: BTreeMap::new(),
             report_delay_ms: 0,
             trims: true,
             faults: Vec::new(),
@@ -402,7 +405,11 @@ impl<D: Disk> Cluster<D> {
                 ReaderOutput::Send(to, datagram) | ReaderOutput::Ask(to, datagram) => {
                     self.send(node, to, &datagram, Event::ReaderDatagram)
                 }
-                ReaderOutput::Job(job) => self.schedule(node, 0..4, Event::ReaderRun(job)),
+                ReaderOutput::Job(job) => {
+                    let delay_ms = self.read_delays_ms.get(&node).filter(|_| !job.is_decoding());
+                    let delay_ms = delay_ms.copied().unwrap_or(0);
+                    self.schedule(node, delay_ms..delay_ms + 4, Event::ReaderRun(job));
+                }
                 ReaderOutput::Read(ticket, result) => {
                     let process = self.process(node);
                     let prepared = process.prepared.remove(&ticket).expect("answered twice");

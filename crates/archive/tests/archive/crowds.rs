@@ -12,7 +12,10 @@ const SEGMENTS: usize = 40;
 
 /// Three regions of five nodes. Each of ten streams has a run of 6 kB in each segment.
 fn stored(config: Config, seed: u64) -> World {
-    let mut world = World::new(15, 1, Config { seal_bytes: 1, ..config }, seed);
+    filled(World::new(15, 1, Config { seal_bytes: 1, ..config }, seed))
+}
+
+fn filled(mut world: World) -> World {
     for _ in 0..SEGMENTS {
         world.append(SHARD, &Vec::from_iter((0..10).map(|n| (stream(2 * n), 6000))));
         world.cluster.run_for(seconds(1) / 2);
@@ -106,6 +109,28 @@ fn when_every_holder_is_busy_reads_wait_and_get_no_dearer() {
     read_all(&mut world);
     let (decoded, all) = (world.total(|it| it.fetches_decoded), from_fragments(&mut world));
     assert!(10 * decoded < all, "{decoded} of {all}");
+}
+
+/// Bug ZJ1.
+#[test]
+fn a_node_whose_disk_is_slow_reads_from_keepers_and_from_its_own_copies_once_it_recovers() {
+    let mut world =
+        World::new(15, 1, Config { seal_bytes: 1, shards_per_region: 1, ..keeping() }, 11);
+    // A node that is restored from a snapshot has no copies of the segments before it.
+    world.cluster.trims = false;
+    let mut world = filled(world);
+    let sent_to_read_all = |world: &mut World| {
+        let before = world.total(|it| it.reader_sent_bytes);
+        read_all(world);
+        world.total(|it| it.reader_sent_bytes) - before
+    };
+    assert_eq!(sent_to_read_all(&mut world), 0);
+    world.cluster.read_delays_ms.insert(READER, 3000);
+    let time_s = read_all(&mut world);
+    assert!(time_s <= 2, "{time_s} s");
+    world.cluster.read_delays_ms.clear();
+    world.cluster.run_for(seconds(15));
+    assert_eq!(sent_to_read_all(&mut world), 0);
 }
 
 /// Bug XP9.
