@@ -11,7 +11,8 @@
 //! away, and is given no shards for a while.
 //!
 //! So nobody moves when all relays are equally late. The giver's pace grows with the difference,
-//! and its own region comes first. Each taker [sets a pace](gauge) too, which its givers share.
+//! unless it is starved of processor time, when all must go. Its own region comes first.
+//! Each taker [sets a pace](gauge) too, which its givers share.
 //! journal/decisions/relays-compare-delays.md has the reasons for the figures.
 //!
 //! Edges take part likewise, through their relays, but only within a region. A relay refers all its
@@ -215,6 +216,8 @@ impl Tier {
 pub(super) struct Balance {
     gauge: Gauge,
     own: Report,
+    /// The part of its delay that a starved processor causes, and that fewer devices would not shorten.
+    pub(super) starvation: Duration,
     late_at: Option<Instant>,
     others: BTreeMap<String, (Instant, Report)>,
 }
@@ -256,7 +259,7 @@ impl Balance {
     pub(super) fn evacuation_time(&self, now: Instant) -> Duration {
         let usual_ms = self.usual(now).ms(self.own);
         let hold = Duration::from_millis(usual_ms.saturating_sub(FULL_LINKS_MS).into());
-        (hold * MOVE_WRITES).max(HANDSHAKES.1 * self.own.devices.saturating_sub(HANDSHAKES.0))
+        (hold * MOVE_WRITES).max(handshake_time(self.own.devices))
     }
 
     /// What the gateways should do until the next review, given the relays that are live.
@@ -265,11 +268,15 @@ impl Balance {
         let relays = self.heard(sites, now);
         let mut destinations = self.refuges(&relays, usual);
 
+        let is_starved = self.starvation.as_millis() > (LATE.0 * usual.ms(own)).into();
         let (mut given, mut unloads) = (0.0, false);
         for tier in Tier::ALL {
             let mut takers = Vec::new();
             for (&(site, taker), to) in relays.iter().zip(&mut destinations) {
-                let excess = own.excess_over(taker, site.distance_ms, usual) - given;
+                let excess = match own.excess_over(taker, site.distance_ms, usual) {
+                    some if some > 0.0 && is_starved => some.max(own.devices.into()) - given,
+                    excess => excess - given,
+                };
                 let pace = gauge::hurried(taker, to.gain_ms).max(gauge::relief(own, taker));
                 if Tier::of(site) == tier && excess > 0.0 && pace > 0.0 {
                     takers.push((to, excess, pace * share((site, taker), &relays, usual)));
@@ -386,6 +393,11 @@ impl Balance {
     pub(super) fn usual(&self, now: Instant) -> Usual {
         Usual::among(self.fresh(now).chain([self.own]))
     }
+}
+
+/// How long the others need for so many devices' handshakes, beyond those that they can do at once.
+pub(crate) fn handshake_time(devices: u32) -> Duration {
+    HANDSHAKES.1 * devices.saturating_sub(HANDSHAKES.0)
 }
 
 /// Whether a slow edge may give devices to relays. No other edge must be fit to take them, however

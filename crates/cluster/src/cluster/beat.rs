@@ -81,6 +81,7 @@ impl Cluster {
         context.sync_times.review(writing_for);
         self.review_quorum_sync_time();
         self.review_slowness();
+        self.review_saturation();
         let (leaders, regions) =
             (Vec::from_iter(self.shards.iter().map(Replica::leader)), self.context.regions.len());
         self.context.regions.iter_mut().for_each(|it| it.set_leaders(&leaders, regions));
@@ -117,6 +118,7 @@ impl Cluster {
     /// A node with too few neighbours to have a median compares itself with all its peers.
     fn review_slowness(&mut self) {
         let (link_delay, leads) = (self.regional_delay(), !self.has_handed_over());
+        let has_spare = self.shards[0].spare_nodes(&self.context) > 0;
         let context = &mut self.context;
         let mut lags = Vec::from_iter(self.shards.iter().map(|shard| shard.lag(context)));
         let lag = context.application_lag + *lags.select_nth_unstable(self.shards.len() / 2).1;
@@ -128,10 +130,25 @@ impl Cluster {
         let leaders = BTreeSet::from_iter(self.shards.iter().filter_map(Replica::leader));
         let leaders = Vec::from_iter(leaders.iter().filter_map(word));
         let was_slow = context.slowness.is_slow();
-        context.slowness.review((link_delay, lag), [&others, &leaders], leads, context.awake);
+        let (own, others) = ((link_delay, lag), [&others[..], &leaders]);
+        context.slowness.review(own, others, [leads, has_spare], context.awake);
         if context.slowness.is_slow() != was_slow {
             tracing::info!(slow = !was_slow, ?link_delay, ?lag, "this node's speed has changed");
         }
+    }
+
+    /// While a shard has no leader, any node may be about to lead it, and it counts for each.
+    fn review_saturation(&mut self) {
+        let leaders = Vec::from_iter(self.shards.iter().map(Replica::leader));
+        let is_own = |shard: &ShardId| leaders[usize::from(shard.0)] == Some(self.id());
+        let (led, context) = (Vec::from_iter(self.shards().filter(is_own)), &mut self.context);
+        let word = |node: &NodeId| {
+            let peer = context.peers.get(node).filter(|it| it.is_fit() && led.len() > 1)?;
+            let leads = leaders.iter().filter(|it| it.is_none_or(|it| it == *node)).count();
+            Some((*node, peer.node_heartbeat()?, leads))
+        };
+        let neighbours = Vec::from_iter(context.own_region().iter().filter_map(word));
+        context.slowness.review_saturation(&led, &neighbours, context.awake);
     }
 
     fn review_quorum_sync_time(&mut self) {

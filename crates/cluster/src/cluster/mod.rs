@@ -346,6 +346,12 @@ impl Cluster {
         self.context.slowness.is_late = is_late;
     }
 
+    /// Says how long requests wait for the application. If that stays long, the node shares out its
+    /// shards among neighbours that lead fewer.
+    pub fn set_request_wait(&mut self, wait: Duration) {
+        self.context.slowness.request_wait = wait;
+    }
+
     /// Says whether one node could lead all of a region's shards. If every node of over twelve says so,
     /// one does, unless `nodes_per_leader` is 1. That saves most frames. Shards move when this changes.
     pub fn set_light(&mut self, is_light: bool) {

@@ -95,6 +95,11 @@ impl Cluster {
         lags.sum::<Duration>() / self.shards.len() as u32 + own
     }
 
+    /// The part of that which a record loses to a host that keeps this process from running.
+    pub fn starvation(&self) -> Duration {
+        self.context.slowness.starvation()
+    }
+
     /// The least of the recent round trips to a peer.
     pub fn distance_to(&self, node: NodeId) -> Option<Duration> {
         self.context.peers.get(&node)?.distance()

@@ -210,7 +210,9 @@ impl Replica {
             || context.should_hand_over()
             || context.is_forsaken
             || context.connectivity.is_poor();
-        let should_go = must_go || context.slowness.is_slow();
+        let is_unfit = must_go || context.slowness.is_slow();
+        let relievers = context.slowness.relievers(self.shard);
+        let should_go = is_unfit || !relievers.is_empty();
         // A new leader has a backlog, which its senders would all have to send again.
         let is_new = context.awake - *elected < 2 * timing.settle;
         if !must_go && context.is_quorum_slow() || !should_go && is_new {
@@ -223,15 +225,19 @@ impl Replica {
         let is_slow = |node: &&NodeId| context.peers.get(node).is_some_and(Peer::is_slow);
         // A node that will soon have settled is waited for, so that the shard moves only once.
         let is_settling = |it: &Peer| it.is_fit() && !it.is_slow() && !it.is_settled(now, timing);
-        let awaited = context
-            .placement
-            .ahead_of(self.shard, context.config.id)
-            .iter()
-            .position(|node| context.peers.get(node).is_some_and(is_settling));
+        // So is a neighbour that shuns work for now, which may have chosen this node as leading least.
+        let is_awaited = |node: &NodeId| {
+            context.peers.get(node).is_some_and(is_settling)
+                || is_slow(&node) && context.is_live(*node) && context.own_region().contains(node)
+        };
+        let awaited =
+            context.placement.ahead_of(self.shard, context.config.id).iter().position(is_awaited);
         let awaited = awaited.filter(|_| !should_go);
         let candidates = &candidates[..awaited.unwrap_or(candidates.len())];
         let last_resorts = candidates.iter().filter(|node| must_go && is_slow(node));
-        candidates.iter().filter(|node| !is_slow(node)).chain(last_resorts).find_map(|node| {
+        let suits = |node: &&NodeId| is_unfit || !should_go || relievers.contains(node);
+        let preferred = candidates.iter().filter(|node| !is_slow(node)).filter(suits);
+        preferred.chain(last_resorts).find_map(|node| {
             let (follower, peer) = (followers.get(node)?, context.peers.get(node)?);
             // The first node of a region to come back must not be given all of the region's shards.
             let is_first = context.placement.order(self.shard).first() == Some(node);

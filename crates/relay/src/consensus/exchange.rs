@@ -139,6 +139,7 @@ pub(super) struct Peers {
     pub(super) egress_delay: Duration,
     pub(super) regional_delay: Duration,
     pub(super) log_lag: Duration,
+    pub(super) starvation: Duration,
     pub(super) link_delay: Duration,
     pub(super) farthest: Duration,
 }
@@ -175,6 +176,7 @@ impl Peers {
             egress_delay: cluster.egress_delay(),
             regional_delay: cluster.regional_delay(),
             log_lag: cluster.log_lag(),
+            starvation: cluster.starvation(),
             link_delay: cluster.link_delay(),
             farthest: cluster.farthest(),
         }
@@ -241,6 +243,7 @@ pub(super) struct Progress {
     pub(super) is_storage_slow: bool,
     pub(super) is_throttled: bool,
     pub(super) is_late: bool,
+    pub(super) request_wait: Duration,
     pub(super) is_light: bool,
 }
 
@@ -257,6 +260,7 @@ impl Progress {
             is_storage_slow: false,
             is_throttled: false,
             is_late: false,
+            request_wait: Duration::ZERO,
             // Any other word would have every shard move whenever a node restarts.
             is_light: true,
         }

@@ -280,6 +280,11 @@ impl Handle {
         self.progress.is_throttled = is_throttled;
     }
 
+    /// See [`hawser_cluster::Cluster::set_request_wait`].
+    pub fn set_request_wait(&mut self, wait: Duration) {
+        self.progress.request_wait = wait;
+    }
+
     /// See [`hawser_cluster::Cluster::set_late`].
     pub fn set_late(&mut self, is_late: bool) {
         self.progress.is_late = is_late;
@@ -354,6 +359,11 @@ impl Handle {
 
     pub fn log_lag(&self) -> Duration {
         self.view.peers.log_lag
+    }
+
+    /// See [`hawser_cluster::Cluster::starvation`].
+    pub fn starvation(&self) -> Duration {
+        self.view.peers.starvation
     }
 
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {

@@ -185,6 +185,7 @@ impl Consensus {
         self.cluster.set_storage_slow(self.window.progress.is_storage_slow);
         self.cluster.set_throttled(self.window.progress.is_throttled);
         self.cluster.set_late(self.window.progress.is_late);
+        self.cluster.set_request_wait(self.window.progress.request_wait);
         self.cluster.set_light(self.window.progress.is_light);
         for shard in self.cluster.shards() {
             self.cluster.set_delivery_credit(shard, self.window.credit(shard));

@@ -173,16 +173,33 @@ fn a_much_slower_leaders_shards_go_to_nodes_that_lead_none_and_return_later_each
     assert!(first < secs(10) && second > 3 * first, "{first:?}, {second:?}");
 }
 
-/// Bug XP30. A relay refuses what its thread has no time for, so its lag stays short. These are the lags of
-/// a leader that refused 15,000 posts a second, and of the other nodes.
+/// Bug XP30. A relay refuses what its thread has no time for, so its lag stays short. These are the lags and
+/// the waits of a leader that refused 15,000 posts a second, and of the other nodes.
 #[test]
-#[should_panic(expected = "it kept every shard")]
 fn a_leader_whose_thread_is_saturated_gives_up_a_shard() {
     let mut world = few_leaders();
     ids(1..18).into_iter().for_each(|id| world.cluster(id).set_application_lag(ms(70)));
     world.cluster(NodeId(0)).set_application_lag(ms(150));
+    world.cluster(NodeId(0)).set_request_wait(ms(1400));
     world.run(secs(10));
     assert!(shards_led(&world)[0] < 3, "it kept every shard");
+}
+
+/// Bug XP30.
+#[test]
+fn saturated_leaders_share_out_their_shards_only_among_neighbours_that_have_room() {
+    let mut world = few_leaders();
+    // The whole of the second region is busy, and only the leaders of the others.
+    let (elections, busy) = (world.elections, [0, 1, 2, 3, 4, 5, 7, 10, 13, 16].map(NodeId));
+    busy.into_iter().for_each(|id| world.cluster(id).set_request_wait(ms(1000)));
+    world.run(secs(20));
+    let led = shards_led(&world);
+    assert_eq!([1, 4, 7, 10, 13, 16].map(|node| led[node]), [3, 3, 0, 0, 0, 0]);
+    assert!([0, 2, 3, 5].iter().all(|node| led[*node] == 1), "{led:?}");
+    assert!(led[6..].iter().all(|it| *it <= 2), "{led:?}");
+    assert_eq!(world.elections - elections, 8, "each shard moves once");
+    busy.into_iter().for_each(|id| world.cluster(id).set_request_wait(Duration::ZERO));
+    world.run_until("they return", secs(35), |it| shards_led(it)[..6] == [3; 6]);
 }
 
 /// Bug SL4.

@@ -72,22 +72,25 @@ fn a_relay_with_a_slow_link_or_thread_loses_its_devices_and_has_them_back_when_i
     }
 }
 
-/// Bug SL4. Its process runs for 1 ms in every 40, as in `workloads/slow-relay.toml`.
+/// Bugs SL4 and KA26. Its process runs for 1 ms in every 40, as in `workloads/slow-relay.toml`.
 #[test]
-fn a_relay_that_is_starved_of_processor_time_counts_that_in_its_delay() {
+fn a_leader_that_is_starved_of_processor_time_loses_its_devices_and_its_shards() {
     let mut port = Port::new(1, 5, 1000);
+    let led = |port: &Port| {
+        let status = port.world.servers[1].cluster().unwrap().status();
+        status.shards.iter().filter(|it| it.leader == Some(NodeId(0))).count()
+    };
+    assert!(led(&port) > 0);
     for period in 0..250 {
-        port.world.freeze(4, ms(39));
+        port.world.freeze(0, ms(39));
         if period % 5 == 0 {
             port.said += 1;
             say(&mut port.world, period % 100, port.group, "hello", 0);
         }
         run_for(&mut port.world, 40);
     }
-    let stats = Vec::from_iter(port.world.servers[..5].iter().map(|it| it.node().unwrap().stats()));
-    let delays_ms = Vec::from_iter(stats.iter().map(|it| it.delivery_lag_ms));
-    println!("{delays_ms:?} ms, with {:?} devices", port.devices());
-    assert!(delays_ms[4] >= 150, "{delays_ms:?}");
+    assert!(port.devices()[0] <= 2 && led(&port) == 0, "{:?}, {}", port.devices(), led(&port));
+    assert!(port.world.servers[0].node().unwrap().stats().delivery_lag_ms >= 150);
     port.finish();
 }
 
