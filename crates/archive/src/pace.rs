@@ -2,7 +2,7 @@
 //!
 //! There is no limit until the log's own packets queue. From then on the limit shrinks in proportion to
 //! any delay above a target, and grows while there is less, as in LEDBAT (RFC 6817). It applies to what
-//! the node serves, and separately to what it asks for.
+//! the node serves, and separately to what it asks for. What it sends to devices has [another](DevicePace).
 //!
 //! A link that queues while history is idle has little room. There history starts from near the floor,
 //! as a burst would stall the log before any heartbeat had told of it.
@@ -20,6 +20,10 @@ const IDLE: f64 = 0.25;
 /// History always has this many bytes a second, and this share of the log's. A device cannot send until
 /// it has read its group, and the queue may be none of history's making.
 const FLOOR: (f64, f64) = (32_000.0, 0.125);
+/// The same for what goes to devices. One that has fallen behind must read faster than its groups are written.
+const DEVICES_FLOOR: (f64, f64) = (256_000.0, 1.0);
+/// Those are reviewed this often.
+const REVIEW: Duration = Duration::from_millis(100);
 /// A queue is standing once this many reviews in a row have found it.
 const STANDING: u32 = 3;
 /// The growth in a review that finds no delay.
@@ -76,7 +80,7 @@ pub(crate) enum Direction {
     Asking,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Pace {
     pub pressure: Pressure,
     /// In bytes a second.
@@ -131,6 +135,10 @@ impl Pace {
 
     /// Call it at each tick.
     pub(crate) fn review(&mut self, now: Duration) {
+        self.review_above(FLOOR, now);
+    }
+
+    fn review_above(&mut self, floor: (f64, f64), now: Duration) {
         let Pressure { link, is_late, log_bytes, .. } = self.pressure;
         let (then, log_bytes_then) = std::mem::replace(&mut self.reviewed, (now, log_bytes));
         let seconds = now.saturating_sub(then).as_secs_f64().max(0.001);
@@ -141,7 +149,7 @@ impl Pace {
         follow(&mut self.rate, served.max(asked) as f64, 0.5);
         follow(&mut self.log_rate, (log_bytes - log_bytes_then) as f64, 5.0);
 
-        let floor = FLOOR.0.max(self.share_of_log());
+        let floor = floor.0.max(floor.1 * self.log_rate);
         if self.rate < 2.0 * floor {
             follow(&mut self.noise_s, link.min(TARGET / 2).as_secs_f64() * seconds, 2.0);
         }
@@ -164,6 +172,29 @@ impl Pace {
         let change = if self.idle >= HASTE.0 { HASTE.1 } else { change };
         let limit = floor.max(from * (1.0 + change));
         self.limit = (limit < SLACK * demand || is_wary).then_some(limit.min(SLACK * demand));
+    }
+}
+
+/// The pace of the history that a node sends to devices and edges, whether that came from its memory,
+/// its disk or another node. Times are on a monotonic clock with any origin.
+#[derive(Debug, Default)]
+pub struct DevicePace(Pace);
+
+impl DevicePace {
+    /// Takes how the log is faring, and all the bytes that it has brought. It may be called at any rate.
+    pub fn review(&mut self, delay: LogDelay, log_bytes: u64, now: Duration) {
+        if now >= self.0.reviewed.0 + REVIEW {
+            self.0.pressure.set_delay(delay);
+            self.0.pressure.log_bytes = log_bytes;
+            self.0.review_above(DEVICES_FLOOR, now);
+        }
+    }
+
+    /// Pays for the bytes that have been sent since the last call, and returns how many more may be now.
+    pub fn credit(&mut self, sent_bytes: usize, now: Duration) -> usize {
+        self.0.spend(Direction::Serving, sent_bytes, now);
+        let unused = now.saturating_sub(self.0.paid_at[Direction::Serving as usize]);
+        self.0.limit.map_or(usize::MAX, |limit| (limit * unused.as_secs_f64()) as usize)
     }
 }
 
@@ -206,6 +237,27 @@ mod tests {
         for bytes_per_s in [500e3, 2e6, 75e6, 1e9] {
             let (share, queue) = play(bytes_per_s);
             assert!(share > 0.85 && queue < 3 * TARGET, "{bytes_per_s}: {share}, {queue:?}");
+        }
+    }
+
+    /// Bug XP33. The log takes a tenth of the link, and devices would take all that they were given.
+    #[test]
+    fn devices_get_what_the_log_leaves_of_any_link() {
+        for bytes_per_s in [1e6, 10e6, 1e9] {
+            let (mut pace, mut queued, mut sent) = (DevicePace::default(), 0.0, 0);
+            let (mut served, mut longest) = (0.0, Duration::ZERO);
+            for step in 1..=6000 {
+                let (now, link) = (TICK / 10 * step, Duration::from_secs_f64(queued / bytes_per_s));
+                let log_bytes = (now.as_secs_f64() * bytes_per_s / 10.0) as u64;
+                pace.review(LogDelay { link, ..LogDelay::default() }, log_bytes, now);
+                sent = pace.credit(sent, now).min(bytes_per_s as usize / 50);
+                queued = (queued + sent as f64 - 0.9 * bytes_per_s / 100.0).max(0.0);
+                if step > 1000 {
+                    (served, longest) = (served + sent as f64, longest.max(link));
+                }
+            }
+            let share = served / (50.0 * 0.9 * bytes_per_s);
+            assert!(share > 0.85 && longest < 3 * TARGET, "{bytes_per_s}: {share}, {longest:?}");
         }
     }
 

@@ -5,6 +5,7 @@
 //!
 //! - The [`Controller`] turns the node's [`Signals`] into one limit, in small writes a second.
 //! - Each gateway's [`Budget`] divides its part of that limit among four [classes](Class) of traffic.
+//! - History also keeps a [pace](hawser_archive::DevicePace) in bytes, as a thin link fills far below that limit's floor.
 //! - A device whose write is held loses nothing: its records gather, and go in fewer packets.
 //! - [`Lag`] measures that wait, and devices are told of it so that they do not mistake it for a failure.
 
@@ -13,6 +14,7 @@ mod ceiling;
 mod controller;
 mod lag;
 
+pub(crate) use budget::HistoryCredit;
 pub use budget::{Budget, Class};
 pub use controller::{Controller, PacketCounters, Signals};
 pub use lag::{LIMITED_BOUND_MS, Lag};

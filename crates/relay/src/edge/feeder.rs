@@ -13,6 +13,7 @@ use super::proofs::Proofs;
 use super::served::{Commands, EdgeId, Figures, Served};
 use super::stream::Fault;
 use super::wire::{Down, Standing};
+use crate::flow::HistoryCredit;
 use crate::link::{Caller, Command, STUCK, SessionId, Update};
 use crate::queue_quota::Charge;
 use crate::round::Backpressure;
@@ -20,6 +21,7 @@ use crate::round::Backpressure;
 /// How often time limits are checked.
 const TICK: Duration = Duration::from_millis(500);
 /// How soon an edge's input is looked at again, if the node has too much of it already.
+/// Likewise its pages, if the link has no room for them.
 const PAUSE: Duration = Duration::from_millis(2);
 
 /// All of a relay's edges, which its node takes for the gateway [`GATEWAY`](super::GATEWAY).
@@ -47,6 +49,7 @@ pub struct Feeder {
     latest: [Option<Update>; 4],
     revoked: Arc<BTreeSet<String>>,
     commands: Commands,
+    history_credit: HistoryCredit,
     cut_off: VecDeque<(EdgeId, Fault)>,
     next_tick: Instant,
     /// When input that waits was last looked at.
@@ -66,6 +69,7 @@ impl Feeder {
             latest: Default::default(),
             revoked: Arc::default(),
             commands: Commands::default(),
+            history_credit: HistoryCredit::default(),
             cut_off: VecDeque::new(),
             next_tick: now + TICK,
             looked: now,
@@ -144,8 +148,9 @@ impl Feeder {
         self.review(|edge, _| edge.check_lag());
     }
 
-    /// Says how far the node is behind with its commands.
-    pub fn set_pressure(&mut self, backpressure: &Backpressure) {
+    /// Says how far the node is behind with its commands, and how much history its link has room for.
+    pub fn set_pressure(&mut self, now: Instant, backpressure: &Backpressure) {
+        self.history_credit.renew(|sent| backpressure.history_credit(sent, now));
         self.commands.is_congested = backpressure.is_congested();
         self.commands.quota.is_short = backpressure.is_short_of_memory();
     }
@@ -164,7 +169,7 @@ impl Feeder {
 
     /// The next frame for an edge.
     pub fn poll_frame(&mut self, edge: EdgeId) -> Option<Bytes> {
-        self.edges.get_mut(&edge)?.poll_frame()
+        self.edges.get_mut(&edge)?.poll_frame(&mut self.history_credit)
     }
 
     /// An edge that has been forgotten, whose connection should be ended.
@@ -184,7 +189,8 @@ impl Feeder {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn deadline(&self) -> Instant {
-        match self.edges.values().any(|it| it.is_paused) {
+        let lacks_credit = |it: &Served| it.has_pages() && !self.history_credit.is_left();
+        match self.edges.values().any(|it| it.is_paused || lacks_credit(it)) {
             _ if self.edges.values().any(Served::has_unchecked_proofs) => self.looked,
             true => self.next_tick.min(self.looked + PAUSE),
             false => self.next_tick,

@@ -24,6 +24,7 @@ use super::proofs::Proofs;
 use super::reads::Reads;
 use super::stream::{FRAME_BYTES, Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Form, Standing, Up, put_messages};
+use crate::flow::HistoryCredit;
 use crate::gateway::next_request;
 use crate::link::{Caller, Command, Position, Publication, Seating, SessionId, Update};
 use crate::overload::{Overload, Refusals, is_removal};
@@ -164,18 +165,25 @@ impl Served {
         self.send_in(Lane::Live, item);
     }
 
-    pub(super) fn poll_frame(&mut self) -> Option<Bytes> {
+    pub(super) fn has_pages(&self) -> bool {
+        self.outbound[Lane::Pages as usize].bytes() + self.reads.ready_bytes() > 0
+    }
+
+    pub(super) fn poll_frame(&mut self, credit: &mut HistoryCredit) -> Option<Bytes> {
         while self.outbound[Lane::Pages as usize].bytes() < FRAME_BYTES
             && let Some(copies) = self.reads.poll_page()
         {
             copies.into_iter().for_each(|page| self.send_in(Lane::Pages, &Down::Update(page)));
         }
         let [live, answers, pages] = &mut self.outbound;
+        let mut page =
+            || credit.is_left().then(|| pages.poll_frame())?.inspect(|it| credit.spend(it.len()));
         live.poll_frame().or_else(|| {
             self.is_pages_turn ^= true;
-            let (first, second) =
-                if self.is_pages_turn { (pages, answers) } else { (answers, pages) };
-            first.poll_frame().or_else(|| second.poll_frame())
+            match self.is_pages_turn {
+                true => page().or_else(|| answers.poll_frame()),
+                false => answers.poll_frame().or_else(page),
+            }
         })
     }
 

@@ -46,6 +46,34 @@ impl Class {
     }
 }
 
+/// The bytes of history that a thread may send until it next asks the node's backpressure.
+#[derive(Debug)]
+pub(crate) struct HistoryCredit {
+    granted: usize,
+    spent: usize,
+}
+
+impl Default for HistoryCredit {
+    fn default() -> Self {
+        Self { granted: usize::MAX, spent: 0 }
+    }
+}
+
+impl HistoryCredit {
+    /// Reports what has been spent, and is `granted` more.
+    pub(crate) fn renew(&mut self, granted: impl FnOnce(usize) -> usize) {
+        self.granted = granted(std::mem::take(&mut self.spent));
+    }
+
+    pub(crate) fn is_left(&self) -> bool {
+        self.spent < self.granted
+    }
+
+    pub(crate) fn spend(&mut self, bytes: usize) {
+        self.spent += bytes;
+    }
+}
+
 /// One gateway's token buckets. A token pays for one small write.
 #[derive(Debug, Default)]
 pub struct Budget {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_archive::{Archive, Fault, NewRecord};
+use hawser_archive::{Archive, Fault, NewRecord, Packer};
 use hawser_cluster::{NodeId, ShardId};
 use hawser_protocol::wire::{Reason, notice::Kind};
 use hawser_protocol::{DeviceId, V7};
@@ -44,6 +44,11 @@ impl Node {
     /// history which needs so many.
     pub fn stored_at(&self, shard: u16) -> &BTreeMap<u16, u64> {
         &self.shards[usize::from(shard)].stored_at
+    }
+
+    /// The size of all the entries that it has applied.
+    pub(crate) fn log_bytes(&self) -> u64 {
+        self.stats.log_bytes
     }
 
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
@@ -117,17 +122,14 @@ impl Node {
             return;
         }
         self.stats.records += run.messages.len() as u64;
-        let mut records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
+        let records = Vec::from_iter(run.messages.iter().map(|message| NewRecord {
             stream: archived(Stream::Records(message.group)),
             number: message.number,
             time_ms: message.time_ms,
             range: message.range(),
         }));
-        let data = match kind {
-            SEQUENCER => stored_messages::pack(&run, &mut records),
-            _ => run.records.clone(),
-        };
-        self.archive.append_all(hawser_archive::ShardId(shard), &data, &records);
+        let packer = (kind == SEQUENCER).then_some(stored_messages::pack as Packer);
+        self.archive.append_to_pack(hawser_archive::ShardId(shard), &run.records, &records, packer);
         if self.service == Service::Closed {
             if let Some(unpublished) = &mut self.unpublished {
                 unpublished.extend(run.messages.iter().map(|it| Publication::of_message(&run, it)));

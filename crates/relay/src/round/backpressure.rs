@@ -2,6 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use hawser_archive::{DevicePace, LogDelay};
 
 use crate::link::Command;
 use crate::queue_quota::{COMMAND_BYTES, Charge, NODE_BYTES};
@@ -19,6 +23,8 @@ pub struct Backpressure {
     late: AtomicBool,
     /// The flow controller's limit for all gateways together, or zero if there is none.
     write_limit: AtomicU64,
+    /// What they and the feeder share for history, and the origin of its clock. An edge's has no limit.
+    history: Mutex<(DevicePace, Option<Instant>)>,
 }
 
 impl Backpressure {
@@ -41,6 +47,21 @@ impl Backpressure {
     /// How many small writes a second the gateways may make together, if there is a limit.
     pub fn write_limit(&self) -> Option<f64> {
         Some(self.write_limit.load(Relaxed) as f64).filter(|limit| *limit > 0.0)
+    }
+
+    /// Pays for the bytes of history that a thread has sent, and returns how many more it may send now.
+    pub fn history_credit(&self, sent_bytes: usize, now: Instant) -> usize {
+        self.with_pace(now, |pace, now| pace.credit(sent_bytes, now))
+    }
+
+    /// Says how the log is faring, and how many bytes it has ever brought.
+    pub fn set_log_delay(&self, delay: LogDelay, log_bytes: u64, now: Instant) {
+        self.with_pace(now, |pace, now| pace.review(delay, log_bytes, now));
+    }
+
+    fn with_pace<T>(&self, now: Instant, act: impl FnOnce(&mut DevicePace, Duration) -> T) -> T {
+        let (pace, origin) = &mut *self.history.lock().unwrap_or_else(PoisonError::into_inner);
+        act(pace, now.saturating_duration_since(*origin.get_or_insert(now)))
     }
 
     /// The node is carrying out a command.

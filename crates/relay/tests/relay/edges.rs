@@ -418,6 +418,29 @@ impl Pair {
     }
 }
 
+/// Bug XP33.
+#[test]
+fn pages_wait_while_the_relays_log_is_delayed_and_live_records_do_not() {
+    let (mut pair, backpressure) = (reading(), hawser_relay::round::Backpressure::default());
+    let link = Duration::from_secs(1);
+    let records = || Content::Records(vec![Bytes::from("old")]);
+    pair.command(read(0));
+    for _ in 0..10 {
+        pair.now += Duration::from_millis(100);
+        backpressure.set_log_delay(
+            hawser_archive::LogDelay { link, ..<_>::default() },
+            0,
+            pair.now,
+        );
+    }
+    backpressure.history_credit(250_000, pair.now);
+    pair.feeder.set_pressure(pair.now, &backpressure);
+    assert_eq!(pair.update(page(GATEWAY, records())), []);
+    assert_eq!(pair.update(record("live")), [record("live")]);
+    pair.feeder.set_pressure(pair.now + Duration::from_secs(1), &backpressure);
+    assert!(pair.exchange().contains(&page(0, records())));
+}
+
 /// Bug XP1.
 #[test]
 fn a_page_that_is_late_or_waits_for_a_slow_link_is_sent_once() {

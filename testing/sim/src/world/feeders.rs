@@ -71,8 +71,8 @@ impl World {
         while let Some(command) = self.feeder(server).core.poll_command() {
             self.command(server, command);
         }
-        let process = self.process(server);
-        process.feeder.iter_mut().for_each(|it| it.core.set_pressure(&process.backpressure));
+        let (now, process) = (self.clock(server).instant, self.process(server));
+        process.feeder.iter_mut().for_each(|it| it.core.set_pressure(now, &process.backpressure));
         while let Some((edge, fault)) = self.feeder(server).core.poll_cut_off() {
             self.coverage.hit(&format!("edge: is cut off as {fault:?}"));
             let ended = self.feeder(server).wires.extract_if(.., |_, it| *it == edge).next();

@@ -25,7 +25,7 @@ use super::quic::{Quic, Write};
 use super::site::Site;
 use super::tcp::Tcp;
 use super::unread::{Intake, Unread};
-use crate::flow::{Budget, Class, LIMITED_BOUND_MS, Lag};
+use crate::flow::{Budget, Class, HistoryCredit, LIMITED_BOUND_MS, Lag};
 use crate::gateway::{Gateway, Lane, Resource};
 use crate::latency::Stage;
 use crate::link::{Command, SessionId};
@@ -68,6 +68,7 @@ pub(in crate::runtime) struct Server {
     /// The last wait was so short that the next round should gather more.
     hurried: bool,
     budget: Budget,
+    history_credit: HistoryCredit,
     lag: Lag,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
@@ -110,6 +111,7 @@ impl Server {
             places,
             hurried: false,
             budget: Budget::default(),
+            history_credit: HistoryCredit::default(),
             lag: Lag::default(),
             slots,
             unread,
@@ -198,7 +200,10 @@ impl Server {
         let share = SHARE.max(began.elapsed() / 4);
         self.write_lane(now, Lane::Bulk, 2 * share);
         self.read_queued(now, Intake::Bulk, share);
-        self.write_lane(now, Lane::Backlog, share);
+        if self.gateway.waiting(Lane::Backlog) > 0 {
+            self.history_credit.renew(|sent| shared.backpressure.history_credit(sent, began));
+            self.write_lane(now, Lane::Backlog, share);
+        }
         self.read_queued(now, Intake::Strangers, share);
         self.admit(now, share);
         self.handle_udp_events(now, shared);
@@ -280,9 +285,10 @@ impl Server {
         if self.is_unwelcome(id) { self.close(id.slot()) } else { self.queue_arrival(now, id) }
     }
 
-    /// A full link has no packets to spare for a handshake whose only use is to say why.
+    /// A full link has no packets to spare for a handshake whose only use is to say why. But only a
+    /// relay can name an edge, and a device that is told of none keeps dialling.
     fn is_unwelcome(&mut self, id: SessionId) -> bool {
-        self.budget.is_limited() && self.gateway.is_refused(id)
+        self.budget.is_limited() && self.gateway.is_refused(id) && !self.gateway.knows_open_edge()
     }
 
     fn insert(&mut self, id: SessionId, transport: Transport, place: Place) {
@@ -386,7 +392,11 @@ impl Server {
 
     /// Greetings are not held, as their connections were paid for when they were admitted.
     fn allows(&self, lane: Lane) -> bool {
-        lane == Lane::Greeting || self.budget.allows(class_of(lane))
+        match lane {
+            Lane::Greeting => true,
+            Lane::Backlog => self.budget.allows(Class::History) && self.history_credit.is_left(),
+            Lane::Live | Lane::Bulk => self.budget.allows(class_of(lane)),
+        }
     }
 
     fn queue_read(&mut self, slot: usize, intake: Intake) {
@@ -482,6 +492,7 @@ impl Server {
                 match connection.fill(&mut self.udp, &mut self.gateway, write, &mut self.output) {
                     Ok(bytes) => {
                         self.figures.written_bytes[class as usize] += bytes as u64;
+                        self.history_credit.spend(if class == Class::History { bytes } else { 0 });
                         match class {
                             Class::Handshake => {}
                             _ if connection.is_quic() => self.budget.spend_on_packets(class, bytes),

@@ -98,7 +98,7 @@ impl Thread {
             mail.drain(..).for_each(|mail| self.open(now, mail));
             post.has_edges.store(!self.links.is_empty(), Relaxed);
 
-            self.feeder.set_pressure(&shared.backpressure);
+            self.feeder.set_pressure(now, &shared.backpressure);
             self.for_each_link(|this, link| this.receive(now, link));
             if self.feeder.deadline() <= now {
                 self.feeder.handle_timeout(now);
