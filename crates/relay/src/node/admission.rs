@@ -17,4 +17,4 @@ mod window;
 
 pub(super) use self::base_delay::BaseDelay;
 pub(super) use self::post_queue::{PostQueue, QueueLimits, Verdict};
-pub(super) use self::window::Window;
+pub(super) use self::window::{UsualRate, Window};

@@ -45,7 +45,7 @@ use hawser_protocol::wire::Relay;
 pub use hawser_sequencer::DirectoryKeys;
 use hawser_sequencer::{Now, PRESENCE_QUERY_SAMPLE, Sequencer, UnpackedBatch};
 
-use self::admission::BaseDelay;
+use self::admission::{BaseDelay, UsualRate};
 use self::batch_timer::BatchTimer;
 pub use self::conditions::Faults;
 use self::datagram::Datagram;
@@ -140,6 +140,7 @@ pub struct Node {
     offered_clocks: time::OfferedClocks,
     batch_timer: BatchTimer,
     base_delay: BaseDelay,
+    usual_rate: UsualRate,
     gateway_lag: Duration,
     balance: Balance,
     backlogs: Backlogs,
@@ -194,6 +195,7 @@ impl Node {
             offered_clocks: time::OfferedClocks::default(),
             batch_timer: BatchTimer::new(now, settings.pulse_ms.clone()),
             base_delay: BaseDelay::default(),
+            usual_rate: UsualRate::default(),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
             backlogs: Backlogs::default(),

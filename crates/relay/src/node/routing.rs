@@ -29,6 +29,8 @@ const PACE: Duration = Duration::from_millis(20);
 /// A log counts as throttled for this long after messages were found waiting. In an overload the queue
 /// empties now and then, as their senders have been told to pause.
 const THROTTLE_HOLD: Duration = Duration::from_secs(5);
+/// With this much delay on a leader's own link, its shards may be what fills it.
+const FULL_LINK: Duration = Duration::from_millis(150);
 /// A removal is refused only at this multiple of a limit, so the rest is kept for it.
 const RESERVE: usize = 4;
 /// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
@@ -178,10 +180,13 @@ impl Node {
         // Room is made only as commits end, so a wait of one commit shows no overload.
         let timeout = self.settings.flight_time.max(self.base_delay.get());
         let (now, is_serving, mut queued) = (self.now.instant, self.is_serving(), 0);
+        let usual = self.usual_rate.review(now, self.shards.iter().map(|it| &it.traffic.window));
+        let has_room = self.cluster.log_delay().link < FULL_LINK;
         for shard in 0..self.settings.layout.shards() {
             let is_led = self.shards[usize::from(shard)].is_led(self.cluster.id());
             let Shard { traffic, leader, .. } = &mut self.shards[usize::from(shard)];
             traffic.window.watch(now, is_serving && leader.is_some());
+            traffic.window.fair_rate = if has_room { usual } else { 0.0 };
             traffic.in_transit.forget_old(now, !is_led);
             traffic.posts.review(now, timeout);
             queued += traffic.posts.count();

@@ -5,6 +5,9 @@
 //! rate that the cluster has shown it can carry, and the window is that rate times the *target*:
 //! the base delay, any [`Lag`], and an allowance for queueing.
 //!
+//! Delay that all shards share must not fall on one of them. So a window is never less than the
+//! [usual shard's](UsualRate) rate calls for, unless its leader's own link is full.
+//!
 //! Each commit sets the window afresh, so it recovers from a pause within two round trips. While it
 //! stays full, messages are also paced. Otherwise a whole window would enter as one batch, and the
 //! bottleneck would be idle while that was acknowledged.
@@ -31,8 +34,39 @@ const PROBE: Duration = Duration::from_millis(400);
 /// A window that has been full for this long may be keeping a queue standing.
 const LASTING: Duration = Duration::from_secs(1);
 
+/// The usual rate is forgotten with this half-life, so that a backlog can clear after the traffic has ended.
+const USUAL_HALF_LIFE: Duration = Duration::from_secs(8);
+/// That rate is allowed for commits of up to this long, which bounds the queue if the log itself causes it.
+const LONGEST_FAIR: Duration = Duration::from_millis(1500);
+/// Fewer shards than this have no usual rate.
+const MANY_SHARDS: usize = 4;
+
+/// The bytes a second that the median shard has lately carried.
+#[derive(Default)]
+pub(in crate::node) struct UsualRate(Option<(f64, Instant)>);
+
+impl UsualRate {
+    /// Takes every shard's window.
+    pub(in crate::node) fn review<'a>(
+        &mut self,
+        now: Instant,
+        windows: impl Iterator<Item = &'a Window>,
+    ) -> f64 {
+        let mut rates = Vec::from_iter(windows.map(|it| it.throughput));
+        rates.sort_by(f64::total_cmp);
+        let median = if rates.len() < MANY_SHARDS { 0.0 } else { rates[(rates.len() - 1) / 2] };
+        let (rate, at) = self.0.unwrap_or((0.0, now));
+        let remembered = rate * 0.5_f64.powf((now - at).div_duration_f64(USUAL_HALF_LIFE));
+        self.0.insert((median.max(remembered), now)).0
+    }
+}
+
 #[derive(Default)]
 pub(in crate::node) struct Window {
+    /// The bytes a second that it is allowed, whatever its commits take.
+    pub(in crate::node) fair_rate: f64,
+    /// What they have lately taken. It rises at once, and falls slowly.
+    commit_time: Duration,
     /// The bytes a second that the log is thought to carry.
     rate: f64,
     /// The window that follows from it, with its floor and any probe.
@@ -110,6 +144,7 @@ impl Window {
             self.in_flight -= sample.bytes;
             let took = now.saturating_duration_since(sample.at).max(Duration::from_millis(1));
             self.lag.note(took.saturating_sub(base));
+            self.commit_time = took.max((15 * self.commit_time + took) / 16);
             let target = self.target(base, queueing);
             let busy = took.max(now.saturating_duration_since(sample.busy_since));
             self.finished_at = Some(now);
@@ -131,8 +166,9 @@ impl Window {
         if was_late {
             self.rate = self.rate.min(CAUTIOUS_GAIN * self.recent_throughput(now));
         }
-        let rate = self.rate.max(LEAST_BYTES_PER_S);
-        let limit = rate * span.as_secs_f64();
+        let rate = self.rate.max(self.fair_rate).max(LEAST_BYTES_PER_S);
+        let fair_limit = self.fair_rate * self.commit_time.min(LONGEST_FAIR).as_secs_f64();
+        let limit = fair_limit.max(rate * span.as_secs_f64());
         let (credit, at) = self.pacer.unwrap_or((0.0, now));
         let earned = PACING_GAIN * rate * now.saturating_duration_since(at).as_secs_f64();
         self.pacer = is_full.then_some((credit.min(0.0) + earned, now));
@@ -231,11 +267,20 @@ mod tests {
 
     /// A log with room for any load, whose commits go on a pulse and then take a time that other
     /// traffic decides. Returns the most milliseconds' worth of load that was held after the start.
-    fn held_ms([least_ms, spread_ms, queueing_ms]: [u64; 3], mut seed: u64) -> usize {
+    fn held_ms(delays: [u64; 3], seed: u64) -> usize {
+        held_at(0.0, delays, seed)
+    }
+
+    fn held_at(
+        fair_rate: f64,
+        [least_ms, spread_ms, queueing_ms]: [u64; 3],
+        mut seed: u64,
+    ) -> usize {
         const PULSE_MS: u64 = 40;
         let (start, mut window, mut batches) = (Instant::now(), Window::default(), VecDeque::new());
         let (mut held, mut unsent, mut uncommitted, mut takes_ms) = (0, 0, 0, least_ms);
         let base = Duration::from_millis(70 + PULSE_MS);
+        window.fair_rate = fair_rate;
         let run = Vec::from_iter((0..60_000).map(|wall_ms| {
             let instant = start + Duration::from_millis(wall_ms);
             if wall_ms % 400 == 0 {
@@ -264,6 +309,14 @@ mod tests {
             held / 4000
         }));
         run[8000..].iter().copied().max().unwrap_or_default()
+    }
+
+    /// Bug XP40. These are the commit times of 21 relays that had lost 19, in which each shard had a fortieth part.
+    #[test]
+    fn a_shard_keeps_up_with_the_usual_one_however_wildly_commit_times_vary() {
+        let held = |fair_rate| [1, 2, 3, 4].map(|seed| held_at(fair_rate, [400, 1100, 250], seed));
+        println!("{:?} ms were held, and {:?} with no fair rate", held(4e6), held(0.0));
+        assert!(held(4e6).iter().all(|it| *it < 3000), "{:?}", held(4e6));
     }
 
     #[test]
