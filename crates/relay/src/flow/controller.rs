@@ -6,7 +6,7 @@
 //!
 //! A starved processor or a longer route delays heartbeats too. So once records wait long, only the
 //! delay that several heartbeats in a row share counts, and the limit falls below a floor
-//! only if the queue also loses packets. Packets that the machine itself drops cut the limit at once,
+//! only while the queue also loses packets. Packets that the machine itself drops cut the limit at once,
 //! and set a [`Ceiling`] on it. journal/decisions/the-write-limit.md has the measurements.
 
 use std::time::{Duration, Instant};
@@ -25,6 +25,9 @@ const FLOOR: (f64, f64) = (0.5, 10_000.0);
 const QUIC_FLOOR: f64 = 1.0;
 /// The floor once packets are lost. Each connection is then still written to every few seconds.
 const OVERFLOW_FLOOR: (f64, f64) = (0.25, 300.0);
+/// After so many reviews without such a loss, that floor rises by this share at each, back to the other.
+/// Otherwise the delay that history causes would keep devices waiting for as long as it lasted.
+const RECOVERY: (u32, f64) = (15, 0.03);
 /// A queue is standing once this many reviews in a row have found it.
 const STANDING: u32 = 3;
 /// Records that wait longer than this lose more by a cut than a queue that comes and goes costs them.
@@ -119,14 +122,14 @@ pub struct Controller {
     retransmissions: Retransmissions,
     /// The longest wait since the last review.
     lag: Duration,
-    /// Whether loss has taken the limit below the floor, and it is still there.
-    has_overflowed: bool,
+    /// If loss has taken the limit below the floor, and it is still there: the reviews since the last.
+    overflowed: Option<u32>,
 }
 
 impl Controller {
-    /// Whether writes are near the floor or above it, with or without a limit.
+    /// Whether writes are near the floor or above it, with or without a limit, or near a lower limit.
     pub fn is_busy(&self) -> bool {
-        self.rate >= 0.75 * FLOOR.1
+        self.rate >= 0.75 * self.limit.map_or(FLOOR.1, |it| it.min(FLOOR.1))
     }
 
     /// Takes the latest signals, and returns the limit if there is one. It may be called at any rate.
@@ -203,9 +206,12 @@ impl Controller {
             false => HASTE.1 * f64::from(self.clear.saturating_sub(HASTE.0)),
         };
         let change = (GAIN * (1.0 - delay) + haste - loss).clamp(STEP.0, STEP.1);
-        let least = if loss > 0.0 || self.has_overflowed { overflow_floor } else { floor };
+        let overflowed = if loss > 0.0 { Some(0) } else { self.overflowed.map(|it| it + 1) };
+        let risen =
+            |reviews: u32| (1.0 + RECOVERY.1).powf(reviews.saturating_sub(RECOVERY.0).into());
+        let least = overflowed.map_or(floor, |it| floor.min(overflow_floor * risen(it)));
         let limit = least.max(ceiling.min(from * (1.0 + change)));
-        self.has_overflowed = limit < floor;
+        self.overflowed = overflowed.filter(|_| limit < floor);
         self.limit = (limit < SLACK * demand).then_some(limit);
         self.in_force = self.limit.map(|limit| least.max(limit * (1.0 - shed.min(MOST_SHED))));
         self.in_force
@@ -359,6 +365,13 @@ mod tests {
         let delay_ms = |review| if review < 10 { 40 } else { jitter[review as usize % 20] };
         let limits = limits(delay_ms, |review| if review < 10 { 0.2 } else { 0.0 });
         assert!(least(&limits) < 30_000.0 && least(&limits[100..]) >= 60_000.0);
+    }
+
+    /// Bug XP41. The delay is that of a VM whose host took half of its time.
+    #[test]
+    fn once_no_more_packets_are_lost_delay_alone_does_not_keep_the_limit_below_the_floor() {
+        let limits = limits(|_| 9, |review| if review < 40 { 0.2 } else { 0.0 });
+        assert!(least(&limits) < 2000.0 && least(&limits[130..]) == FLOOR.1, "{}", limits[130]);
     }
 
     #[test]
