@@ -15,6 +15,7 @@ mod grants;
 mod packed;
 mod proofs;
 mod reads;
+mod search;
 mod served;
 mod steering;
 mod stream;

@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::Stalled;
+use hawser_protocol::wire::{Relay, Stalled};
 use hawser_sequencer::Layout;
 
+use super::search::Search;
 use super::steering::{Identity, Steering};
 use super::stream::{Fault, Inbound, Lane, Outbound};
 use super::wire::{Down, Standing, put_command, put_ping};
-use crate::balance::Load;
+use crate::balance::{Load, handshake_time};
 use crate::link::{ALL_STALLED, CUT_OFF, Command, Update};
 use crate::queue_quota::Charge;
 
@@ -21,15 +22,15 @@ const SILENT_PINGS: u32 = 8;
 /// So is one that has wanted its devices to leave for so many. A move has every device greet again,
 /// which costs more than sitting out a brief stall.
 const STALLED_PINGS: u32 = 6;
-/// For so many pings after a move, those two limits are doubled, so that its load sets off no other.
-const SETTLING_PINGS: u64 = 80;
 /// So is one whose answers have fallen so many pings behind.
 const LAGGING_PINGS: u64 = 40;
-/// How long a relay has to say that it is serving. It doubles with each round of the relays, so often.
-const DIAL: (Duration, u32) = (Duration::from_millis(500), 3);
+/// Each move doubles those limits, up to so often, so that its load sets off no other. One doubling is
+/// undone for each so many pings on the same link.
+const SETTLING: (u32, u64) = (3, 80);
 /// The pause after every relay has been tried.
 const REST: Duration = Duration::from_millis(200);
-/// Devices are told to look elsewhere once the edge has had no relay for this long.
+/// Devices are told to look elsewhere once the edge has had no relay for this long, and for as long again
+/// as relays would take to greet them all. Each one that moves to a relay slows the log for everybody.
 const HUSH: Duration = Duration::from_millis(1000);
 /// With this much unsent, gateways should refuse all but removals.
 const CONGESTION_BYTES: usize = 64 << 20;
@@ -64,8 +65,6 @@ struct Link {
     is_stalled: bool,
     /// How many have been sent since the relay told devices to leave.
     stalled_pings: Option<u32>,
-    /// Whether the edge came from another relay, or from an earlier link to this one.
-    is_after_move: bool,
 }
 
 /// An edge's way to the cluster: one relay at a time, and the next when that fails.
@@ -85,16 +84,16 @@ struct Link {
 #[derive(Debug)]
 pub struct Uplink {
     identity: Identity,
-    relays: Vec<String>,
-    /// The relay that was last dialled.
-    relay: Option<String>,
-    /// How many dials there have been since a relay was last taken.
-    dials: usize,
-    has_linked: bool,
+    search: Search,
+    /// How often its limits on a relay are doubled.
+    doublings: u32,
+    devices: u32,
     phase: Phase,
     inbound: Inbound,
     /// When devices should be told that there is no relay.
     hush_ends: Option<Instant>,
+    /// What they have been told of that.
+    told: Option<Stalled>,
     action: Option<Action>,
     updates: VecDeque<Update>,
     steering: Steering,
@@ -104,14 +103,14 @@ impl Uplink {
     /// One that tries the relays of these names in turn, from the first.
     pub fn new(now: Instant, identity: Identity, relays: Vec<String>) -> Self {
         Self {
+            search: Search::new(identity.region, relays),
             identity,
-            relays,
-            relay: None,
-            dials: 0,
-            has_linked: false,
+            doublings: 0,
+            devices: 0,
             phase: Phase::Resting(now),
             inbound: Inbound::default(),
             hush_ends: None,
+            told: None,
             action: None,
             updates: VecDeque::new(),
             steering: Steering::new(now),
@@ -125,12 +124,12 @@ impl Uplink {
 
     /// Replaces the relays to try. The present one is kept for as long as it serves.
     pub fn set_relays(&mut self, relays: Vec<String>) {
-        self.relays = relays;
+        self.search.relays = relays;
     }
 
     /// The relay that it is linked to.
     pub fn relay(&self) -> Option<&str> {
-        self.relay.as_deref().filter(|_| matches!(self.phase, Phase::Linked(_)))
+        self.search.last.as_deref().filter(|_| matches!(self.phase, Phase::Linked(_)))
     }
 
     /// Whether that relay is taking devices.
@@ -147,6 +146,7 @@ impl Uplink {
     pub fn handle_load(&mut self, load: Load) {
         let behind =
             if let Phase::Linked(link) = &self.phase { link.lag() } else { Duration::ZERO };
+        self.devices = load.devices as u32;
         self.steering.observe(Load { delay: load.delay.max(behind), ..load });
     }
 
@@ -221,29 +221,32 @@ impl Uplink {
             self.steer(now);
         }
         if self.hush_ends.take_if(|ends| *ends <= now).is_some() {
-            self.updates.push_back(Update::Stalled(Some(CUT_OFF)));
+            let spread_ms = handshake_time(self.devices).as_millis() as u32;
+            self.tell(Stalled { dial_every_ms: CUT_OFF.dial_every_ms + spread_ms });
         }
         match &mut self.phase {
             Phase::Resting(until) if *until <= now => self.dial(now),
             Phase::Dialling(until, _) if *until <= now => self.move_on(now, Fault::Silent),
             Phase::Linked(link) if link.next_ping <= now => {
-                link.ping(now).unwrap_or_else(|fault| self.move_on(now, fault));
+                if link.pings % SETTLING.1 == SETTLING.1 - 1 {
+                    self.doublings = self.doublings.saturating_sub(1);
+                }
+                link.ping(now, 1 << self.doublings).unwrap_or_else(|it| self.move_on(now, it));
             }
             _ => {}
         }
     }
 
     fn steer(&mut self, now: Instant) {
-        let relay = self.relay.as_deref().filter(|_| self.is_serving());
+        let relay = self.search.last.as_deref().filter(|_| self.is_serving());
         let review = self.steering.review(now, &self.identity, relay);
         self.updates.extend(review.updates);
         if let Some(report) = review.report {
             self.handle_command(Command::EdgeReport(String::new(), report.into()), None);
         }
-        let better = self.relays.iter().position(|it| Some(it) == review.better_relay.as_ref());
-        if let Some(place) = better {
+        if let Some(relay) = review.better_relay.filter(|it| self.search.relays.contains(it)) {
             self.leave(now, Fault::Uneven);
-            self.dial_at(now, place);
+            self.dial_to(now, relay);
         }
     }
 
@@ -254,8 +257,11 @@ impl Uplink {
         }
         while let Some(item) = self.inbound.pop()? {
             let item = Down::decode(item)?;
-            if matches!(&item, Down::Update(update) if self.is_unlisted_by(update)) {
-                return Err(Fault::NotServing);
+            if let Down::Update(Update::Relays(listed)) = &item {
+                self.search.learn_regions(listed);
+                if self.is_unlisted_in(listed) {
+                    return Err(Fault::NotServing);
+                }
             }
             match (item, &mut self.phase) {
                 (Down::Update(Update::Roster(roster)), Phase::Linked(_)) => {
@@ -273,6 +279,10 @@ impl Uplink {
                     let held = std::mem::take(held);
                     self.link(now, held);
                 }
+                (Down::Standing(Standing::Stalled(Some(ALL_STALLED))), _) => {
+                    self.sit_out_stall(now);
+                    return Err(Fault::NotServing);
+                }
                 _ => return Err(Fault::NotServing),
             }
         }
@@ -280,19 +290,32 @@ impl Uplink {
     }
 
     /// Whether the relay is being drained, while another that the edge could use is not.
-    fn is_unlisted_by(&self, update: &Update) -> bool {
-        let Update::Relays(listed) = update else { return false };
+    fn is_unlisted_in(&self, listed: &[Relay]) -> bool {
+        let Search { dials, relays, last, .. } = &self.search;
         let is_listed = |name: &String| listed.iter().any(|it| it.name == *name && !it.retired);
         // After a whole round, a drained relay is better than none.
-        self.dials <= self.relays.len()
-            && !self.relay.iter().any(is_listed)
-            && self.relays.iter().any(is_listed)
+        *dials <= relays.len() && !last.iter().any(is_listed) && relays.iter().any(is_listed)
+    }
+
+    /// A relay has said that all are stalled, so the devices would gain nothing by leaving. That stands
+    /// for as long as relays keep saying so.
+    fn sit_out_stall(&mut self, now: Instant) {
+        if self.hush_ends.is_some() || self.told.is_some() {
+            self.tell(ALL_STALLED);
+            self.hush_ends = Some(now + HUSH + handshake_time(self.devices));
+        }
+    }
+
+    fn tell(&mut self, notice: Stalled) {
+        if self.told.replace(notice) != Some(notice) {
+            self.updates.push_back(Update::Stalled(Some(notice)));
+        }
     }
 
     fn link(&mut self, now: Instant, held: Vec<Update>) {
-        tracing::info!(relay = self.relay, "linked");
-        let is_after_move = std::mem::replace(&mut self.has_linked, true);
-        (self.dials, self.hush_ends) = (0, None);
+        tracing::info!(relay = self.search.last, "linked");
+        self.search.end();
+        (self.hush_ends, self.told) = (None, None);
         self.phase = Phase::Linked(Link {
             outbound: Outbound::new(Lane::Live),
             next_ping: now + PING,
@@ -301,7 +324,6 @@ impl Uplink {
             silent_pings: 0,
             is_stalled: false,
             stalled_pings: None,
-            is_after_move,
         });
         let none_stale = Update::Stale(Layout { regions: 1, shards_per_region: 1 }, [].into());
         // The new Challenges have the version and the key. The rest would be told to sessions that are ending.
@@ -312,12 +334,15 @@ impl Uplink {
     }
 
     fn move_on(&mut self, now: Instant, fault: Fault) {
+        if fault == Fault::Silent {
+            self.search.note_silence();
+        }
         if matches!(self.phase, Phase::Linked(_)) {
             self.leave(now, fault);
         } else {
-            tracing::debug!(relay = self.relay, %fault, "passing over a relay");
+            tracing::debug!(relay = self.search.last, %fault, "passing over a relay");
         }
-        if self.dials > 0 && self.dials.is_multiple_of(self.relays.len()) {
+        if self.search.has_ended_round() {
             self.rest(now);
         } else {
             self.dial(now);
@@ -325,9 +350,10 @@ impl Uplink {
     }
 
     fn leave(&mut self, now: Instant, fault: Fault) {
-        tracing::warn!(relay = self.relay, %fault, "leaving the relay");
+        tracing::warn!(relay = self.search.last, %fault, "leaving the relay");
         self.updates.push_back(Update::Stalled(None));
-        self.hush_ends = Some(now + HUSH);
+        self.hush_ends = Some(now + HUSH + handshake_time(self.devices));
+        self.doublings = SETTLING.0.min(self.doublings + 1);
     }
 
     fn rest(&mut self, now: Instant) {
@@ -335,17 +361,15 @@ impl Uplink {
     }
 
     fn dial(&mut self, now: Instant) {
-        let last = self.relays.iter().position(|it| Some(it) == self.relay.as_ref());
-        self.dial_at(now, last.map_or(0, |last| last + 1));
+        match self.search.choose() {
+            Some(relay) => self.dial_to(now, relay),
+            None => self.rest(now),
+        }
     }
 
-    fn dial_at(&mut self, now: Instant, place: usize) {
-        let next = self.relays.iter().cycle().nth(place);
-        let Some(relay) = next.cloned() else { return self.rest(now) };
-        let doublings = DIAL.1.min((self.dials / self.relays.len()) as u32);
-        self.phase = Phase::Dialling(now + DIAL.0 * (1 << doublings), Vec::new());
-        (self.inbound, self.dials) = (Inbound::default(), self.dials + 1);
-        (self.relay, self.action) = (Some(relay.clone()), Some(Action::Dial(relay)));
+    fn dial_to(&mut self, now: Instant, relay: String) {
+        self.phase = Phase::Dialling(now + self.search.dial(&relay), Vec::new());
+        (self.inbound, self.action) = (Inbound::default(), Some(Action::Dial(relay)));
     }
 }
 
@@ -357,17 +381,16 @@ impl Link {
         PING * unanswered.saturating_sub(self.silent_pings + 1)
     }
 
-    fn ping(&mut self, now: Instant) -> Result<(), Fault> {
+    fn ping(&mut self, now: Instant, patience: u32) -> Result<(), Fault> {
         (self.next_ping, self.pings) = (now + PING, self.pings + 1);
         self.silent_pings += 1;
         self.outbound.push(None, |out| put_ping(self.pings, out));
         self.stalled_pings = self.stalled_pings.map(|pings| pings + 1);
-        let patience = 1 + u32::from(self.is_after_move && self.pings < SETTLING_PINGS);
         if self.silent_pings > patience * SILENT_PINGS {
             Err(Fault::Silent)
         } else if self.stalled_pings > Some(patience * STALLED_PINGS) {
             Err(Fault::NotServing)
-        } else if self.pings.saturating_sub(self.answered) > LAGGING_PINGS {
+        } else if self.pings.saturating_sub(self.answered) > u64::from(patience) * LAGGING_PINGS {
             Err(Fault::Lagging)
         } else {
             Ok(())

@@ -290,6 +290,10 @@ impl Referrer {
         quota.map(|index| &destinations[index]).or(is_late.then(better).flatten()).map(referral)
     }
 
+    pub(super) fn knows_open_edge(&self) -> bool {
+        self.advice.destinations.iter().any(|to| to.edge.is_some() && to.weight > 0.0)
+    }
+
     pub(super) fn has_room_elsewhere(&self) -> bool {
         self.advice.has_room_elsewhere
     }

@@ -74,6 +74,11 @@ impl Gateway {
         }
     }
 
+    /// Whether some edge has room for the newcomers that are turned away.
+    pub fn knows_open_edge(&self) -> bool {
+        self.referrer.knows_open_edge()
+    }
+
     pub(super) fn turn_away(&mut self, now: Now, id: SessionId, why: Denial, to: Option<Referral>) {
         self.dismiss_to(now, id, About::subject(Subject::Connection).refusal(why), to);
     }

@@ -16,3 +16,4 @@ mod referrals;
 mod rejoining;
 mod rig;
 mod sessions;
+mod uplinks;

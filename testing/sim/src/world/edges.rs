@@ -101,9 +101,10 @@ impl World {
         self.narrate(format_args!("edge {edge} starts"));
         let (host, gateways) = (self.servers.len() + edge, self.shape.gateways);
         let (name, region) = (self.host_name(host), self.host_region(host));
-        let near = (0..self.servers.len()).filter(|it| self.host_region(*it) == region);
-        let mut relays = Vec::from_iter(near.map(|it| self.host_name(it)));
-        self.dice.shuffle(&mut relays);
+        let (mut near, far): (Vec<_>, Vec<_>) =
+            (0..self.servers.len()).partition(|it| self.host_region(*it) == region);
+        self.dice.shuffle(&mut near);
+        let relays = Vec::from_iter(near.into_iter().chain(far).map(|it| self.host_name(it)));
         let identity =
             Identity { address: format!("{name}:443"), name, region: region as u32, gateways };
         let uplink = Uplink::new(self.now(), identity, relays);
