@@ -20,6 +20,9 @@ const PERSISTENT_TRIES: u8 = 64;
 const FULL_DOUBLINGS: u8 = 4;
 /// A relay has no room for a ranged read while a crowd's are under way, and cannot say for how long.
 const READ_DOUBLINGS: u8 = 5;
+/// A refusal costs a leader about what a message does. So the wait for a message that it keeps refusing
+/// doubles, up to this.
+const LONGEST_OVERLOAD_MS: u64 = 4000;
 
 /// No limit on a rate asks for so long a wait, but a daily quota does.
 const LONG_WAIT_MS: u64 = 30_000;
@@ -99,6 +102,12 @@ impl RetryTimer {
             _ => 0,
         });
         let asked_ms = u64::from(refusal.retry_after_ms) << doublings;
+        let asked_ms = match (refusal.subject(), refusal.reason()) {
+            (Subject::Post, Reason::Overloaded) => {
+                asked_ms.max(LONGEST_OVERLOAD_MS.min(asked_ms << self.tries.min(8)))
+            }
+            _ => asked_ms,
+        };
         let (cause, due_ms) = if asked_ms > 0 {
             (Cause::Overload, now_ms + asked_ms + rng.below(asked_ms / 2))
         } else {
@@ -159,10 +168,9 @@ impl RetryTimer {
 mod tests {
     use super::*;
 
-    /// Bug XP1.
-    #[test]
-    fn a_ranged_read_that_keeps_being_refused_backs_off() {
-        let (subject, reason) = (Subject::ReadRange.into(), Reason::Overloaded.into());
+    /// How long ten tries take that are each told to wait 250 ms.
+    fn ten_tries_ms(subject: Subject) -> u64 {
+        let (subject, reason) = (subject.into(), Reason::Overloaded.into());
         let refusal = Refusal { subject, reason, retry_after_ms: 250, ..Refusal::default() };
         let (mut timer, mut rng, mut now_ms) = (RetryTimer::default(), DeviceRng::new([0; 32]), 0);
         for _ in 0..10 {
@@ -171,6 +179,20 @@ mod tests {
             now_ms = timer.deadline().unwrap();
             assert!(timer.expire(now_ms));
         }
-        assert!((45_000..75_000).contains(&now_ms), "{now_ms} ms");
+        now_ms
+    }
+
+    /// Bug XP1.
+    #[test]
+    fn a_ranged_read_that_keeps_being_refused_backs_off() {
+        let time_ms = ten_tries_ms(Subject::ReadRange);
+        assert!((45_000..75_000).contains(&time_ms), "{time_ms} ms");
+    }
+
+    /// Bug XP34.
+    #[test]
+    fn a_message_that_keeps_being_refused_backs_off_to_a_few_seconds() {
+        let time_ms = ten_tries_ms(Subject::Post);
+        assert!((27_000..42_000).contains(&time_ms), "{time_ms} ms");
     }
 }
