@@ -1,6 +1,7 @@
 //! What every part of a device works with: who it is, the time, chance, and the way out.
 
 pub(crate) mod config;
+pub(crate) mod flights;
 pub(crate) mod skew;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use crate::base::event::{Event, GroupEvent, RelayMisbehaviour};
 use crate::base::retry_timer::RetryTimer;
 use crate::base::rng::DeviceRng;
 use crate::context::config::Config;
+use crate::context::flights::Flights;
 use crate::context::skew::Skew;
 use crate::files::uploads::Uploads;
 use crate::store::output::DurableOutput;
@@ -62,6 +64,7 @@ pub(crate) struct LinkFacts {
     /// When the last Hello was sent.
     pub(crate) hello_ms: u64,
     pub(crate) reach: Reach,
+    pub(crate) flights: Flights,
     /// Whether its relay has long been silent. No further message is then posted, so that the user
     /// can still correct or cancel it.
     pub(crate) is_relay_silent: bool,

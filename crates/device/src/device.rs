@@ -427,6 +427,9 @@ impl Device {
                 self.groups.entry(id).and_modify(|group| group.set_suspected(false));
                 self.advance_group(id);
             }
+            while let Some(id) = self.cx.link.flights.next_turn(|id| self.groups.contains_key(id)) {
+                self.advance_group(id);
+            }
             self.repeat_by(self.isolation.deadline());
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);
             self.wake_by(self.inbox.review_ms);

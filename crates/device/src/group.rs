@@ -158,6 +158,7 @@ impl Group {
         } else if cx.device.connected {
             self.make_requests(cx);
         }
+        cx.device.link.flights.set(cx.group, self.outbox.flight_weight());
         let is_caught_up = self.is_caught_up();
         self.recovering().expire(is_caught_up, cx);
         let idle = cx.device.connected && self.is_idle();

@@ -26,7 +26,7 @@ use super::permit::{Blocked, Class, Forbidden, SendFacts, SendPermit, UserMessag
 use crate::base::event::{Failure, GroupEvent, MessageId};
 use crate::base::intent::IntentId;
 use crate::base::retry_timer::RetryTimer;
-use crate::context::Scope;
+use crate::context::{Scope, flights};
 use crate::files::uploads::Clearance;
 use crate::store::Part;
 use crate::trust::roster::Roster;
@@ -82,6 +82,8 @@ pub(in crate::group) struct Outbox {
     /// How many pending messages, from the front, have been posted on this connection.
     posted: usize,
     flight: Flight,
+    /// What those took of the [device's window](flights) when the last was posted.
+    weight: usize,
     /// Whether no further pending message is encrypted, so that there will be room
     /// [ahead](Self::push_ahead).
     is_draining: bool,
@@ -181,7 +183,10 @@ impl Outbox {
         }
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
+        let posted = self.pending_messages.iter().take(self.posted).map(size);
+        let mut bytes = 0;
+        self.weight = posted.inspect(|it| bytes += it).map(flights::weight).sum();
+        let room = cx.device.link.flights.room(cx.group);
         let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
         let unlogged = number(0)..number(self.pending_messages.len());
         let most = self.flight.size(unlogged, cx.device.now_ms, cx.device.link.busy_ms);
@@ -202,11 +207,16 @@ impl Outbox {
                 }
                 Err(Blocked::Wait(_) | Blocked::Never(Forbidden::Posting)) => break,
             };
+            if self.weight >= room && (self.posted > 0 || !pending.is_small()) {
+                cx.device.link.flights.wait(cx.group);
+                break;
+            }
             let sequence = self.counters.taken + 1 + self.posted as u64;
             let Some(ciphertext) = pending.seal(permit, roster, sequence, &mut seal, cx) else {
                 break;
             };
             bytes += ciphertext.len();
+            self.weight += flights::weight(ciphertext.len());
             let mentions = alert(&pending.content, roster).filter(|_| pending.refused.is_none());
             let (alert, mentions) = (mentions.is_some(), mentions.unwrap_or_default());
             let post = Post { group: cx.group, ciphertext, alert, mentions };
@@ -223,6 +233,16 @@ impl Outbox {
             self.repeat.arm(&mut cx.device.rng, until_ms.max(cx.device.now_ms));
         } else if self.posted > 0 {
             cx.device.arm(&mut self.repeat);
+        }
+    }
+
+    /// What it takes of the [device's window](flights). That is nothing unless a repeat is soon due.
+    pub(in crate::group) fn flight_weight(&self) -> usize {
+        let is_due = self.repeat.deadline().is_some() && !self.repeat.is_barred_for_long();
+        if self.posted > 0 && is_due && !self.repeat.is_waiting_for_room() {
+            self.weight
+        } else {
+            0
         }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::event::MessageId;
 use crate::base::intent::IntentId;
 use crate::base::mentions::disambiguate;
-use crate::context::Scope;
+use crate::context::{Scope, flights};
 use crate::files::uploads::Clearance;
 use crate::group::send::content::{Change, Content};
 use crate::group::send::permit::{Class, SendPermit, UserMessage};
@@ -57,6 +57,12 @@ impl PendingMessage {
         let queued_ms = if is_change { cx.device.now_ms } else { cx.device.log_ms() };
         let tag = cx.device.rng.number();
         Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused, is_paused }
+    }
+
+    /// Whether it may go although the [device's window](flights) is full. A blank or a name always may.
+    pub(super) fn is_small(&self) -> bool {
+        !matches!(&self.content, Content::Payload(it) if it.len() > flights::SMALL_BYTES)
+            || self.refused.is_some()
     }
 
     /// What it is to a permit, given the state of its file.
