@@ -3,7 +3,9 @@
 //! A round that took it all could outlast an election timeout, and the node's peers would give it
 //! up just when it is needed most. So rounds are bounded, and people [take turns](super::fair_queue).
 //! What shuts a device out, or lets one read, is urgent, and does not wait for the rest.
+//! Gateways' reads of history are nobody's in particular, and have a small share of their own.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::backpressure::Backpressure;
@@ -17,6 +19,8 @@ use crate::queue_quota::{Charge, NODE_BYTES, QueueQuota, footprint};
 /// While people wait longer than this for a first turn, new requests are refused. Their senders would
 /// otherwise repeat them, and a refusal of any shorter wait would only lengthen it.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// The time in each round for reads of history. The gateways' windows bound how many wait.
+const READS_SHARE: Duration = Duration::from_millis(4);
 
 enum Work {
     Command(Command),
@@ -26,16 +30,24 @@ enum Work {
 #[derive(Default)]
 pub(super) struct Backlog {
     waiting: FairQueue<(Work, Charge)>,
+    /// Reads and their withdrawals, in order.
+    reads: VecDeque<Command>,
     /// For deferred requests, with their weight in all. Each gateway has its own for its commands.
     queue_quota: QueueQuota,
     deferred_bytes: usize,
     next_tidying: Option<Instant>,
-    is_late: bool,
+    /// How long the first of them had waited for a turn, at the end of the last round.
+    pub(super) wait: Duration,
 }
 
 impl Backlog {
     pub(super) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.reads.is_empty()
+    }
+
+    /// Queues a gateway's read of history, or its withdrawal.
+    pub(super) fn push_read(&mut self, command: Command) {
+        self.reads.push_back(command);
     }
 
     /// Queues a command that a device asked for.
@@ -53,7 +65,7 @@ impl Backlog {
             (node.payer(deferred.origin.device, deferred.request()), footprint(deferred.request()));
         let is_urgent = is_removal(deferred.request(), payer.device);
         self.queue_quota.is_short = self.deferred_bytes > NODE_BYTES;
-        if self.is_late && !is_urgent {
+        if self.wait > TIMEOUT && !is_urgent {
             node.refuse_deferred(&deferred, Overload::NodeThread);
         } else if !self.queue_quota.admits(payer, bytes) {
             node.refuse_deferred(&deferred, Overload::Person);
@@ -90,15 +102,24 @@ impl Backlog {
             let before = std::mem::replace(&mut last, clock());
             last - before
         });
+        let reads_began = last;
+        while last - reads_began < READS_SHARE
+            && let Some(read) = self.reads.pop_front()
+        {
+            backpressure.obey(None);
+            node.handle_command(read);
+            last = clock();
+        }
         if self.next_tidying.is_none_or(|due| due <= began) {
             self.next_tidying = Some(began + TIMEOUT);
             self.queue_quota.forget_idle();
         }
     }
 
-    /// Tells gateways, at the end of a round, whether the node has fallen behind.
-    pub(super) fn judge(&mut self, began: Instant, backpressure: &Backpressure) {
-        self.is_late = self.waiting.waiting_since().is_some_and(|since| began - since > TIMEOUT);
-        backpressure.set_late(self.is_late);
+    /// Tells the gateways and the cluster, at the end of a round, whether the node has fallen behind.
+    pub(super) fn judge(&mut self, began: Instant, node: &mut Node, backpressure: &Backpressure) {
+        self.wait = self.waiting.waiting_since().map_or(Duration::ZERO, |since| began - since);
+        node.cluster_mut().set_request_wait(self.wait);
+        backpressure.set_late(self.wait > TIMEOUT);
     }
 }

@@ -103,7 +103,7 @@ impl Round {
         self.backlog.serve(now.instant, node, backpressure, || machine.instant());
         node.advance()?;
         node.record_lags(machine.end_of_round(), load.worst_lag);
-        self.backlog.judge(now.instant, backpressure);
+        self.backlog.judge(now.instant, node, backpressure);
         self.review_load(now.instant, node, load, backpressure, machine);
         Ok(())
     }
@@ -123,6 +123,10 @@ impl Round {
     ) -> Option<Visit> {
         match mail {
             NodeMail::Command(command, Some(charge), at) => self.backlog.push(at, command, charge),
+            NodeMail::Command(
+                read @ (Command::Read { .. } | Command::Peek { .. } | Command::Withdraw { .. }),
+                ..,
+            ) => self.backlog.push_read(read),
             NodeMail::Command(command, None, _) => {
                 backpressure.obey(None);
                 node.handle_command(command);
@@ -159,8 +163,9 @@ impl Round {
         };
         let limit = self.controller.review(now, signals, || machine.packet_counters());
         backpressure.set_write_limit(limit);
+        backpressure.set_log_delay(node.cluster().log_delay(), node.log_bytes(), now);
         if let Some(room) = room {
-            let delay = node.cluster().log_lag() + worst_lag + egress_delay;
+            let delay = node.cluster().log_lag() + self.backlog.wait + worst_lag + egress_delay;
             let limit = if is_any_stuck { 0 } else { connections + room };
             node.handle_load(Load { devices: connections, limit, delay });
         }

@@ -4,6 +4,7 @@ mod balance;
 mod brief_connections;
 mod earlier_history;
 mod edges;
+mod full_threads;
 mod hung_threads;
 mod restarts;
 mod roll;
