@@ -8,7 +8,7 @@ only that. CROWDS gives other multiples.
 
 import os
 
-from xp_kit import FEW_THREADS, SEALED, Run, check, links_of, main, morning, seconds, table
+from xp_kit import FEW_THREADS, SEALED, Run, check, check_crossing, links_of, main, morning, seconds, table
 
 SLEEPERS, CREWS, BACKLOG_MB = 1200, 200, 0.28
 CROWDS = [int(it) for it in os.environ.get("CROWDS", "1 2 4").split()]
@@ -17,9 +17,10 @@ CROWDS = [int(it) for it in os.environ.get("CROWDS", "1 2 4").split()]
 def play(programs, case, transport, edges=(0, 0, 0)):
     rates = []
     for times in CROWDS:
-        workload = morning([5, 4, 4], SLEEPERS * times, CREWS * times, at_s=3, over_s=4, drain_s=150 * times, rate=50, edges=edges)
+        workload = morning([5, 4, 4], SLEEPERS * times, CREWS * times, at_s=3, over_s=4, drain_s=150 * times, rate=50, edges=edges, abroad=True)
         run = Run(programs, workload, FEW_THREADS + SEALED, links_of(2), limit_s=600 * times, transport=transport)
         table(run)
+        check_crossing(run, case)
         waits, sends = run.report["morning_wait_ms"], run.report["sends"]
         rates.append(SLEEPERS * times * BACKLOG_MB * 1000 / waits["backlog"]["max"])
         detail = f"{rates[-1]:.2f} MB/s; the last backlog took {seconds(waits['backlog']['max'])}, and the slowest reply {seconds(waits['reply']['max'])}"

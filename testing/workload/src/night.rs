@@ -13,7 +13,7 @@ use crate::section::{Section, count};
 use crate::time::Time;
 use crate::workload::{Night, Workload};
 
-pub(crate) const KEYS: &str = "devices crews missed epoch_messages hours at_s over_s link";
+pub(crate) const KEYS: &str = "devices crews missed epoch_messages hours at_s over_s link abroad";
 
 /// The members of each crew who stay online, and write its night.
 pub(crate) const WRITERS: u32 = 3;
@@ -36,6 +36,7 @@ pub(crate) fn parse(mut s: Section, workload: &Workload) -> Result<Option<Night>
         link: s.optional("link", "the name of a [[link]]", |value| {
             workload.links.iter().position(|link| value.as_str() == Some(&link.name))
         })?,
+        abroad: s.value("abroad", Some(false), "true or false", |value| value.as_bool())?,
     };
     s.ensure(night.at_s + night.over_s <= workload.duration_s, "over_s", "within duration_s")?;
     s.ensure(workload.days == 0, "hours", "absent if time is accelerated")?;

@@ -132,7 +132,9 @@ impl World {
     fn seat_crews(&mut self, workload: &Workload, night: &Night) {
         for group in (0..night.groups()).map(GroupId) {
             let crew = night.crew(workload, night.of_group(group.0).0);
-            self.groups[group.index()].home = self.devices[crew.start as usize].region;
+            let own = self.devices[crew.start as usize].region;
+            let next = (own.index() + 1) % self.regions.len();
+            self.groups[group.index()].home = if night.abroad { Region(next as _) } else { own };
             for member in crew.map(DeviceId) {
                 self.seat(group, member);
                 let (device, waking) = (&mut self.devices[member.index()], workload.waking(member));

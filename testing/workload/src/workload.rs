@@ -197,6 +197,8 @@ pub struct Night {
     pub over_s: f64,
     /// The link that those devices are on, as an index into [`Workload::links`].
     pub link: Option<usize>,
+    /// Whether each crew's groups are ordered in the region after its own, so that it finds no home copies.
+    pub abroad: bool,
 }
 
 /// Who sends how much.
