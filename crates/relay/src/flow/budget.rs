@@ -12,6 +12,8 @@ const SAVED: Duration = Duration::from_millis(8);
 const OWED: Duration = Duration::from_millis(50);
 /// A gateway that was kept from running may still spend this many tokens of what it earned meanwhile.
 const MISSED: f64 = 128.0;
+/// A limit binds once it has left nothing unused for this long.
+const BINDING: Duration = Duration::from_secs(1);
 /// This many bytes load a link about as much as a packet and its acknowledgement do.
 const BYTES: usize = 8 << 10;
 /// A connection takes about 16 packets, from its SYN until it is told where its groups stand.
@@ -80,6 +82,8 @@ pub struct Budget {
     /// When it was last refilled, if there is a limit.
     limited: Option<Instant>,
     tokens: [f64; Class::ALL.len()],
+    /// When every bucket was last full, or there was no limit.
+    rested: Option<Instant>,
     spent: u64,
 }
 
@@ -87,7 +91,10 @@ impl Budget {
     /// Adds the tokens that have been earned by now, at `limit` a second.
     pub fn refill(&mut self, now: Instant, limit: Option<f64>) {
         let then = std::mem::replace(&mut self.limited, limit.map(|_| now));
-        let (Some(then), Some(limit)) = (then, limit) else { return self.tokens.fill(0.0) };
+        let (Some(then), Some(limit)) = (then, limit) else {
+            self.rested = Some(now);
+            return self.tokens.fill(0.0);
+        };
         let worth = |time: Duration| limit * time.as_secs_f64();
         // However low the limit, the dearest write must be paid for in full.
         let least = -worth(OWED).max(2.0 * HANDSHAKE_COST as f64);
@@ -105,6 +112,15 @@ impl Budget {
                 income += offered - offered.min(full);
             }
         }
+        if self.tokens.iter().all(|tokens| *tokens >= full) {
+            self.rested = Some(now);
+        }
+    }
+
+    /// Whether all that the limit allows is being used. A node that hears no peer keeps its last limit,
+    /// however idle it has since become.
+    pub fn is_binding(&self) -> bool {
+        self.limited.zip(self.rested).is_some_and(|(now, rested)| now >= rested + BINDING)
     }
 
     /// Whether there is a limit at present.
@@ -207,6 +223,23 @@ mod tests {
     fn a_gateway_that_runs_only_now_and_then_makes_as_many_writes() {
         let [(often, _), (seldom, _)] = [1, 50].map(at_the_floor);
         assert!(seldom > often * 9 / 10, "{seldom}, against {often}");
+    }
+
+    /// Bug XP42.
+    #[test]
+    fn a_limit_binds_only_while_all_of_it_is_used() {
+        let (mut budget, mut now) = (Budget::default(), Instant::now());
+        let binds = [false, true, false].map(|is_busy| {
+            for _ in 0..2000 {
+                now += Duration::from_millis(1);
+                budget.refill(now, Some(2500.0));
+                while is_busy && budget.allows(Live) {
+                    budget.spend_on_write(Live, 100);
+                }
+            }
+            budget.is_binding()
+        });
+        assert_eq!(binds, [false, true, false]);
     }
 
     #[test]

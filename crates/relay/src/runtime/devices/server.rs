@@ -288,7 +288,7 @@ impl Server {
     /// A full link has no packets to spare for a handshake whose only use is to say why. But only a
     /// relay can name an edge, and a device that is told of none keeps dialling.
     fn is_unwelcome(&mut self, id: SessionId) -> bool {
-        self.budget.is_limited() && self.gateway.is_refused(id) && !self.gateway.knows_open_edge()
+        self.budget.is_binding() && self.gateway.is_refused(id) && !self.gateway.knows_open_edge()
     }
 
     fn insert(&mut self, id: SessionId, transport: Transport, place: Place) {
