@@ -29,6 +29,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const DOUBLINGS: u8 = 4;
 /// Those who wait for a read that has kept failing for this long may do better on another relay.
 const HOPELESS: Duration = Duration::from_secs(5);
+/// So may those on an edge whose read has had no answer for this long, unless it has more than so many.
+/// A crowd would gain nothing by moving, and would fill the relays.
+const STARVED: (Duration, usize) = (Duration::from_secs(3), 256);
 
 /// What a session could use, from the record that it wants on.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -85,6 +88,8 @@ struct Read {
     /// When its stage ends, or the node is to be reminded of it.
     due: Option<Instant>,
     failures: u8,
+    /// When the node was first asked.
+    asked: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -122,7 +127,7 @@ impl Reads {
             return;
         }
         let (waiters, stage) = (vec![session], Stage::Queued);
-        let read = Read { waiters, demand, stage, due: None, failures: 0 };
+        let read = Read { waiters, demand, stage, due: None, failures: 0, asked: None };
         self.reads.insert(place, read);
         self.enqueue(place, demand);
         match demand.is_open {
@@ -167,8 +172,9 @@ impl Reads {
             while self.window_bytes[window as usize] < WINDOW_BYTES[window as usize]
                 && let Some(place @ (group, from)) = self.dequeue(window)
             {
-                let queued = self.reads.get(&place).filter(|it| it.stage == Stage::Queued);
-                let Some(&Read { demand, .. }) = queued else { continue };
+                let queued = self.reads.get_mut(&place).filter(|it| it.stage == Stage::Queued);
+                let Some(&mut Read { demand, ref mut asked, .. }) = queued else { continue };
+                asked.get_or_insert(now);
                 self.enter(place, Stage::Asked(window), Some(now + REMINDER));
                 return Some(match window {
                     Window::Peeks => {
@@ -237,6 +243,13 @@ impl Reads {
     pub(super) fn stranded(&self, now: Instant) -> impl Iterator<Item = SessionId> {
         let hopeless = self.failing.iter().filter(move |(_, since)| **since + HOPELESS <= now);
         hopeless.flat_map(|(place, _)| &self.reads[place].waiters).copied()
+    }
+
+    /// The sessions whose pages do not come, as when live records fill an edge's link.
+    pub(super) fn starved(&self, now: Instant) -> impl Iterator<Item = SessionId> {
+        let few = self.reads.values().take_while(|_| self.reads.len() <= STARVED.1);
+        let late = few.filter(move |it| it.asked.is_some_and(|at| at + STARVED.0 <= now));
+        late.flat_map(|it| &it.waiters).copied()
     }
 
     /// Moves a read to a stage, and keeps the windows and timers in step.
@@ -310,6 +323,18 @@ mod tests {
 
     fn commands(reads: &mut Reads) -> Vec<Command> {
         std::iter::from_fn(|| reads.poll(Instant::now(), 0, false)).collect()
+    }
+
+    /// Bug XE6.
+    #[test]
+    fn a_few_reads_that_get_no_answer_are_starved_and_a_crowds_are_not() {
+        let mut few = Reads::default();
+        (0..30).for_each(|at| few.want((GROUP, at), SessionId(at), LONG));
+        let starved = [few, crowd()].map(|mut reads| {
+            commands(&mut reads);
+            [STARVED.0 / 2, STARVED.0].map(|it| reads.starved(Instant::now() + it).count())
+        });
+        assert_eq!(starved, [[0, 30], [0, 0]]);
     }
 
     #[test]

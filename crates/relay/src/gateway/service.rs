@@ -167,10 +167,12 @@ impl Gateway {
         }
     }
 
-    /// Refers some of the sessions whose history this node cannot read. It answers their pings, so
+    /// Refers some of the sessions whose history this node cannot read, or this edge cannot get. It answers their pings, so
     /// their devices would wait for as long as they stayed connected.
     pub(super) fn refer_stranded(&mut self, now: Now) {
-        let stranded = self.feed.reads.stranded(now.instant).filter_map(|id| {
+        let reads = &self.feed.reads;
+        let starved = self.is_on_edge.then(|| reads.starved(now.instant)).into_iter().flatten();
+        let stranded = reads.stranded(now.instant).chain(starved).filter_map(|id| {
             Some((id, self.referrer.rescue(now.instant, &mut self.sessions.get(id)?.candidate)?))
         });
         for (id, referral) in Vec::from_iter(stranded.take(RESCUES_A_TICK)) {
