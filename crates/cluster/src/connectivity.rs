@@ -50,10 +50,19 @@ impl Connectivity {
         let lasting = silence.map_or(lasting, |it| it.min(lasting));
         self.is_poor =
             self.poor_since.is_some_and(|since| self.is_poor || awake >= since + lasting);
+
+        // Giving way to better connected nodes comes first, as it leaves the shards spread out. If there
+        // are none, only overload could be mistaken for a cut. But a node that has lost only dead nodes
+        // has the same circle as any peer of its degree, and one that has lost others has had their echoes.
+        let is_even = degrees.iter().all(|it| (self.degree..=self.degree + 1).contains(it));
+        let lasting =
+            silence.filter(|_| is_even).unwrap_or(Duration::MAX).min(2 * LASTING_IN_OUTAGE);
+        self.is_split =
+            self.split_since.is_some_and(|since| self.is_split || awake >= since + lasting);
     }
 
     /// Takes the voters that this node is in touch with, itself included, and each other one's
-    /// [checksum](Self::circle) of its own.
+    /// [checksum](Self::circle) of its own. Call [`review`](Self::review) next.
     pub(crate) fn review_circles(
         &mut self,
         own: &BTreeSet<NodeId>,
@@ -67,9 +76,6 @@ impl Connectivity {
         let unlike = others.iter().filter(|it| **it != circle).count();
         let is_split = is_steady && !others_serve && 2 * unlike > others.len();
         self.split_since = is_split.then(|| self.split_since.unwrap_or(awake));
-        // Giving way to better connected nodes comes first, as it leaves the shards spread out.
-        self.is_split =
-            self.split_since.is_some_and(|since| awake >= since + 2 * LASTING_IN_OUTAGE);
     }
 
     /// Equal on nodes that are in touch with the same voters.

@@ -102,9 +102,8 @@ fn a_leader_that_leaves_out_others_gives_way_within_five_seconds() {
     }
 }
 
-/// What is left of bug N380.
+/// Bug N380.
 #[test]
-#[should_panic(expected = "bug N380")]
 fn some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links() {
     let mut world = World::serving(40, 9, 3);
     for one in 0..9 {
