@@ -2,7 +2,7 @@
 """XP30, XP34: relays whose node threads are full must shed work, and recover while the ordinary load goes on.
 
 Nine relays' node threads share one core with a program that spins, and each gets about a twentieth of it, as if its processor
-were that much slower. One relay of each region leads all its shards. For 20 s, 12,000 devices send several times what those three
+were that much slower. One relay of each region leads all its shards. For 20 s, 12,000 devices send about twice what those three
 can take, while a crowd returns. It takes root, eight cores, 6 GB of memory and three minutes.
 """
 
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from xp_kit import FEW_THREADS, SEALED, Run, check, main, seconds
 
-NICE, SURGE, SURGE_S = 10, int(os.environ.get("SURGE", 12_000)), (5, 25)
+NICE, SURGE, SURGE_S = 10, int(os.environ.get("SURGE", 18_000)), (5, 25)
 WORKLOAD = f"""seed = 42
 warmup_s = 6
 duration_s = 60
