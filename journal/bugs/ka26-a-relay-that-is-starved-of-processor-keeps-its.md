@@ -4,13 +4,13 @@ Bug: KA26
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
-Open: A relay that is starved of processor keeps its shards, and sheds its devices too slowly.
-
 - **What.** A relay that is starved of processor keeps its shards, and sheds its devices too slowly. 16% of deliveries were late, against 2%
 - **Harm.** Delay
 - **Recorded in.** `decisions/one-slow-machine.md:51,58`, `runs/what-was-left-undone.md:24`. SL4 is filed as fixed
 - **Evidence.** Read: its test no longer asks for either (KE1)
 
-**Fix.** None has been tried.
+**Cause.** Starvation counted in the relay's delay, but was left out of what makes a node give up shards. And a slow relay gave up a share of its devices at each review, as if its delay would fall with their number.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Fix.** Starvation counts towards slowness while the cluster has a node to spare. An earlier try had moved shards in the middle of another failover, with a bare majority. A relay whose starvation alone is four times the usual delay refers all its devices, as fast as the others take them.
+
+**Test.** `a_leader_that_is_starved_of_processor_time_loses_its_devices_and_its_shards` is back in its first form (KE1).

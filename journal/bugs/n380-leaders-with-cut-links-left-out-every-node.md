@@ -4,8 +4,6 @@ Bug: N380
 
 Found by: `audit/promises/regions.py cut_links`, on fifteen real relays. Six lost a third of their links, and a sender waited until they healed.
 
-Open: If every relay loses about as many of its links to the others and keeps a majority, sends can stall for about 10 s; nothing is lost.
-
 **Cause.** A node serves only while it hears every shard's leader, and a leader stays while it has a majority. Several leaders that lose different links can so leave out most nodes, or all.
 [N36](n36-two-leaders-were-cut-from-each-other.md) has a stalled leader hand over after 15 s, but only to a node that serves, and there may be none. If there was one, the old leader caught up,
 was given its shards back, and the stall began again. Those rules are older than forwarding and the consensus thread.
@@ -42,11 +40,12 @@ and most of those do not serve, it passes its shards towards shard 0's leader. A
 **A fourth fix.** The long wait was for overload, which makes echoes late. A cut link brings none. So the wait is now three election timeouts, or 1.8 s, if no lost link has brought an echo for as long.
 With twenty seeds, all the other nodes served within 5 s of a leader's losing its own region. The cost is that links which are cut for only three seconds now move shards. This was not run on real relays.
 
-**What is left.** If no node is better connected than another, the shards gather only after 8 s. A node then served after 9.8 s. No shorter wait was built for that, and nothing is proved.
-The fourth fix's sign would not do: dead nodes are silent too, so an overload after a region's loss could then put every shard on one node.
+**A fifth fix.** If no node was better connected than another, the shards gathered only after 8 s, and a node served after 9.8 s. The fourth fix's sign alone would not do, as dead nodes are silent too. An overload after a region's loss could then put every shard on one node.
+But a node that has lost only dead nodes has the highest degree there is, and the same circle as every peer of that degree. So if no peer's degree is lower than its own, and their circles differ, it has lost a live node, and silence shows that to be a cut.
+The wait is then three election timeouts too. This was not run on real relays.
 
 **Tried: tunnels.** A third node carries the frames of a cut link, under the lanes, and degrees and gathering go. In the cluster's simulator every node then served from 2 s after each of these cuts, also where each had lost half of its links.
 It is not merged. Five tests stage their scenes by cutting or narrowing one link, which it goes round, and one of [N470](n470-a-shards-catch-up-is-starved.md)'s seeds failed with the new trace.
 
-**Tests.** `scenarios::cut_links::`, where `some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links` is expected to fail.
+**Tests.** `scenarios::cut_links::`, among them `some_node_serves_within_five_seconds_although_each_has_lost_half_of_its_links`.
 `two_regions_cut_from_each_other_leave_the_serving_to_the_third` demanded that those two stay out for eight seconds. It now demands that they do so while either leads a shard, and that all serve by the end.

@@ -73,11 +73,10 @@ The last four rows are of the build with short names, which reading does not use
 So storing packed costs the node's thread about 0.15 µs a record, and the history thread 0.25 µs for each that it reads, of which half comes back elsewhere.
 The processor's cost of the feed and of the Post was not timed apart from noise.
 
-### Packing off the node's thread, which is not merged
+### Packing off the node's thread
 
-On forty relays the node's thread, and not the link, was the limit, in a build that also had short names. That thread packs each batch as it applies it, and unpacks any page that is not sealed yet.
-[A patch](../tried/pack-as-segments-are-built.patch) has the tail share the gateways' buffer as it used to, and the job that builds a segment pack it. That should give back the 0.15 µs a record, which is 2% of the thread at the peak, and about 0.25 µs for each recent record that is read.
-It was not timed, and ran neither under load nor through an upgrade. A tail would hold whole Records again, so it would reach its fixed limit of 256 MiB at another record. That limit is a replicated rule, so after a release the patch needs a new kind of entry.
+On forty relays the node's thread, and not the link, was the limit, in a build that also had short names. That thread packed each batch as it applied it, and unpacked any page that was not sealed yet.
+The tail now shares the gateways' buffer, as it used to, and the job that builds a segment packs it. A tail holds whole Records again, so it reaches its fixed limit of 256 MiB at another record. That limit is a replicated rule, which could change only because version 7 was unreleased.
 
 ## How they stay compatible
 

@@ -49,11 +49,11 @@ With a fifth of all relays slow, that p99 is 0.78 s after 30 s, where it was 1.2
 
 **`slow-relay.toml`,** with 2,400 devices and a tenth of the sends, showed why its relay kept its devices. Running for 3% of the time, it reported 42 ms, and the threshold is 60. It kept 238 of 267, and 32% of deliveries were late, against 0.8% with no slow relay.
 With the timer's lateness it gives devices up, but **too slowly for that workload's goal.** In the simulator, such a relay of five still had 7 of the 100 devices after 10 s, where a scene that we wrote asked for 2.
-The pace assumes that its delay falls with its devices, and a starved relay's does not. The workload has had no run on a quiet machine since.
+The pace assumes that its delay falls with its devices, and a starved relay's does not. [Such a relay now gives up all](../bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md), and its shards too.
 
 ## Wrong guesses
 
 - **That the missing writes were unspent tokens.** They were spent, up to twenty to a write.
 - **That intake should grow with the ratio of the delays.** That did nothing for N612's last thousand devices, and emptied a mildly slow relay, which then filled again.
-- **That a starved leader should give up its shards by that measure too.** In a scene of the failover test it did so in the middle of another's failover, with a bare majority, which that test counts as a needless election. So it keeps them unless its log is late too, and all messages of those shards wait for it.
+- **That a starved leader should give up its shards by that measure too.** In a scene of the failover test it did so in the middle of another's failover, with a bare majority, which that test counts as a needless election. So it now does that only while the cluster has a node to spare.
 - **A gain over 250 ms** moved 90,259 devices in that model, whose test allows 90,000. So the 300 is fitted, and 89,825 move.
