@@ -11,6 +11,6 @@ Found by: the review of the journal at `598afa08`. What follows is of that commi
 
 **Cause.** Starvation counted in the relay's delay, but was left out of what makes a node give up shards. And a slow relay gave up a share of its devices at each review, as if its delay would fall with their number.
 
-**Fix.** Starvation counts towards slowness while the cluster has a node to spare. An earlier try had moved shards in the middle of another failover, with a bare majority. A relay whose starvation alone is four times the usual delay refers all its devices, as fast as the others take them.
+**Fix.** Starvation counts towards slowness if nearly every timer is late, and the cluster has a node to spare. Without the first condition, a node that ran a third of the time gave up its shards in the middle of another's failover. A relay whose starvation alone is four times the usual delay refers all its devices, as fast as the others take them.
 
 **Test.** `a_leader_that_is_starved_of_processor_time_loses_its_devices_and_its_shards` is back in its first form (KE1).

@@ -11,7 +11,7 @@ Open: At Harborline's peak, a morning's backlogs fill one thread of every relay.
 **Cause,** from that run's counters and the code. The thread was only the first of five steps, each of which made the next worse.
 
 1. **Full leaders kept their shards** ([XP30](xp30-a-saturated-leader-keeps-its-shards.md)). Their refusals cost them about what messages do, and each sender came back within a second, however often it was refused.
-2. **The lost region's edges gave up their 300,000 devices.** An edge tried its own region's 14 relays first, at 500 ms each, and gave one abroad no longer, which is less than a dial there takes. After one second it told every device to leave at once.
+2. **The lost region's edges gave up their 300,000 devices.** An edge tried its own region's 14 relays first, at 500 ms each, and gave one abroad no longer, which is about what a dial to the farthest takes on idle links. After one second it told every device to leave at once.
 3. **Edges left relays that were only late,** 255 times, and each move had about 9,000 devices greet again.
 4. **Relays with 18,600 devices each stalled, and stayed so.** While all are stalled, a device whose user waits dialled every 7.5 s, and soon every user was waiting. From 250 s the median relay's link was full with 50,000 packets a second coming in, and 1,200 to 2,400 dials, while it wrote only 3,000 times. Its thread was under half busy by then.
 5. **A full relay closed those dials without a word,** so none learnt of an idle edge.

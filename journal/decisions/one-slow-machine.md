@@ -55,5 +55,5 @@ The pace assumes that its delay falls with its devices, and a starved relay's do
 
 - **That the missing writes were unspent tokens.** They were spent, up to twenty to a write.
 - **That intake should grow with the ratio of the delays.** That did nothing for N612's last thousand devices, and emptied a mildly slow relay, which then filled again.
-- **That a starved leader should give up its shards by that measure too.** In a scene of the failover test it did so in the middle of another's failover, with a bare majority, which that test counts as a needless election. So it now does that only while the cluster has a node to spare.
+- **That a starved leader should give up its shards by that measure too.** In a scene of the failover test it did so in the middle of another's failover, with a bare majority, which that test counts as a needless election. So it now does that only if it hardly runs at all, and the cluster has a node to spare.
 - **A gain over 250 ms** moved 90,259 devices in that model, whose test allows 90,000. So the 300 is fitted, and 89,825 move.

@@ -28,6 +28,8 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 /// A message waits for a node's threads about this many times: four on its way to the leader and the
 /// log, and four more as a record on its way to a device.
 const THREADS: u32 = 8;
+/// A timer that fires this soon found the process running.
+const PUNCTUAL: Duration = Duration::from_millis(2);
 /// Requests that wait for less than this show no saturation, however idle the neighbours are.
 const SATURATED_WAIT: Duration = Duration::from_millis(300);
 
@@ -89,7 +91,8 @@ impl Slowness {
     }
 
     /// Takes this node's own figures, and the last word of its neighbours and of other leaders.
-    /// Starvation counts only if the cluster `has_spare` nodes, as an election needs every other one.
+    /// Starvation counts only if nearly every timer is late, and the cluster `has_spare` nodes. A node that
+    /// runs in bursts keeps up, and a handover among a bare majority needs every one of them.
     pub(crate) fn review(
         &mut self,
         (link_delay, lag): (Duration, Duration),
@@ -101,7 +104,8 @@ impl Slowness {
         self.usual_link_delay = median(neighbours, |it| it.link_delay).unwrap_or_default();
         let delay = |it: &NodeHeartbeat| it.link_delay + it.lag;
         let usual = median(neighbours, delay).max(median(leaders, delay));
-        let own = link_delay + lag + if has_spare { self.starvation() } else { Duration::ZERO };
+        let is_starved = has_spare && self.wakes.iter().filter(|it| **it < PUNCTUAL).count() <= 1;
+        let own = link_delay + lag + if is_starved { self.starvation() } else { Duration::ZERO };
         self.slow.review(
             usual.is_some_and(|usual| own > FACTOR * usual + MARGIN),
             leads,
