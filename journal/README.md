@@ -298,19 +298,6 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
-## Details that left the guides
-
-The guides were halved for 0.2.0. These keep the reasons, rare limits and past runs that they no longer give.
-
-- [Architecture: the mechanisms in more detail](details/architecture.md)
-- [Security: the rarer cases, and what attacks cost](details/security.md)
-- [Operating: the rarer cases, and the measurements](details/operations.md)
-- [The command line: the rarer cases](details/cli.md)
-- [The web app: each screen, test and run](details/web.md)
-- [Reliability: the finer points, the audits and the soaks](details/reliability.md)
-- [Performance: the runs before 0.2.0](details/performance.md)
-- [Every change in 0.2.0](details/changes-in-0-2-0.md)
-
 ## Runs
 
 Measurements, soaks and independent checks.
@@ -371,6 +358,10 @@ Measurements, soaks and independent checks.
 - [The peak with failures, at `598afa08`](runs/the-peak-with-failures.md)
 - [The worst morning and the peak on many machines](runs/the-worst-morning-on-many-machines.md)
 - [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
+- [Attacks, floods and overload before 0.2.0](runs/attacks-and-overload-before-0-2-0.md)
+- [Audits and soaks before 0.2.0](runs/audits-and-soaks-before-0-2-0.md)
+- [Lost nodes and full restarts before 0.2.0](runs/losses-and-restarts-before-0-2-0.md)
+- [Performance before 0.2.0](runs/performance-before-0-2-0.md)
 
 ## Bugs
 

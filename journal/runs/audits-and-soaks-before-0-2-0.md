@@ -1,63 +1,6 @@
-# Reliability: the finer points, the audits and the soaks
+# Audits and soaks before 0.2.0
 
-These passages left [docs/reliability.md](../../docs/reliability.md) when it was shortened for 0.2.0. They are not kept up to date, and where the two differ the guide is right.
-
-Killing, pausing, cutting off or restarting a relay may cost time, but never a right answer. Open bug [N44](../bugs/n44-a-relay-resumed-with-its-memory.md) still breaks that.
-This page says what the
-cluster does about each fault, how long that took when measured, and where the promise ends.
-
-## What happens
-
-| Fault | What the cluster does | What you do |
-|---|---|---|
-| A minority of nodes die, freeze or are cut off | Elects new leaders, home region first, in about a second. Devices move to other nodes. Leadership goes home once the nodes are healthy. | Nothing. Remove or replace those that will not return. |
-| A relay's process restarts, and its machine and its log are untouched | It [keeps its votes](../bugs/r21-a-restart-stops-a-bare-majority.md), if it has a `run_dir`. It checks its share of history and files before it is ready. | Wait for `/readyz` before restarting the next. |
-| A node restarts in any other way, with any disk: good, old or empty | Its logs catch up under a new identity before it votes or serves. Its share of history and files is checked and rebuilt before it is ready. | Wait for `/readyz` before restarting the next. |
-| A log fails a checksum | The node sets it aside, in a directory named `damaged`, and rejoins empty. A write torn by a power cut is simply dropped, and a running node makes a damaged snapshot again. | Look at the hardware, then delete the directory. |
-| A disk is full | The node stays up, and its log waits for room. The others go on without it. | Make room. It resumes by itself. |
-| A disk is failing | The node exits with an error. | Change the disk, and start it. |
-| A disk is slow | The node hands over its leaderships, and serves from what the others have saved for as long as it can keep up. If a majority needs it, each write waits for it, and an election takes up to about six of its syncs. A write that takes a minute counts as failed, and so does a snapshot, once the log has grown by 16 MiB meanwhile. | `hawser admin status` names it. Replace it. |
-| Most wall clocks leap ahead | The cluster's time [runs on from where it was](../../docs/operations.md#clocks) until they come back or the operator confirms the leap, so nothing expires early. |
-| A minority of clocks, wall or monotonic, leap either way | Nodes go by [what a majority show at one moment](../decisions/clocks-must-agree-at-one-moment.md), and [never extrapolate it](../decisions/agreed-time-is-not-extrapolated.md), so nothing expires early. A relay whose monotonic clock goes back exits. | Fix them, and start that relay again. |
-| Every node is restored from a backup | What was acknowledged since is lost. The first device that had read any of it [proves that](../decisions/devices-prove-rollbacks.md), warns its user and pages the operator. | See [After a rollback](../../docs/operations.md#after-a-rollback). |
-| After that, a disk from the lost period comes back | The history that a majority of nodes have [prevails](../decisions/cold-starts-mark-the-log.md). Any other node moves its data to `log/damaged`, and rejoins empty. | Delete that directory, unless you want that history. |
-| A node is slow, or behind on some shards | It goes on serving, and refers devices to nodes that are clearly better. They return when it recovers. | Nothing. |
-| A node is out of touch, or far behind | It *stalls*: it takes no new devices, and those that it has move only if another node will take them. | Nothing. |
-| There is more to do than the cluster can | Devices with a backlog are told when to retry. Other messages and removals go ahead. | Add nodes, if it lasts. |
-| There is no majority | Nothing is acknowledged. Nodes stall, and after 15 s send their devices away. Devices keep their messages and finish afterwards. | Mend the network. |
-| A majority reboot together, as in a power cut | A *cold start*: the cluster waits for **every** node, then resumes from the best log, no sooner than 1.8 s after the last has started. | Start them all. The status names any that is missing; if it is gone for good, declare it dead. Earlier invitations wait for [`hawser admin resume`](../../docs/operations.md#after-a-power-cut). |
-
-The reasons are in the journal: [restarts](../decisions/every-restart-is-suspect.md), [readiness](../decisions/ready-means-repaired.md),
-[cold starts](../decisions/cold-starts-are-unanimous.md), [elections](../decisions/candidates-stand-in-turn.md),
-[devices](../decisions/suspect-early-switch-late.md), [stalls](../decisions/a-stalled-node-keeps-its-devices.md) and
-[overload](../decisions/the-backlog-waits-on-the-phones.md).
-
-## Where the promise ends
-
-- **At most a minority may be damaged at once:** dead, or emptied or rolled back and not yet ready again. If a majority of disks
-  are empty, the cluster refuses to resume and says so. The relays cannot detect that a majority were rolled back together. Only a device that had read a lost record can show it.
-- **While nodes are down, messages may have to wait for room.** What is acknowledged outlasts a minority of all listed nodes, besides those that are down, and that
-  takes more of the other disks. If they fill, messages wait until the nodes return, are replaced or are declared dead.
-- **Taking dead nodes off the list does not bring their fragments back.** Until it has been recoded, the history from before outlasts only as many more losses as it did, which
-  may be less than a minority of the rest. On disks that are too small to recode it, that lasts until it expires. [Status and an alert say how many](../../docs/operations.md#after-a-loss).
-- **A machine must not be put back together with its memory.** Its replicas would vote as if they had forgotten nothing, unless the hypervisor [tells the relay](../bugs/n44-a-relay-resumed-with-its-memory.md). An even list of nodes outlasts one such machine, but an odd one may not.
-- **A reboot counts as a loss until the node is ready,** and so does any restart without a `run_dir`. With 19 of 40 down, one more reboot stops the cluster until all are
-  back or declared dead (open bug [R21](../bugs/r21-a-restart-stops-a-bare-majority.md)). Rebuilding an emptied disk takes as long as reading all history: 23 hours for Harborline, by [arithmetic](../../docs/operations.md#sizing).
-- **A node does not wait for history that is beyond repair,** which takes the loss of more than a minority. It logs an error, and
-  raises `HawserHistoryLost`. It does wait while nodes that are down, or whose reads fail, might hold enough.
-- **A node that starts lists all its fragments, but reads back only a sample:** 256, or 128 MiB. If any is damaged or cut short, or a log that it set aside is still there, it reads them all
-  before it is ready. Rot that the sample misses is found by a read or by the [scrub](../../docs/operations.md#sizing), which takes days, and the disk counts as damaged until then.
-- **Declaring a node dead is a promise** that it will never run again. Declaring a majority dead can lose data.
-- **Only their date tells old images from a power cut.** So a list that is over a day old [waits for the operator](../decisions/a-power-cut-ends-by-itself.md). What she tells `admin resume` is a promise, and so is `--skip-wait`. Images whose clocks have all been put back with them pass for new.
-  Relays do not wait if they run `414cbc76` or 0.1.0, or if she has set `list_lifetime_s = 0`. Another node must then reach one of them in their first 1.8 s, or they fork the cluster, and `admin status` fails.
-- **A quiet listener is slow to notice a silent node:** about 2 s in a conversation, and otherwise at its next ping. That is within
-  4 s in the command line and the web app, and 20 s with the library's defaults, which spare a battery. Nothing is lost. A device that is asleep with a push subscription
-  pings as seldom as its path and `limits.idle_s` allow, and is woken by a push for what it misses.
-- **A tree or a large commit resumes only while the app keeps running.** A rejoin's tree also begins again if the group's epoch has changed. A device's own large commit is sent whole, ahead of its other messages.
-- **A message does not wait for a new device that its sender cannot seat:** the group is full, the device's key package is unusable, the sender is suspended, or the seat is one that [only those who may add people](../../docs/protocol.md#the-roll) can give.
-  A sender whose clock is so far ahead that the device's invitation seems over 30 days stale waits instead, for another member or for its clock to be set.
-- **An addition waits for its asker's return** if that goes offline before any leader has heard it, or the leader then fails, or nobody else
-  who may add is online.
+These runs are of the commits that they name, or else of builds before release 0.2.0. The bugs and limits are given as they stood then.
 
 ## Under load
 

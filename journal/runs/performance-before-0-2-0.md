@@ -1,6 +1,6 @@
-# Performance: the runs before 0.2.0
+# Performance before 0.2.0
 
-These passages left [docs/performance.md](../../docs/performance.md) when it was shortened for 0.2.0. They are not kept up to date, and where the two differ the guide is right.
+These runs are of the commits that they name, or else of builds before release 0.2.0. The bugs and limits are given as they stood then.
 
 Every figure here but the engine's comes from [`hawser-load`](../../docs/load.md), and can be had again with the command beside it.
 *Excess* is the wait from send to decrypted, less the floor that distance sets
@@ -268,3 +268,26 @@ Given the links, the thread that applies the log binds first, near 400,000 sends
 on several threads would reach ten times the peak, on machines with 10 Gbit/s links.
 A hundred times is beyond one cluster in which every node votes. It needs groups divided among cells of 40, and then the promise is any minority
 of each cell.
+
+## The web app
+
+Six runs of `make bench-web`, in headless Chromium on a busy 32-core Xeon VM, with the relays on loopback. A phone and
+a real network will be slower. The group has 8,000 members and a full tree, and its 500 epochs are key rotations by 25
+of them. Joining and catching up run from the network's return until the page shows a message that was sent last.
+
+| | Target | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| The machine's load average, at the end | | 25 | 50 | 31 | 154 | 56 | 47 |
+| Joining, s | 3 | 1.4 | 1.6 | 1.7 | **3.1, a miss** | 1.8 | 1.7 |
+| Catching up on 500 epochs, s | 3 | 0.6 | 1.0 | 0.7 | 1.7 | 0.7 | 0.9 |
+| Listing the members, ms | | 120 | 125 | 117 | 188 | 148 | 137 |
+| Finding one, ms | | 45 | 55 | 66 | 111 | 71 | 83 |
+| Catching up on 50,000 messages, s | | 8 | 11 | 11 | 11 | 9 | 9 |
+| Opening the app with those, s | | 0.7 | 0.8 | 0.9 | 1.3 | 0.6 | 0.8 |
+| Searching them, ms | | 87 | 78 | 71 | 101 | 65 | 131 |
+| Late frames, of 600, scrolling at 3,000 px/s | | 1 | 6 | 7 | 22 | 3 | 10 |
+| A first message, with its change of key, s | | 0.3 | 0.3 | 0.4 | 0.5 | 0.3 | 0.4 |
+| The longest frame in any of this, ms | No freeze | 83 | 67 | 83 | 133 | 83 | 100 |
+
+Every file of the app comes to **1.68 MB** with gzip, **a miss** against a target of 1.5 MB. WebAssembly is 1.5 MB of that. [The
+journal](../decisions/neighbours-share-a-page.md) says where joining's time goes.
