@@ -1,4 +1,4 @@
-# Ten other goals for speed and size are missed
+# Other goals for speed and size are missed
 
 Bug: K27
 

@@ -4,7 +4,7 @@ Bug: N631
 
 Found by: `load.sh steady-month`, seed 877840753, at `ed4a292a`.
 
-Open: In accelerated runs, the allocator keeps more of a relay's memory when devices return after day 30, and p99 can end higher than it began; nothing leaks or is lost.
+Open: In accelerated runs, the allocator keeps more of a relay's memory when devices return after day 30, and p99 can end higher than it began. A profile found no leak and nothing is lost, but that can fail `make month`.
 
 The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md).
 

@@ -67,7 +67,7 @@ Parcels are queued a few at a time, so a device's revocation of itself also wait
 | In between, and no other device is left | **Nothing.** The new device has no key for that epoch, and relays cannot tell a deletion from a message. |
 
 Edits and reactions that overtake their messages are kept likewise. An edit may be of a disappearing message, so its words go within the 30 days for which an unshown one lasts. Its message is then left out, and not shown with old words.
-Any member can send amendments of empty records. Beyond 16,384 in a group, that group takes no more history, as forgetting one could bring a message back.
+Any member can send amendments of empty records. Beyond 16,384 in a group, that group at first took no more history, as forgetting one could bring a message back. Now the ledger forgets only those who have sent most in a page of 4,096 records, and takes none of their messages there.
 
 ## Read marks and mutes
 

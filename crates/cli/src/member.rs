@@ -113,7 +113,7 @@ pub(crate) enum Enrolled {
     /// Add people to a group, with all their devices
     ///
     /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
-    /// Someone who has no device yet joins once they enrol, and reads from then on.
+    /// Someone who has no device yet joins once they enrol, and gets what is written after that.
     Add(targets::Targets),
     /// Remove people from a group, with all their devices
     ///
