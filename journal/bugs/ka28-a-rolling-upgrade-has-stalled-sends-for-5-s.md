@@ -13,4 +13,4 @@ Open: A rolling upgrade has stalled sends for 5 s.
 
 **Fix.** None has been tried.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Test.** `audit/promises/rolling_upgrade.sh`, in `make promises`. `verdict.py` puts down to this bug only stalls of under 5.1 s.
