@@ -302,7 +302,7 @@ The case was made to wait for the list, and the check at `77fef32` ran it so. Th
 | Held in the part that these runs try | P12 and P17 (but for the first `overload.toml`), P16, D7, D15, D17, D20, D25, D30, D32, D38, D39, D54, D62, D66, D68, D72, D80, D83 to D85, D88, D90, D100, D105, D106, D111, D113 |
 | Not checked here; each has a test in `make test` | D69 to D71, D89, D99, D101, D114 |
 
-"Held" speaks only of these runs. The open bugs that [the list](../../audit/promise-list.md#the-promises) names still break their rows.
+"Held" speaks only of these runs. The open bugs that [the list](../../audit/promise-list.md) names still break their rows.
 
 ## The check at `77fef32`
 
