@@ -1,6 +1,8 @@
 //! Links between the documents, and from them to the code.
 
+use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
@@ -46,6 +48,27 @@ fn every_link_resolves() {
     assert_none(files("", "md").iter().flat_map(|document| {
         let broken = links(document).into_iter().filter(|link| !resolves(document, link));
         broken.map(|link| format!("{} links to {link}", document.display()))
+    }));
+}
+
+/// The package and the archive hold the guides, but neither the journal nor the code.
+#[test]
+fn the_installed_guides_link_only_to_each_other() {
+    let copy = Path::new(env!("CARGO_TARGET_TMPDIR")).join("installed-guides");
+    let at_top = files("", "md").into_iter().filter(|it| it.components().count() == 1);
+    let guides = Vec::from_iter(at_top.chain(files("docs", "md")));
+    fs::create_dir_all(copy.join("docs")).unwrap();
+    for file in guides.iter().chain(&files("docs", "png")) {
+        fs::copy(root().join(file), copy.join(file)).unwrap();
+    }
+    let mut unlink = Command::new(root().join("scripts/unlink-guides"));
+    assert!(unlink.args(&guides).current_dir(&copy).status().unwrap().success());
+
+    assert!(links(&copy.join("README.md")).iter().any(|it| it == "docs/operations.md"));
+    assert_none(guides.iter().flat_map(|guide| {
+        let guide = copy.join(guide);
+        let broken = Vec::from_iter(links(&guide).into_iter().filter(|it| !resolves(&guide, it)));
+        broken.into_iter().map(move |link| format!("{} links to {link}", guide.display()))
     }));
 }
 
