@@ -300,19 +300,6 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [One pure function says whether a message may be encrypted, and why not](decisions/one-permit-to-encrypt.md)
 - [Each kind of payload is described once, and an older device can pass one over](decisions/each-kind-of-payload-is-described-once.md)
 
-## Details that left the guides
-
-The guides were halved for 0.2.0. These keep the reasons, rare limits and past runs that they no longer give.
-
-- [Architecture: the mechanisms in more detail](details/architecture.md)
-- [Security: the rarer cases, and what attacks cost](details/security.md)
-- [Operating: the rarer cases, and the measurements](details/operations.md)
-- [The command line: the rarer cases](details/cli.md)
-- [The web app: each screen, test and run](details/web.md)
-- [Reliability: the finer points, the audits and the soaks](details/reliability.md)
-- [Performance: the runs before 0.2.0](details/performance.md)
-- [Every change in 0.2.0](details/changes-in-0-2-0.md)
-
 ## Runs
 
 Measurements, soaks and independent checks.
@@ -375,6 +362,10 @@ Measurements, soaks and independent checks.
 - [The peak with failures, after reads were paced](runs/the-peak-with-failures-again.md)
 - [Restoring the eased checks](runs/restoring-the-eased-checks.md)
 - [What the guides of `598afa08` admitted about a person's data](runs/what-the-guides-admitted-of-peoples-data.md)
+- [Attacks, floods and overload before 0.2.0](runs/attacks-and-overload-before-0-2-0.md)
+- [Audits and soaks before 0.2.0](runs/audits-and-soaks-before-0-2-0.md)
+- [Lost nodes and full restarts before 0.2.0](runs/losses-and-restarts-before-0-2-0.md)
+- [Performance before 0.2.0](runs/performance-before-0-2-0.md)
 
 ## Bugs
 
@@ -392,7 +383,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [H18: Members could delay slow readers, slow senders and each other](bugs/h18-members-can-delay-slow-readers-and-senders.md) (tried)
 - [K14: Whoever steals a phone can leave its owner's groups for good before it is revoked](bugs/k14-whoever-steals-a-phone-can-leave-its.md) (tried)
 - [K22: A stampede on thin links takes twice as long over QUIC as over WebSocket](bugs/k22-a-stampede-on-thin-links-takes-twice.md) (not reached)
-- [K27: Ten other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
+- [K27: Other goals for speed and size are missed](bugs/k27-ten-other-goals-for-speed-and-size.md) (not reached)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](bugs/n44-a-relay-resumed-with-its-memory.md) (tried)
 - [N61: A relay alone could have an honest phone removed and revoked](bugs/n61-a-relay-had-an-honest-phone-evicted.md) (tried)
 - [N78: Colluders delay another member's change by a second each](bugs/n78-colluders-delay-a-change-by-a-second-each.md) (tried)
@@ -421,18 +412,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
-- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
-- [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
-- [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
-- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
-- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
-- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
-- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
-- [XB1, KA33: A message that was queued in a frozen group can end as "perhaps sent"](bugs/xb1-a-message-that-was-queued-in-a-frozen-group.md)
 - [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
 - [XB2: The web app says to send a message again in the restarted group, and offers only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
@@ -448,61 +431,26 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XF9: The web app's export has smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
-- [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
-- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
-- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
-- [XO12: A repeated `restart` can give a dead group as the new one](bugs/xo12-a-repeated-restart-can-give-a-dead-group-as.md)
-- [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
 - [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
 - [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
 - [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
 - [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
-- [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
-- [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
-- [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
-- [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
-- [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
-- [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
-- [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
-- [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
-- [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
-- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
-- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
-- [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
-- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
-- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
-- [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
-- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
-- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
-- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
-- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
-- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
-- [ZH2: A roster can still undo a removal after a restart](bugs/zh2-a-roster-still-undoes-removals-after-a-restart.md)
-- [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
 - [ZH6: A roster still makes twins on another device](bugs/zh6-a-roster-still-makes-twins-on-another-device.md)
-- [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
-- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
-- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
 - [XP32: A send waited 74 s on an edge, after a region had returned](bugs/xp32-a-send-waited-74-s-on-an-edge.md)
 - [XP33: A crowd that reads home copies delays the log](bugs/xp33-home-copies-are-not-paced.md)
 - [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
 - [YP3: Earlier messages arrive behind a reader that resumes](bugs/yp3-earlier-messages-arrive-behind-a-reader.md)
 - [YP4: A new phone is not seated once its invitation is 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 - [YP6: A backup has no copies of files](bugs/yp6-a-backup-has-no-files.md)
-- [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
 - [YF4: After a power cut, recovery codes wait for the operator](bugs/yf4-a-power-cut-stops-recovery-codes.md)
 - [YF5: A relay that is cut off keeps a revoked device's connection](bugs/yf5-a-relay-that-is-cut-off-keeps-a-revoked-device.md)
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
-- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
-- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
-- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
-- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 
 ### Fixed
 
@@ -1468,32 +1416,17 @@ Each says whether a fix has been tried since `414cbc76`.
 - [RV1: A revocation is known before its list, and a rollback then hides the thief's phone](bugs/rv1-a-revocation-is-known-before-its-list.md)
 - [BR5: A revocation that a restore has lost can stall whoever had read it](bugs/br5-a-lost-revocation-stalls-a-sender.md)
 - [KA10: A captured relay can offer a seat in a restarted group to a phone that was revoked after the backup](bugs/ka10-a-captured-relay-can-offer-a-seat-in-a.md)
-- [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
-- [XB1, KA33: A message that was queued in a frozen group can end as "perhaps sent"](bugs/xb1-a-message-that-was-queued-in-a-frozen-group.md)
 - [XB4: A restore ends pushes to closed apps, in silence](bugs/xb4-a-restore-ends-pushes-to-closed-apps-in-silence.md)
 - [XB5: A file from before a restore downloads without end](bugs/xb5-a-file-from-before-a-restore-downloads-without-end.md)
-- [XO12: A repeated `restart` can give a dead group as the new one](bugs/xo12-a-repeated-restart-can-give-a-dead-group-as.md)
-- [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
-- [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
-- [ZH2: A roster can still undo a removal after a restart](bugs/zh2-a-roster-still-undoes-removals-after-a-restart.md)
-- [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
-- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
-- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
-- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [YR1: A restore let revoked devices back in](bugs/yr1-a-restore-let-revoked-devices-back-in.md)
 - [YR3: A restart left out whoever had changed phones](bugs/yr3-a-restart-left-out-whoever-had-changed-phones.md)
-- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [WC1: A file's message was confirmed after a rollback had lost the file](bugs/wc1-a-file-was-confirmed-after-a-rollback-had-lost-it.md)
 - [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
 - [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md)
 - [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
 - [KA14: `accept` reported success for what a decline elsewhere could still undo](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
-- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
 - [KA37: `remove` ended a direct conversation](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
 - [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
-- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
-- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
-- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
 - [XD18: A block did not stop a direct conversation that no connected device had joined](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [YP1: A queued removal undid an honest addition](bugs/yp1-a-queued-removal-undid-an-honest-addition.md)
 - [YP2: Deleted words stayed on disk behind a delayed message](bugs/yp2-deleted-words-waited-behind-a-delayed-message.md)
@@ -1509,48 +1442,64 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WC3: An offline start of a direct conversation reported changes that nobody had asked for](bugs/wc3-an-offline-start-reported-changes-that-nobody-asked-for.md)
 - [WC4: History waited for a conversation in which its giver had no seat](bugs/wc4-history-waited-for-a-conversation-that-its-giver-had-no-seat-in.md)
 - [YP7: `devices link` could stall for a minute](bugs/yp7-a-link-could-stall-for-a-minute.md)
-- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
-- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
-- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
-- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 - [XO7: A member who missed a promotion never takes up the restart, and his `disappear` setting is off there](bugs/xo7-a-member-who-missed-a-promotion-never-takes-up.md)
 - [XO8: The warning that a removed person is back after a restart names nobody](bugs/xo8-the-warning-that-a-removed-person-is-back-after.md)
-- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
-- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
-- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
-- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
-- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
-- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
 - [YP5: One `leave` printed three failures](bugs/yp5-one-leave-prints-three-failures.md)
-- [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
 - [XE1: A lost edge silences a group for a phone that subscribed while asleep](bugs/xe1-a-lost-edge-silences-a-group-for-a-phone.md)
 - [XE3: One device's Lookups can get its whole edge cut off](bugs/xe3-one-devices-lookups-can-get-its-whole-edge-cut.md)
 - [XE4: An edge cuts off a crowd of newcomers to a large group](bugs/xe4-an-edge-cuts-off-a-crowd-of-newcomers-to.md)
 - [XE5: `admin drain-edge` never ends if `cluster.balance` is false](bugs/xe5-admin-drain-edge-never-ends-if-clusterbalance-is-false.md)
-- [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
 - [ZA6: If disks and programs from before `finish-upgrade` are put back, devices are told of the rollback, but `admin status` is not](bugs/za6-if-disks-and-programs-from-before-finish-upgrade-are.md)
-- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
-- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
-- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
-- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
-- [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
 - [XU8: After a virtual machine's sleep, `hawser start` dates messages early, so they expire early](bugs/xu8-after-a-virtual-machines-sleep-hawser-start-dates-messages.md)
-- [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
 - [XW1: A roster makes a twin of a group that its clerk has left, with the removed people in it](bugs/xw1-a-roster-makes-a-twin-of-a-group-that.md)
-- [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
-- [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
-- [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
-- [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
-- [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
-- [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
 - [WO3: A cluster that awaited a restore looked healthy](bugs/wo3-a-cluster-that-awaited-a-restore-looked-healthy.md)
 - [WO4: `admin status` said to finish an upgrade while an old edge forbade it](bugs/wo4-status-said-to-finish-while-an-old-edge-forbade-it.md)
 - [WO5: An emptied node opened a cluster that awaited a restore](bugs/wo5-an-emptied-node-opened-a-cluster-that-awaited-a-restore.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
 - [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
-- [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
-- [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
-- [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
 - [XP40: One shard's window collapsed, and its senders waited for 43 s](bugs/xp40-one-shards-window-collapsed.md)
 - [XP41: After one burst of loss, delay alone held the write limit under its floor](bugs/xp41-delay-held-the-write-limit-under-its-floor.md)
 - [XP42: An idle relay that was cut off reset dials, as if its link were full](bugs/xp42-an-idle-relay-reset-dials-as-if-its-link-were-full.md)
+- [KA40: The documents were wrong, and the installed guides had dead links](bugs/ka40-the-documents-were-wrong.md)
+- [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
+- [KA32: Members of a frozen group read that a relay misbehaved](bugs/ka32-members-of-a-frozen-group-read-that-a-relay.md)
+- [KA39: A misplaced permit for a restore is passed over in silence, and `status --json` does not show that the time lags](bugs/ka39-a-misplaced-permit-for-a-restore-is-passed-over.md)
+- [XA1: An edge never links while its first name server is silent](bugs/xa1-an-edge-never-links-while-its-first-name-server.md)
+- [XA2: `admin restore` fails again and again on a slow uplink](bugs/xa2-admin-restore-fails-again-and-again-on-a-slow.md)
+- [XA4: An edge's unit gives up for good after five seconds](bugs/xa4-an-edges-unit-gives-up-for-good-after-five.md)
+- [KA8: A decline that is queued in a frozen group is forgotten at its restart](bugs/ka8-a-decline-that-is-queued-in-a-frozen-group.md)
+- [XB1, KA33: A message that was queued in a frozen group can end as "perhaps sent"](bugs/xb1-a-message-that-was-queued-in-a-frozen-group.md)
+- [XL7: A queue in many groups is uploaded over and over](bugs/xl7-a-queue-in-many-groups-is-uploaded-over-and.md)
+- [XL8: Nobody is told that the daily quota is spent](bugs/xl8-nobody-is-told-that-the-daily-quota-is-spent.md)
+- [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
+- [XO12: A repeated `restart` can give a dead group as the new one](bugs/xo12-a-repeated-restart-can-give-a-dead-group-as.md)
+- [XO6: After a restore, the handle of somebody who is invited again goes on meaning her lost account](bugs/xo6-after-a-restore-the-handle-of-somebody-who-is.md)
+- [XU1: No command restores a backup if the nodes' folders went with their machines](bugs/xu1-no-command-restores-a-backup-if-the-nodes-folders.md)
+- [XU10: An interrupted first `hawser start` spoils its folder](bugs/xu10-an-interrupted-first-hawser-start-spoils-its-folder.md)
+- [XU7, XW8: An edge that is installed as the guide says cannot read its key](bugs/xu7-an-edge-that-is-installed-as-the-guide-says.md)
+- [XU9: `hawser start` runs on unseen once its terminal is closed](bugs/xu9-hawser-start-runs-on-unseen-once-its-terminal-is.md)
+- [XW2: A fallback address that is set later is in no clerk's invitations](bugs/xw2-a-fallback-address-that-is-set-later-is-in.md)
+- [XW3: `admin renew` passes over a running edge](bugs/xw3-admin-renew-passes-over-a-running-edge.md)
+- [XW4: After a change of the relays, an edge's next restart strands it](bugs/xw4-after-a-change-of-the-relays-an-edges-next.md)
+- [XW5: No alert watches edges](bugs/xw5-no-alert-watches-edges.md)
+- [XW6: Growing from 3 nodes to 5, the dry run is silent, and the failed `add` stays ordered](bugs/xw6-growing-from-3-nodes-to-5-the-dry-run.md)
+- [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
+- [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
+- [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
+- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
+- [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
+- [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
+- [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
+- [ZC3: `leave @PERSON` exits with 8 if that person has left already](bugs/zc3-leave-person-exits-with-8-if-that-person-has.md)
+- [ZC5: `@PERSON` misses a direct request that the device has yet to join, so `decline` leaves it open](bugs/zc5-person-misses-a-direct-request-that-the-device-has.md)
+- [ZC7: After a refused start of a direct conversation, a repeated `--once` key can fail with a stale reason](bugs/zc7-after-a-refused-start-of-a-direct-conversation-a.md)
+- [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
+- [ZH2: A roster can still undo a removal after a restart](bugs/zh2-a-roster-still-undoes-removals-after-a-restart.md)
+- [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
+- [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
+- [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
+- [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
+- [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
+- [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
+- [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
