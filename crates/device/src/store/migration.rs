@@ -32,7 +32,7 @@ const STEPS: [(u32, &[Step]); 4] = [
     (21, &[intents::replace_times, names::keep_signed]), // 0.1.0
     (22, &[blocks::part_edits]),                         // 414cbc76
     (27, &[verdicts::forget]),                           // f1688e7b
-    (28, &[clocks::distrust, revocations::add_times]),                     // 0.2.0
+    (28, &[clocks::distrust, revocations::add_times]),   // 0.2.0
 ];
 
 /// The stored pairs in the present format, and the changes that bring the store to it.

@@ -40,15 +40,11 @@ impl Node {
     }
 
     pub(super) fn review_balance(&mut self) {
-<<<<<<< HEAD
         self.forget_silent_edges();
         let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else {
             return self.send_orders_to_edges();
         };
-=======
-        let Some(own) = self.balance.review(self.now.instant, self.is_serving()) else { return };
         self.balance.starvation = self.cluster.starvation();
->>>>>>> relays
         self.stats.delivery_lag_ms = own.delay_ms.into();
         self.cluster.set_late(self.balance.is_recovering(self.now.instant));
         self.announce(&Datagram::Report(own));

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{
-    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount, SavedSubscriber, restore_step,
+    BackupPage, LastKnown, LastResort, Message, Reason, RestoreStep, SavedAccount, SavedSubscriber,
+    restore_step,
 };
 use hawser_protocol::{AccountId, Denial, GroupId};
 use serde::{Deserialize, Serialize};
