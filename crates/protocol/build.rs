@@ -71,7 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config
         .bytes(["."])
         .skip_debug(IDS.iter().chain(&[".hawser.v1.Invitation", ".hawser.v1.Attachment"]));
-    config.boxed(".hawser.v1.Frozen.Awaiting.plan");
+    config.boxed(".hawser.v1.Frozen.Awaiting.plan").boxed(".hawser.v1.Ready.retention");
     // Every Request is as large as the largest kind.
     config.boxed(".hawser.v1.Hello.link").boxed(".hawser.v1.Enrolment.link");
     config.boxed(".hawser.v1.Ask.query").boxed(".hawser.v1.PushReport.subscription");

@@ -319,7 +319,7 @@ impl Device {
             self.cx.output.event(Event::Connected { relay });
         }
         self.groups.iter_mut().for_each(|(id, it)| it.date_changes(&mut self.cx.scope(*id)));
-        self.cx.learn_retention(ready.retention);
+        self.cx.learn_retention(ready.retention.map(|it| *it));
         self.learn_node_count(&ready.node_counts);
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.handle_awaited(ready.awaited);

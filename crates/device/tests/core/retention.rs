@@ -21,7 +21,7 @@ fn sign(world: &World, days: u32, shortening: Shortening) -> Retention {
 fn present(world: &mut World, retention: Option<Retention>) {
     world.tamper = Box::new(move |_, mut notice| {
         if let Some(notice::Kind::Ready(ready)) = &mut notice.kind {
-            ready.retention.clone_from(&retention);
+            ready.retention = retention.clone().map(Box::new);
         }
         vec![notice]
     });

@@ -270,7 +270,7 @@ impl Gateway {
         let offers_id = u64::from(session.versions.in_force >= hawser_protocol::V7);
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
-            ready.retention.clone_from(&self.retention);
+            ready.retention = self.retention.clone().map(Box::new);
             ready.push_key.clone_from(&self.push_key);
             ready.push_hosts.clone_from(&self.push_hosts);
             ready.fallback_address.clone_from(&self.fallback_address);
