@@ -71,7 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config
         .bytes(["."])
         .skip_debug(IDS.iter().chain(&[".hawser.v1.Invitation", ".hawser.v1.Attachment"]));
-    config.boxed(".hawser.v1.Frozen.Awaiting.plan");
+    config.boxed(".hawser.v1.Frozen.Awaiting.plan").boxed(".hawser.v1.Ready.retention");
     // Every Request is as large as the largest kind.
     config.boxed(".hawser.v1.Hello.link").boxed(".hawser.v1.Enrolment.link");
     config.boxed(".hawser.v1.Ask.query").boxed(".hawser.v1.PushReport.subscription");
@@ -80,7 +80,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config.boxed(".hawser.v1.Lookup.administered").boxed(".hawser.v1.Found.next_place");
     config.boxed(".hawser.v1.Hello.node_count").boxed(".hawser.v1.Lookup.node_count");
     config.boxed(".hawser.v1.Claim.node_count").boxed(".hawser.v1.Lookup.range");
-    config.boxed(".hawser.v1.LastKnown.roll");
+    config.boxed(".hawser.v1.LastKnown.roll").boxed(".hawser.v1.Entry.lineage");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

@@ -113,7 +113,7 @@ pub(crate) enum Enrolled {
     /// Add people to a group, with all their devices
     ///
     /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
-    /// Someone who has no device yet joins once they enrol, and reads from then on.
+    /// Someone who has no device yet joins once they enrol, and gets what is written after that.
     Add(targets::Targets),
     /// Remove people from a group, with all their devices
     ///
@@ -165,6 +165,9 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                     outcome = dispatch(command, &session) => outcome,
                     never = offline::watch(&session.client, warn), if session.options.only_prints => match never {},
                 };
+                if let Some(group) = session.named.get().filter(|_| changes) {
+                    session.warn_of_passed_by(group).await;
+                }
                 // A command that leaves its work queued has given up on the relays already.
                 if !outcome.as_ref().is_err_and(is_queued) {
                     drop(requests::see_off_acceptance(&session).await);

@@ -21,8 +21,11 @@ mod view;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Follow, Refusal};
 
+use self::changes::legacy::Inheritance;
+use self::membership::continuation::Continuation;
 use crate::base::consent::Consent;
 use crate::base::event::{RelayMisbehaviour, Trouble};
+use crate::base::intent::Intent;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::{Context, Scope};
 use crate::trust::roster::Roster;
@@ -42,6 +45,7 @@ use log::feed::Feed;
 use log::prefetch::Prefetch;
 pub(crate) use log::read_ahead::ReadAhead;
 use log::sent_ahead::SentAhead;
+pub(crate) use membership::continuation::Origin;
 pub(crate) use membership::restart::Named;
 use membership::seats::Seats;
 use membership::{Membership, Standing};
@@ -158,8 +162,10 @@ impl Group {
         } else if cx.device.connected {
             self.make_requests(cx);
         }
+        cx.device.link.flights.set(cx.group, self.outbox.flight_weight());
         let is_caught_up = self.is_caught_up();
         self.recovering().expire(is_caught_up, cx);
+        self.checks.gap.advance(cx);
         let idle = cx.device.connected && self.is_idle();
         self.breaker.review(self.feed.cursor(), idle, cx);
     }
@@ -180,6 +186,7 @@ impl Group {
         }
         self.prefetch.end_lookahead();
         self.feed.note_caught_up(cx);
+        self.checks.gap.note_caught_up(self.feed.current_ms(), cx);
         self.doubt.ask_user(self.standing.roster(), cx);
         if self.standing.skipped().is_none()
             && self.roster().is_some_and(|it| self.intents.need_fresh_roster(it))
@@ -203,6 +210,7 @@ impl Group {
                 self.outbox.rewind();
             }
             self.check_members(cx);
+            self.advance_unadded(cx);
             self.review_intents(cx);
         }
         if self.post_messages(cx) {
@@ -213,6 +221,31 @@ impl Group {
         if hawser_protocol::planted("fork") {
             self.take_own_commit_for_granted(cx);
         }
+    }
+
+    /// Fills a group that this device has just founded in a frozen one's place.
+    pub(crate) fn inherit(&mut self, heir: &Inheritance, cx: &mut Scope) {
+        heir.intents().for_each(|it| drop(self.request_change(it, cx)));
+        heir.seated.iter().for_each(|it| self.intents.learn_owner(it.device, &it.person, cx));
+        self.seats.continuation.expect(heir.others.clone(), cx);
+    }
+
+    /// Goes on with that, once every intent has ended.
+    fn advance_unadded(&mut self, cx: &mut Scope) {
+        while let Some(roster) = self.standing.roster().filter(|_| self.intents.is_empty())
+            && let people = self.seats.continuation.advance(roster, cx)
+            && !people.is_empty()
+        {
+            drop(self.request_change(Intent::AddPeople(people), cx));
+        }
+    }
+
+    fn is_completing_restart(&self) -> bool {
+        self.seats.continuation.is_pending() && !self.doubt.is_open()
+    }
+
+    pub(crate) fn continuation(&mut self) -> &mut Continuation {
+        &mut self.seats.continuation
     }
 
     /// Whether the device is reading the log, and has all that it held on connecting.
@@ -255,9 +288,11 @@ impl Group {
     fn is_idle(&self) -> bool {
         !(self.has_operations() || self.recovery.is_asking() || self.feed.has_turned_back())
             && self.seats.restart.as_ref().is_none_or(|it| !it.is_asking())
+            && !self.checks.gap.is_open()
             && match *self.standing.membership() {
                 Membership::Member(_) | Membership::Watching(_) if self.feed.is_refused() => true,
                 Membership::Member(_) if self.awaits_direct_seat() => true,
+                Membership::Member(_) if self.is_completing_restart() => false,
                 Membership::Member(_) if self.checks.awaits_adder() && !self.doubt.is_open() => {
                     false
                 }
@@ -287,7 +322,7 @@ impl Group {
             _ => None,
         };
         let follow_ms = self.feed.put_off_ms(now_ms);
-        let gaps_ms = [self.recovery.retry_ms(now_ms), follow_ms];
+        let gaps_ms = [self.recovery.retry_ms(now_ms), self.checks.gap.deadline(now_ms), follow_ms];
         let member_ms = gaps_ms.into_iter().flatten().chain(member_ms).min();
         let query_ms = self.intents.queries().deadline().filter(|time_ms| *time_ms > now_ms);
         let seat_ms = self.prefetch.later_seat_deadline();
@@ -397,6 +432,10 @@ impl Group {
 
     /// Whether what is queued has to wait for hours, as behind a daily quota.
     fn is_put_off(&self) -> bool {
+        self.is_over_quota() || self.seating.is_put_off() || self.outbox.is_blocked()
+    }
+
+    fn is_over_quota(&self) -> bool {
         self.outbox.repeat.is_barred_for_long() || self.turns.repeat.is_barred_for_long()
     }
 

@@ -378,6 +378,7 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
         hr.ok(&["policy", name, "--promote", "ana"]);
         let old = text(&hr.ok(&["show", name])[0]["group"]).to_owned();
         ana.ok(&["accept", &old]);
+        hr.ok(&["send", &old, "welcome"]);
         ana.ok(&["remove", name, "mal"]);
         actor.ok(change);
         // A leave waits for a member to commit it.
@@ -385,6 +386,12 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
         hr.fails(&["roster", "apply", &file(name)], 3, "a problem in 2 rows");
         assert!(!has_seat(), "{name}");
     }
+    // Bug ZH6.
+    let next = crate::earlier::link(&fleet, &hr, "next");
+    crate::fleet::eventually("the history", || {
+        next.ok(&["groups"]).into_iter().find(|it| it["name"] == "Yard")
+    });
+    next.fails(&["roster", "apply", &file("Yard")], 3, "a problem in 2 rows");
     hr.ok(&["create", "Dock"]);
     hr.ok(&["roster", "apply", &file("Dock")]);
     assert!(has_seat());
@@ -410,4 +417,27 @@ fn after_a_restart_a_roster_brings_back_only_those_whom_the_restore_lost() {
     drop(hr.command(&["restart", "Quay"]).output());
     hr.fails(&["roster", "apply", &file, &key], 10, "a problem in 4 rows");
     assert_eq!(crate::backups::people(&hr, "Quay"), "gil hr");
+}
+
+/// Bug ZH2. Hr has yet to fetch the group when it is lost, or else misses its last changes.
+#[test]
+fn a_clerk_who_did_not_see_a_restarted_groups_past_brings_nobody_back() {
+    for has_fetched in [false, true] {
+        let mut fleet = Fleet::start(1, "");
+        let [ana, hr, _] = ["ana", "hr", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+        ana.ok(&["create", "Quay", "hr"]);
+        if has_fetched {
+            hr.ok(&["accept", &ana.id("Quay")]);
+        }
+        ana.ok(&["add", "Quay", "eve"]);
+        ana.ok(&["remove", "Quay", "eve"]);
+        fleet.admin(&["backup", "people"]);
+        lose_and_restore(&mut fleet, "people");
+        let new = text(&ana.ok(&["restart", "Quay"])[0]["group"]).to_owned();
+        ana.ok(&["policy", "Quay", "--promote=hr"]);
+        hr.ok(&["accept", &new]);
+        let file = write(&fleet, "crew.csv", "handle,group\neve,Quay\n");
+        hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+        assert_eq!(crate::backups::people(&ana, "Quay"), "ana hr");
+    }
 }

@@ -48,9 +48,6 @@ const FRESHNESS: &str = "freshness";
 const LASTING_MARK: &str = "lasting mark";
 /// The note that is 1 from when that mark is found changed, until every group has caught up.
 pub(super) const RESTORED: &str = "restored";
-/// The note that holds the first position after the migration, and 0 from the next save on. Until then
-/// a process of release 0.1.0 may still run the device, and append entries that it does not index.
-const UNINDEXED: &str = "unindexed";
 /// The note that holds about how much counts towards the [limit](hawser_chat::Storage).
 const HISTORY_BYTES: &str = "history bytes";
 /// The note that holds the time before which the relays may have dropped a message's file.
@@ -212,10 +209,6 @@ impl Store {
                 None => delete(&tx, &key)?,
             }
         }
-        if let Some(first @ 1..) = self.note(UNINDEXED)? {
-            self.index_released(first, me)?;
-            self.set_note(UNINDEXED, 0)?;
-        }
         let mut editor = TimelineEditor::new(self);
         editor.append(entries, me, clock)?;
         editor.finish()?;
@@ -249,6 +242,7 @@ impl Store {
         end: End,
         limit: usize,
     ) -> Result<Vec<(Position, Entry)>, Error> {
+        let group = group.map(|it| self.moved_to(it)).transpose()?;
         let filter = if group.is_some() { "group_id = ?1" } else { "?1 IS NULL" };
         let order = if let End::Newest = end { "DESC" } else { "ASC" };
         let mut select = self.db.prepare_cached(&format!(
@@ -274,7 +268,7 @@ impl Store {
     }
 
     /// Where a group's operations end. A queue never moves to a group that has given one up.
-    fn moved_to(&self, group: GroupId) -> Result<GroupId, Error> {
+    pub(super) fn moved_to(&self, group: GroupId) -> Result<GroupId, Error> {
         let note = group.is_direct().then(|| self.note(&Self::move_note(group, group).0));
         match note.transpose()?.flatten().map(|it| group.with_generation(it as u32)) {
             Some(to) if to != group => self.moved_to(to),

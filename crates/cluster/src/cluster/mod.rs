@@ -346,6 +346,12 @@ impl Cluster {
         self.context.slowness.is_late = is_late;
     }
 
+    /// Says how long requests wait for the application. If that stays long, the node shares out its
+    /// shards among neighbours that lead fewer.
+    pub fn set_request_wait(&mut self, wait: Duration) {
+        self.context.slowness.request_wait = wait;
+    }
+
     /// Says whether one node could lead all of a region's shards. If every node of over twelve says so,
     /// one does, unless `nodes_per_leader` is 1. That saves most frames. Shards move when this changes.
     pub fn set_light(&mut self, is_light: bool) {
@@ -445,6 +451,14 @@ impl Cluster {
             self.ids_at_death = self.shards.iter().map(Replica::id).collect();
         }
         self.context.request(since, changes)
+    }
+
+    /// How long the list's changes would [wait](Status::completion_delay) if these were made too.
+    pub fn completion_delay_after(&self, changes: &[Change]) -> Result<Duration, ChangeError> {
+        let (expiry, mut next) = (&self.context.expiry, self.context.node_list.successor());
+        changes.iter().try_for_each(|change| next.apply(change))?;
+        expiry.review_cap(&mut next);
+        Ok(expiry.completion_delay(&next))
     }
 
     /// The nodes that this one has been told are dead, though the list does not show it yet.

@@ -1,5 +1,6 @@
 //! Whether a device is a member of a group, and with which keys.
 
+pub(super) mod continuation;
 pub(super) mod member;
 pub(super) mod read_keys;
 mod reading;
@@ -7,6 +8,7 @@ pub(super) mod restart;
 pub(super) mod seating;
 pub(super) mod seats;
 pub(super) mod suspects;
+pub(super) mod unadded;
 pub(super) mod unseating;
 pub(super) mod welcome;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_protocol::wire::Seat;
 
+use super::continuation::Continuation;
 use super::restart::{LastRoll, Restart};
 use super::suspects::Suspects;
 use crate::base::consent::Past;
@@ -25,6 +26,7 @@ pub(in crate::group) struct Seats {
     pub(in crate::group) last_roll: Option<Box<LastRoll>>,
     /// If this group continues a frozen one.
     pub(in crate::group) suspects: Suspects,
+    pub(in crate::group) continuation: Continuation,
 }
 
 impl Seats {

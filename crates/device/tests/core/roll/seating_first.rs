@@ -226,6 +226,7 @@ fn a_seat_that_keeps_failing_holds_up_one_message_briefly_and_no_other_seat() {
     world.go_online(0);
     world.run(2000);
     assert!(is_saved(&world, 0, group));
+    assert_eq!(world.view(0, group).passed_by(), 1);
     take_counts(&mut world);
     world.send(0, group, "second");
     world.run(2000);
@@ -431,4 +432,22 @@ fn on_full_disks_a_seating_holds_only_messages_and_those_say_why() {
         world.run(180_000);
         assert_eq!(world.phones[tablet].heard(group), ["held"], "{refused:?}");
     }
+}
+
+/// Bug YP4.
+#[test]
+#[should_panic(expected = "the new phone is passed by")]
+fn a_new_phone_is_seated_however_long_every_member_stays_away() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    crate::roll::lose(&mut world, 1);
+    let invitation = crate::roll::invite(&mut world, "p1", 1);
+    let wait_ms = invitation.grant.seat_by_ms() - world.now_ms;
+    let new = crate::roll::switch_on(&mut world, invitation);
+    world.skip_days(wait_ms / crate::world::DAY_MS + 2);
+    world.send(0, group, "gate 4");
+    world.go_online(0);
+    world.run(60_000);
+    assert!(is_saved(&world, 0, group));
+    assert_eq!(heard_on_return(&mut world, new, group), ["gate 4"], "the new phone is passed by");
 }
