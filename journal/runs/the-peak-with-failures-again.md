@@ -38,3 +38,7 @@ Load machines dealt keys in 96, 115 and 144 s, enrolled in 79, 134 and 138 s, an
 **Why the last were last.**
 - After the region's cut, five leaders on slow hosts refused 3,500 to 9,700 posts a second for their node's thread, averaged over 90 s, and kept their shards. That is XP30.
 - After the 19, a typical slow sender was accepted by a survivor within 3 s, was never brought up to date there, and dialled again 35 s later. Survivors were full of connections, and their deliveries lagged by 1.5 to 9 s.
+
+## The second run
+
+**The question.** That run led to the fixes of XP30, [XP40](../bugs/xp40-one-shards-window-collapsed.md) and [XP41](../bugs/xp41-delay-held-the-write-limit-under-its-floor.md), which have run only in models and on nine relays. Do they bring the longest sends within 10 s and 20 s?
