@@ -10,4 +10,6 @@ Of 400 messages that arrived during an upgrade, `read` showed all and `search` f
 **Fix.** The migration notes where it stopped, and the first save indexes whatever has come since. That save also raises the device's format, so the old process cannot append again.
 Taking the device before migrating would have made opening a store depend on the handover.
 
-**Test.** `what_a_running_release_0_1_0_appends_after_the_migration_is_indexed_by_the_next_save`. With the real programs, `search` then found all 400.
+**Since 0.3.0** that check at every save is gone. Relays refuse 0.1.0, so such a process receives nothing, and the guide says to end it first. What an earlier release left unindexed is indexed by the migration.
+
+**Test.** `what_release_0_1_0_appended_after_an_earlier_migration_is_indexed_by_this_one`.
