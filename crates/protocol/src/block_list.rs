@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::limits::{BLOCKS, HANDLE_BYTES, KEPT_PLACES, OTHER_PLACES};
+use crate::limits::{BLOCKS, HANDLE_BYTES, KEPT_PLACES, LOOKUP_BLOCKS, OTHER_PLACES};
 use crate::statement::Statement;
-use crate::wire::{AccountId, Answer, Block, BlockList, Certificate, GroupId, Standing};
+use crate::wire::{AccountId, Answer, Block, BlockList, Certificate, DeviceId, GroupId, Standing};
 
 const SIGNATURE_BYTES: usize = 64;
 const STANDINGS: [Standing; 5] = [
@@ -44,6 +44,21 @@ impl Block {
     /// Whether this device made it, for its own account's list.
     pub fn is_signed_by(&self, device: &Certificate) -> bool {
         Statement::block(device.account(), self).is_signed_by(&device.device_key, &self.signature)
+    }
+
+    /// What a Lookup calls it, in this person's list. Only those who have seen its signature can tell.
+    /// It has the form of a device's id, so that every release's attestation covers it.
+    pub fn fingerprint(&self, owner: AccountId) -> DeviceId {
+        let (owner, account) = (owner.to_bytes(), self.account.to_bytes());
+        let group = Vec::from_iter(self.group.iter().flat_map(|it| it.to_bytes()));
+        let digest = hawser_mls::hash(&[
+            b"hawser block's fingerprint",
+            &owner,
+            &account,
+            &self.signature,
+            &group,
+        ]);
+        DeviceId { high: self.id, low: u64::from_be_bytes(std::array::from_fn(|at| digest[at])) }
     }
 
     /// What lifts it.
@@ -130,6 +145,18 @@ impl BlockList {
     /// Whether this person is blocked.
     pub fn blocks(&self, person: AccountId) -> bool {
         self.entries.iter().any(|it| it.blocked() == Some(person))
+    }
+
+    /// Whether it has every lift that was ever merged in. Otherwise a lifted block could be added again.
+    pub fn has_every_lift(&self) -> bool {
+        self.lifted.len() < BLOCKS
+    }
+
+    /// Whether this list of `owner`'s has the block with this fingerprint, which was then never lifted.
+    pub fn upholds(&self, owner: AccountId, fingerprint: DeviceId) -> bool {
+        let alike = self.entries.iter().filter(|it| it.id == fingerprint.high);
+        self.has_every_lift()
+            && alike.take(LOOKUP_BLOCKS).any(|it| it.fingerprint(owner) == fingerprint)
     }
 
     /// The answer of this kind that covers a place which began at this epoch.

@@ -210,6 +210,8 @@ pub const FOUND_ACCOUNTS: usize = 200;
 pub const LOOKUP_NAMES: usize = 32;
 /// The most devices that one Lookup asks about.
 pub const LOOKUP_DEVICES: usize = 512;
+/// The most blocks that one Lookup asks about.
+pub const LOOKUP_BLOCKS: usize = 8;
 
 /// The most relays that a device remembers, the retired ones included.
 pub const RELAYS: usize = 256;

@@ -64,14 +64,18 @@ impl Device {
     /// Whether this is a direct conversation with somebody who is blocked, by the word of a device that
     /// the user has had and not just of a relay.
     pub fn has_blocked_peer(&self, group: GroupId) -> bool {
-        let is_with = |it| GroupId::direct([self.account(), it], 0).generations().contains(&group);
-        let mut blocks = self.blocks.list().entries.iter();
-        group.is_direct()
-            && blocks.any(|block| {
-                block.blocked().is_some_and(is_with)
-                    && !self.blocks.was_lifted(block)
-                    && self.is_signed_by_own(|it| block.is_signed_by(it))
-            })
+        self.blocks_of_peer(group).next().is_some()
+    }
+
+    pub(super) fn blocks_of_peer(&self, group: GroupId) -> impl Iterator<Item = &Block> {
+        let is_with =
+            move |it| GroupId::direct([self.account(), it], 0).generations().contains(&group);
+        let blocks = self.blocks.list().entries.iter().take_while(move |_| group.is_direct());
+        blocks.filter(move |block| {
+            block.blocked().is_some_and(is_with)
+                && !self.blocks.was_lifted(block)
+                && self.is_signed_by_own(|it| block.is_signed_by(it))
+        })
     }
 
     /// Whether the user keeps her place in a group that began at this epoch, on any of her devices.

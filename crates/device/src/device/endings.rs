@@ -4,8 +4,9 @@
 //! has it. Only a seated device can sign one. The others say so among the user's signed answers, and
 //! whichever of her seated devices first hears of that leaves for them all.
 
+use hawser_protocol::limits::LOOKUP_BLOCKS;
 use hawser_protocol::wire::{Answer, Standing};
-use hawser_protocol::{AccountId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Device;
 use crate::base::direct::DirectState;
@@ -30,14 +31,17 @@ impl Device {
         let Some(group) = id.is_direct().then(|| self.groups.get(&id)).flatten() else { return };
         if group.is_leaving_unseated() {
             self.blocks.note(Answer::new(id, LEFT_FOR_GOOD, Standing::Declined), &mut self.cx);
-        } else if self.cx.connected
+        } else if self.cx.connected && self.blocks.is_fresh() {
+            let can_leave = self.can_leave_direct(id);
+            let has_left = can_leave && self.has_left_elsewhere(id);
+            let blocks = if can_leave && !has_left { self.blocks_to_check(id) } else { Vec::new() };
+            let (version, cx) = (self.blocks.list().version, &mut self.cx.scope(id));
             // A block that has since been lifted must not end a later conversation.
-            && self.blocks.is_fresh()
-            && self.can_leave_direct(id)
-            && self.has_ended_elsewhere(id)
-            && let Some(group) = self.groups.get_mut(&id)
-        {
-            group.leave_ahead_of_uploads(&mut self.cx.scope(id));
+            if let Some(group) = self.groups.get_mut(&id)
+                && (group.is_block_upheld(version, blocks, cx) || has_left)
+            {
+                group.leave_ahead_of_uploads(cx);
+            }
         }
     }
 
@@ -59,11 +63,16 @@ impl Device {
             })
     }
 
-    /// Whether a device that the user has had, and not just a relay, says that she has blocked the other
-    /// person or left the conversation.
-    fn has_ended_elsewhere(&self, id: GroupId) -> bool {
+    /// Whether a device that the user has had, and not just a relay, says that she has left the conversation.
+    fn has_left_elsewhere(&self, id: GroupId) -> bool {
         let left = self.blocks.list().answer(id, LEFT_FOR_GOOD, Standing::Declined);
-        (self.cx.conversations.peers.contains_key(&id) && self.has_blocked_peer(id))
-            || left.is_some_and(|answer| self.is_signed_by_own(|it| answer.is_signed_by(it)))
+        left.is_some_and(|answer| self.is_signed_by_own(|it| answer.is_signed_by(it)))
+    }
+
+    /// The fingerprints of the blocks that would end it.
+    fn blocks_to_check(&self, id: GroupId) -> Vec<DeviceId> {
+        let blocks =
+            self.blocks_of_peer(id).take_while(|_| self.cx.conversations.peers.contains_key(&id));
+        blocks.take(LOOKUP_BLOCKS).map(|it| it.fingerprint(self.account())).collect()
     }
 }

@@ -11,6 +11,7 @@ pub(super) mod revoked;
 pub(super) mod senders;
 pub(super) mod seniority;
 pub(super) mod skips;
+mod standing_block;
 pub(super) mod unlisted;
 pub(super) mod unverified_rejoin;
 
@@ -25,6 +26,7 @@ use early_gap::GapCheck;
 use ousted::Ousted;
 use provenance::{CHECKED_EXTENSION, Passed, Provenance};
 use recheck::Recheck;
+use standing_block::BlockCheck;
 
 /// The questions about the members that the nodes must answer before anything is encrypted, and
 /// what the device remembers in order to judge whom it seats. All of it outlasts the keys.
@@ -34,8 +36,9 @@ pub(super) struct MemberChecks {
     provenance: Option<Box<Provenance>>,
     recheck: Recheck,
     ousted: Option<Ousted>,
-    /// A question of another kind, for which nothing waits.
+    /// Questions of other kinds, for which no message waits.
     pub(super) gap: GapCheck,
+    pub(super) block: BlockCheck,
 }
 
 impl MemberChecks {
@@ -105,12 +108,14 @@ impl MemberChecks {
     pub(super) fn is_inquiring(&self, id: u64) -> bool {
         self.recheck.is_inquiring(id)
             || self.gap.is_inquiring(id)
+            || self.block.is_inquiring(id)
             || self.provenance.iter().any(|it| it.batches.is_inquiring(id))
     }
 
     pub(super) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
         self.recheck.handle_attested(found, cx);
         self.gap.handle_attested(found, cx);
+        self.block.handle_attested(found);
         self.provenance.iter_mut().for_each(|it| it.batches.handle_attested(found, cx));
     }
 

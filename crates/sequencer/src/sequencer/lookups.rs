@@ -6,7 +6,8 @@ use std::collections::{BTreeSet, BinaryHeap};
 use bytes::Bytes;
 use hawser_protocol::handle::{partition, selected_skeleton};
 use hawser_protocol::limits::{
-    FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES, LOOKUP_DEVICES, LOOKUP_NAMES, TYPED_HANDLE_BYTES,
+    FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES, LOOKUP_BLOCKS, LOOKUP_DEVICES, LOOKUP_NAMES,
+    TYPED_HANDLE_BYTES,
 };
 use hawser_protocol::text::{fold_handle, search_key};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, PlaceCursor, Reason};
@@ -118,7 +119,10 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
     }
     let is_revoked =
         |id: &DeviceId| state.shard(state.layout.device_shard(*id)).directory.is_revoked(*id);
-    found.revoked = lookup.devices.iter().copied().filter(is_revoked).collect();
+    found.revoked = match lookup.handle.is_empty() || lookup.devices.is_empty() {
+        true => lookup.devices.iter().copied().filter(is_revoked).collect(),
+        false => doubtful_blocks(state, &lookup.handle, &lookup.devices)?,
+    };
     if let Some(from) = &lookup.administered {
         return Ok(Found {
             id: lookup.id,
@@ -164,6 +168,24 @@ fn look_up(state: &State, asker: DeviceId, lookup: &Lookup) -> Result<Found, Den
         found.lists.push(list_from(id, entries, 0));
     }
     Ok(found)
+}
+
+/// Those of these fingerprints that name no standing block of this person's.
+fn doubtful_blocks(
+    state: &State,
+    handle: &str,
+    blocks: &[DeviceId],
+) -> Result<Vec<DeviceId>, Denial> {
+    if blocks.len() > LOOKUP_BLOCKS || handle.len() > TYPED_HANDLE_BYTES {
+        return Err(
+            Reason::TooLarge.because("a Lookup asks about too many blocks, or too long a name")
+        );
+    }
+    let key = HandleKey::of(handle);
+    let owners = named(state, &key).take(FOUND_ACCOUNTS);
+    let lists = Vec::from_iter(owners.filter_map(|(_, id)| Some((id, state.block_list(id)?))));
+    let stands = |block| lists.iter().any(|(owner, list)| list.upholds(*owner, block));
+    Ok(blocks.iter().copied().filter(|it| !stands(*it)).collect())
 }
 
 /// These people's lists, for as long as they are together no larger than one list may be.

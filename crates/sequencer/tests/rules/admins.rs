@@ -291,3 +291,24 @@ fn anyone_is_removed_from_a_group_that_was_founded_to_spare_admins_and_has_none(
     dock.commit(1, vec![dock.phones[1].remove(dock.id(2))]);
     assert_eq!(dock.members(), [0, 1]);
 }
+
+/// Bug KA18.
+#[test]
+#[should_panic(expected = "a member posts where only admins could")]
+fn a_deferred_succession_does_not_open_a_group_to_posts() {
+    let mut dock = Dock::open(4);
+    let old =
+        Policy { post: Who::Admins.into(), admins: policy(&dock, &[0]).admins, ..Policy::open() };
+    dock.node.host.marks_deferrals = true;
+    dock.commit(0, vec![setting(&old)]);
+    dock.node.fail_over();
+    dock.node.wait(Duration::from_secs(10));
+    assert_eq!(dock.post(3, 1), Some(Reason::Forbidden));
+    dock.node.online = vec![dock.id(3)];
+    dock.ask_to_remove(0, 0);
+    let (_, turn) = dock.only_turn();
+    assert_eq!(answer(&mut dock, &turn, vec![setting(&Policy::open())]), None);
+    dock.node.host.marks_deferrals = false;
+    dock.node.fail_over();
+    assert!(dock.post(3, 1).is_some(), "a member posts where only admins could");
+}

@@ -277,6 +277,16 @@ impl Group {
         self.checks.handle_attested(found, cx);
     }
 
+    /// Whether a majority of the nodes has upheld one of these blocks, in this version of the user's list.
+    pub(crate) fn is_block_upheld(
+        &mut self,
+        version: u64,
+        blocks: Vec<DeviceId>,
+        cx: &mut Scope,
+    ) -> bool {
+        self.checks.block.is_upheld(version, blocks, cx)
+    }
+
     pub(crate) fn handle_collect(&mut self, epoch: u64) {
         self.turns.handle_collect(epoch);
     }

@@ -1,6 +1,7 @@
 //! Only declining a request stops reading. Every other ending is a leave, and is queued until it is logged.
 
-use hawser_protocol::wire::{Answer, BlockList, Standing, Text};
+use hawser_protocol::limits::BLOCKS;
+use hawser_protocol::wire::{Answer, Block, BlockList, Standing, Text, notice};
 
 use super::*;
 
@@ -62,6 +63,51 @@ fn a_block_that_was_lifted_while_a_device_was_away_ends_no_later_conversation() 
     world.go_online(tablet);
     world.run(30_000);
     assert_eq!(open_ones(&world, ANA), [(id, "bo")]);
+}
+
+/// Bug KA17. The captured relay withholds the lift, or else has the nodes themselves take the block again.
+#[test]
+fn nor_does_one_that_a_captured_relay_replays() {
+    for is_logged_again in [false, true] {
+        let mut world = scene(1);
+        let tablet = world.enrol_sibling(BO);
+        block(&mut world, BO, "ana");
+        world.settle();
+        let entries = world.phones[BO].device.blocks().to_vec();
+        world.go_offline(tablet);
+        world.phones[BO].device.unblock(account("ana"), world.now_ms).unwrap();
+        let id = say(&mut world, BO, "ana", "sorry");
+        world.go_offline(BO);
+        let replayed = BlockList { entries, ..BlockList::default() };
+        if is_logged_again {
+            let lift = |id| Block { account: account("zoe"), id, ..Block::default() };
+            let lifted = (1..=BLOCKS as u64).map(lift).collect();
+            let origin = Origin { node: 0, session: 999, device: world.id(BO), near: true };
+            for list in [BlockList { lifted, ..BlockList::default() }, replayed] {
+                let host = &mut world.relay.host;
+                host.sequencer.handle_request(host.now, origin, list.into());
+                world.run(5000);
+            }
+        } else {
+            world.tamper = Box::new(move |_, mut notice| {
+                let list = match &mut notice.kind {
+                    Some(notice::Kind::Ready(ready)) => ready.block_list.as_mut(),
+                    Some(notice::Kind::BlockList(list)) => Some(list),
+                    _ => None,
+                };
+                if let Some(list) = list {
+                    (list.entries, list.lifted) = (replayed.entries.clone(), Vec::new());
+                }
+                vec![notice]
+            });
+        }
+        world.go_online(tablet);
+        world.run(30_000);
+        assert!(world.phones[tablet].device.has_blocked_peer(id), "it is not deceived");
+        assert!(world.view(tablet, id).epoch().is_some(), "it could not have left");
+        assert_eq!(open_ones(&world, ANA), [(id, "bo")], "logged again: {is_logged_again}");
+        assert!(world.phones[tablet].device.is_account_settled());
+    }
 }
 
 #[test]
