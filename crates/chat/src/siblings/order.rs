@@ -133,10 +133,12 @@ impl Order {
         }
     }
 
+    /// A group that it did not begin with waits for no seat, as nobody may have ordered one.
     pub(super) fn progress(&mut self, group: GroupId) -> &mut Progress {
         let found = self.groups.iter().position(|it| it.group == group);
         let at = found.unwrap_or(self.groups.len());
-        self.groups.extend(found.is_none().then(|| Progress::new(group)));
+        self.groups
+            .extend(found.is_none().then(|| Progress { seat: Some(0), ..Progress::new(group) }));
         &mut self.groups[at]
     }
 
@@ -357,7 +359,7 @@ impl Order {
         for _ in 0..SURVEY_PAGES {
             let Some(at) = self.next_survey() else { break };
             let Progress { group, seat, survey, .. } = &mut self.groups[at];
-            let (to, group, seat) = (self.to, *group, seat.filter(|it| *it != NO_SEAT));
+            let (to, group, seat) = (self.to, *group, *seat);
             let mut unread = None;
             if let (Some(survey), Some(seat)) = (survey, seat) {
                 if survey.advance(device, store, group, seat)? {
@@ -432,6 +434,7 @@ fn awaits_seat(device: &Device, group: GroupView, sibling: DeviceId) -> bool {
     !group.is_staying(sibling)
         && group.status() != Status::Removed
         && group.request().is_none()
+        && !group.awaits_seat()
         && !(group.is_leaving(device.id()) || group.is_rolled_back() || group.is_set_aside())
         && group.direct_state() != Some(DirectState::Ended)
         && !has_tried()

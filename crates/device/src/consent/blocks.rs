@@ -4,7 +4,8 @@
 //! A device goes on offering what their list lacks, which also restores it after a rollback.
 //!
 //! What an edge shows of that list is acted on, but kept apart and never offered. Otherwise a lying edge
-//! could have the device itself write whatever the edge liked.
+//! could have the device itself write whatever the edge liked. An answer that only an edge has shown
+//! counts only with a signature of the user's, since a group's consent outlasts the list.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use hawser_protocol::wire::{Answer, Block, BlockList, Refusal, Standing};
 use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::base::peer::{Peer, Person};
+use crate::base::peer::Person;
 use crate::base::retry_timer::RetryTimer;
 use crate::context::Context;
 use crate::store::{Key, LoadError, decode, encode};
@@ -70,6 +71,11 @@ impl Blocks {
         self.hearsay.as_ref().map_or(&self.saved.logged, |it| &it.latest)
     }
 
+    /// The list that a relay last showed and what the device has added, if an edge has shown another.
+    pub(crate) fn without_hearsay(&self) -> Option<[&BlockList; 2]> {
+        self.hearsay.as_ref().map(|_| [&self.saved.logged, &self.saved.pending])
+    }
+
     /// Whether an edge has shown this entry as lifted, whatever it shows now.
     pub(crate) fn was_lifted(&self, entry: &Block) -> bool {
         let mut lifts = self.hearsay.iter().flat_map(|it| &it.lifts.lifted);
@@ -99,7 +105,12 @@ impl Blocks {
 
     /// Whether an answer of this kind is on its way to the relays.
     pub(crate) fn is_telling(&self, standing: Standing) -> bool {
-        !self.is_put_off && self.saved.pending.count(standing) > 0
+        !self.is_put_off && self.has_untold(standing)
+    }
+
+    /// Whether they lack one.
+    pub(crate) fn has_untold(&self, standing: Standing) -> bool {
+        self.saved.pending.count(standing) > 0
     }
 
     /// Has the relays' list read again.
@@ -118,7 +129,8 @@ impl Blocks {
         while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
             id += 1;
         }
-        let earlier = self.list.entries.iter().filter(|it| it.account == account && it.id > 0);
+        let is_hers = |it: &&Block| it.account == account || is_named(it, &handle);
+        let earlier = self.list.entries.iter().filter(is_hers).filter(|it| it.id > 0);
         let lifted = earlier.map(Block::lift).collect();
         let entries =
             vec![cx.identity.sign_block(Block { account, handle, id, ..Block::default() })];
@@ -144,16 +156,8 @@ impl Blocks {
         }
         self.noted.insert((answer.group, standing), epoch);
         if !self.list.news_in(&only(answer.clone())).is_empty() {
-            // A forged keep only lifts the quota from a group, and makes nobody a contact.
-            let is_kept = standing == Standing::Kept;
-            self.edit(&only(if is_kept { answer } else { cx.identity.sign_answer(answer) }), cx);
+            self.edit(&only(cx.identity.sign_answer(answer)), cx);
         }
-    }
-
-    /// Whose request a place is, if one of the user's devices has shown it as one.
-    pub(crate) fn asker(&self, group: GroupId, since: u64) -> Option<Peer> {
-        let it = self.list.answer(group, since, Standing::Unanswered)?;
-        Some(Peer { device: it.adder, account: it.account, person: it.handle.clone() })
     }
 
     pub(crate) fn take_still_blocked(&mut self, cx: &mut Context) -> Vec<Person> {
@@ -266,6 +270,11 @@ impl Blocks {
         self.refresh_shown();
         Ok(())
     }
+}
+
+/// Whether this blocks a person with this handle. A restore may have given that to another account.
+fn is_named(entry: &Block, handle: &str) -> bool {
+    entry.blocked().is_some() && !handle.is_empty() && entry.handle == handle
 }
 
 fn only(answer: Answer) -> BlockList {

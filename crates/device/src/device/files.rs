@@ -133,11 +133,12 @@ impl Device {
         now_ms: u64,
     ) -> Result<FetchId, CommandError> {
         self.set_time(now_ms);
-        let cursor = self.group(group).ok_or(CommandError::UnknownGroup)?.cursor();
+        let view = self.group(group).ok_or(CommandError::UnknownGroup)?;
+        let read = (if view.is_rolled_back() { 0 } else { view.cursor() }, view.read_ms());
         if !file.is_sound() {
             return Err(Reason::Malformed.because("this describes no file").into());
         }
-        let id = self.downloads.push(group, cursor, file, parts, &mut self.cx);
+        let id = self.downloads.push(group, read, file, parts, &mut self.cx);
         self.hurry();
         Ok(id)
     }
@@ -171,6 +172,7 @@ impl Device {
 
     /// There is a new link.
     pub(super) fn restart_files(&mut self, is_same_link: bool) {
+        self.cx.uploads.forget_receipts();
         match is_same_link {
             true => self.cx.uploads.rewind_at_pace(),
             false => self.cx.uploads.rewind(),

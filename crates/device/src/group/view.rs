@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::{Message, Policy};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Group;
+use super::membership::continuation::Origin;
+use super::membership::restart::LastRoll;
 use super::send::content::Content;
 use crate::base::consent::GroupRequest;
 use crate::base::direct::DirectState;
@@ -79,6 +81,18 @@ impl<'a> GroupView<'a> {
     /// The other person, if it is a direct conversation that the device has opened or joined.
     pub fn direct_peer(&self) -> Option<&'a Person> {
         self.device.conversations.peers.get(&self.id)
+    }
+
+    /// The same, or else the person whose request it is, if the id shows that it is with her.
+    pub fn addressee(&self) -> Option<Person> {
+        let Some(Peer { account, person, .. }) =
+            self.adder().filter(|_| self.direct_peer().is_none())
+        else {
+            return self.direct_peer().cloned();
+        };
+        let pair = GroupId::direct([self.device.identity.account(), *account], 0);
+        let is_hers = self.id.is_direct() && pair.generations().contains(&self.id);
+        is_hers.then(|| Person { account: *account, person: person.clone() })
     }
 
     /// How it stands, if it is a direct conversation.
@@ -273,6 +287,55 @@ impl<'a> GroupView<'a> {
         self.group.seats.restart.as_ref()?.plan.as_ref()
     }
 
+    /// Whether this device has made it in a frozen one's place, and is still adding that one's people.
+    pub fn is_completing_restart(&self) -> bool {
+        self.group.is_completing_restart()
+    }
+
+    /// The handles of those whom it then could not add, until that is [dismissed](crate::Device::dismiss_unadded).
+    pub fn unadded(&self) -> Vec<String> {
+        self.group
+            .seats
+            .continuation
+            .unadded
+            .as_ref()
+            .and_then(|it| it.handles())
+            .unwrap_or_default()
+    }
+
+    /// Whether another device has made it in a frozen one's place.
+    pub fn was_restarted_elsewhere(&self) -> bool {
+        self.origin().is_some()
+    }
+
+    /// Whether that one had changes which this device never read.
+    pub fn has_unread_past(&self) -> bool {
+        self.origin().is_some_and(|it| it.has_unread_past)
+    }
+
+    pub(crate) fn origin(&self) -> Option<&'a Origin> {
+        self.group.seats.continuation.origin.as_deref()
+    }
+
+    /// The last roll that the device has read here, unless it has forgotten that.
+    pub(crate) fn latest_roll(&self) -> Option<LastRoll> {
+        let current = self.group.legacy().map(|it| LastRoll {
+            epoch: it.roster.epoch(),
+            roll: it.roll(self.device).encode_to_vec(),
+        });
+        current.or_else(|| self.group.seats.last_roll.as_deref().cloned())
+    }
+
+    /// The last epoch that the device has been in.
+    pub(crate) fn last_epoch(&self) -> Option<u64> {
+        self.epoch().or(self.group.seats.past().ended.map(|it| it.saturating_sub(1)))
+    }
+
+    /// The time of the last record that it has read.
+    pub(crate) fn read_ms(&self) -> u64 {
+        self.group.feed.read_ms()
+    }
+
     /// How its restart stands, if the device knows of one.
     pub fn restart(&self) -> Option<RestartState> {
         self.group.seats.restart.as_ref()?.state()
@@ -441,7 +504,26 @@ impl<'a> GroupView<'a> {
 
     /// Whether devices are due a seat that this one is giving them, or will once it has caught up.
     pub fn is_seating(&self) -> bool {
-        self.group.seating.is_under_way() && self.status() == Status::Member
+        let seating = &self.group.seating;
+        seating.is_under_way() && !seating.is_put_off() && self.status() == Status::Member
+    }
+
+    /// How many of the members' new devices this one could not seat before it last wrote, as in a full
+    /// group. They will never get those messages.
+    pub fn passed_by(&self) -> usize {
+        self.group.seating.passed_by() as usize
+    }
+
+    /// Whether the relays have put off what is queued here, as the user has sent too much.
+    pub fn is_over_quota(&self) -> bool {
+        let Group { claims, feed, .. } = self.group;
+        self.group.is_over_quota()
+            || [&claims.repeat, &feed.repeat].iter().any(|it| it.is_barred_for_long())
+    }
+
+    /// Whether the device would take an [aside](crate::Device::send_aside) now.
+    pub fn can_send_aside(&self) -> bool {
+        self.group.can_send_aside(self.device)
     }
 
     /// Whether a new name or topic is queued.

@@ -9,7 +9,7 @@ use hawser_protocol::packed::Recipient;
 use hawser_protocol::wire::{
     Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
 };
-use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
+use hawser_protocol::{About, DeviceId, GroupId, relays_digest};
 use hawser_sequencer::{MessageRun, Now};
 use rand::seq::IteratorRandom;
 
@@ -20,6 +20,7 @@ use super::service::Service;
 use super::session::{Phase, Progress};
 use super::session_memory::Holder;
 use super::usage::Usage;
+use crate::answer_quota::refusable;
 use crate::link::{
     Caller, Command, Content, Page, Publication, STUCK, Seating, SessionId, Update, has_entered,
 };
@@ -213,7 +214,7 @@ impl Gateway {
         };
         let backed_up = session.outbox.weight() > ANSWER_BYTES
             || !self.session_memory.takes_large_answers(session.holder);
-        let about = match (&notice.kind, &session.phase) {
+        let is_large = match (&notice.kind, &session.phase) {
             // The Hello is put to the node again when the stall is over.
             (Some(Kind::Ready(_)), _)
                 if self.service.is_stalled() || self.stale.holds(caller.device) =>
@@ -236,24 +237,12 @@ impl Gateway {
             (Some(Kind::Ready(_) | Kind::Recovery(_)), _) | (_, Phase::Greeting(_)) => return,
             // The device will notice the gap, and ask.
             (Some(Kind::DeviceList(_)), _) if backed_up => return,
-            (Some(Kind::Entry(entry)), Phase::Open) => {
-                About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
-            }
-            (Some(Kind::Range(range)), Phase::Open) => {
-                About { subject: Subject::ReadRange, group: range.group, number: range.first }
-            }
-            (Some(Kind::Found(found)), _) if backed_up => {
-                About { number: found.id, ..About::subject(Subject::Lookup) }
-            }
-            (Some(Kind::Frozen(frozen)), _) if backed_up => {
-                About { subject: Subject::LastKnown, group: frozen.group, number: 0 }
-            }
-            (Some(Kind::Slice(slice)), _) if backed_up => About {
-                subject: Subject::Fetch,
-                group: slice.group,
-                number: digest_number(&slice.digest),
-            },
-            _ => return self.tell(now, id, notice),
+            (Some(Kind::Entry(_) | Kind::Range(_)), Phase::Open) => true,
+            (Some(Kind::Entry(_) | Kind::Range(_)), _) => false,
+            _ => backed_up,
+        };
+        let Some(about) = is_large.then(|| refusable(&notice)).flatten() else {
+            return self.tell(now, id, notice);
         };
         if !backed_up && notice.kind.is_some_and(|it| session.push_answer(about.group, it)) {
             return self.schedule(now, id);
@@ -281,9 +270,10 @@ impl Gateway {
         let offers_id = u64::from(session.versions.in_force >= hawser_protocol::V7);
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
-            ready.retention.clone_from(&self.retention);
+            ready.retention = self.retention.clone().map(Box::new);
             ready.push_key.clone_from(&self.push_key);
             ready.push_hosts.clone_from(&self.push_hosts);
+            ready.fallback_address.clone_from(&self.fallback_address);
             (ready.idle_s, ready.offers_id) = (self.settings.limits.idle_s, offers_id);
             session.owes_sleep = ready.push_subscribed;
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };

@@ -1,6 +1,6 @@
 //! The thread that stands in the node's place at an edge: its link, and its flow controller.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use hawser_protocol::Versions;
 use mio::{Events, Poll, Token};
 
-use super::control::{FromEdge, FromRelay, Hello, Member, Report};
+use super::control::{FromEdge, FromRelay, Hello, Report};
 use super::{State, dial};
 use crate::config::EdgeConfig;
 use crate::edge::{Action, Identity, Uplink};
@@ -27,6 +27,8 @@ use crate::runtime::shared::{GatewayMail, NodeMail, Shared};
 
 /// How often the relay is told of the load, and the flow controller of the round trip.
 const REPORT: Duration = Duration::from_millis(100);
+/// The most warnings while it has no relay.
+const WARNINGS: usize = 16;
 
 pub(super) struct Thread {
     state: Arc<State>,
@@ -34,10 +36,12 @@ pub(super) struct Thread {
     places: Arc<Places>,
     poll: Poll,
     uplink: Uplink,
-    members: Vec<Member>,
+    relays: dial::Relays,
     /// The relay that was last dialled, and the outcome once there is one.
     dial: Option<(String, mpsc::Receiver<io::Result<Pipe>>)>,
     link: Option<Link>,
+    /// Why dials have failed since it last had a relay.
+    warned_of: BTreeSet<String>,
     controller: Controller,
     host: Host,
     next_report: Instant,
@@ -67,9 +71,8 @@ impl Thread {
         state: Arc<State>,
         shared: Arc<Shared>,
         places: Arc<Places>,
-    ) -> Self {
-        let listed = state.config.federation.nodes.iter().filter(|node| node.listed);
-        let (members, now) = (Vec::from_iter(listed.map(Member::from)), Instant::now());
+    ) -> io::Result<Self> {
+        let (relays, now) = (dial::Relays::new(&state.config)?, Instant::now());
         let EdgeConfig { file, federation } = &state.config;
         let identity = Identity {
             name: edge_name(&file.name),
@@ -77,20 +80,21 @@ impl Thread {
             address: file.address.clone(),
             gateways: shared.gateways.len(),
         };
-        Self {
-            uplink: Uplink::new(now, identity, dial::by_preference(&members, &state.config.file)),
+        Ok(Self {
+            uplink: Uplink::new(now, identity, relays.by_preference()),
             batches: shared.gateways.iter().map(|_| Vec::new()).collect(),
             state,
             shared,
             places,
             poll,
-            members,
+            relays,
             dial: None,
             link: None,
+            warned_of: BTreeSet::new(),
             controller: Controller::default(),
             host: Host::default(),
             next_report: now,
-        }
+        })
     }
 
     /// Runs until the edge has drained, or stops.
@@ -154,14 +158,13 @@ impl Thread {
             self.dial = None;
             self.link = None;
             let Action::Dial(name) = action else { continue };
-            let listed = self.members.iter().find(|it| it.name == name).map(|it| &it.address);
-            let address = self.state.config.file.dial.get(&name).or(listed).cloned();
+            let target = self.relays.target(&name);
             let (tls, shared) = (self.state.certificate.for_relays(), self.shared.clone());
             let (sender, outcome) = mpsc::channel();
             self.dial = Some((name.clone(), outcome));
             Builder::new().name("dial".into()).spawn(move || {
                 // Nobody listens if the uplink has given up.
-                drop(sender.send(dial::connect(tls, &name, &address.unwrap_or_default())));
+                drop(sender.send(dial::connect(tls, &name, target)));
                 shared.node.wake();
             })?;
         }
@@ -194,11 +197,14 @@ impl Thread {
 
     fn fail(&mut self, now: Instant, error: &io::Error) {
         let relay = self.link.take().map(|it| it.relay).or(self.dial.take().map(|it| it.0));
-        let failure = Some(format!("{}: {error}", relay.unwrap_or_default()));
-        // An edge that no relay takes goes round them for ever, so only the first is a warning.
-        match std::mem::replace(&mut self.state.link().failure, failure.clone()) {
-            None => tracing::warn!(failure, "no link to a relay"),
-            Some(_) => tracing::debug!(failure, "still no link to a relay"),
+        let failure = format!("{}: {error}", relay.unwrap_or_default());
+        if self.state.link().failure.replace(failure.clone()).is_none() {
+            self.warned_of.clear();
+        }
+        // An edge that no relay takes goes round them for ever, so each reason is a warning only once.
+        match self.warned_of.len() < WARNINGS && self.warned_of.insert(error.to_string()) {
+            true => tracing::warn!(failure, "no link to a relay"),
+            false => tracing::debug!(failure, "still no link to a relay"),
         }
         self.uplink.handle_closed(now);
     }
@@ -226,8 +232,8 @@ impl Thread {
                 }
                 Frame::Control(FromRelay::Refused(why)) => return Err(io::Error::other(why)),
                 Frame::Control(FromRelay::Members(members)) => {
-                    self.uplink.set_relays(dial::by_preference(&members, &self.state.config.file));
-                    self.members = members;
+                    self.relays.learn(members);
+                    self.uplink.set_relays(self.relays.by_preference());
                 }
                 Frame::Control(FromRelay::Echo) => {
                     link.last_round_trip = now - link.unechoed.pop_front().unwrap_or(now);
@@ -278,6 +284,7 @@ impl Thread {
                 is_serving,
                 is_draining,
                 certificate_expires_s: self.state.certificate.expires_s(),
+                web_warning: self.state.web_certificate().and_then(|it| it.warning),
             }));
         }
         let (mut figures, relay) = (self.state.link(), self.uplink.relay().filter(|_| is_serving));
