@@ -6,6 +6,8 @@ Found by: the review of what the guides admit, at `598afa08`.
 
 Open: A relay that is cut off keeps a revoked device's connection for up to 15 s.
 
+**How it shows.** On three real relays, a frozen phone's connection lasted for 16.8 s after `admin revoke`, and for 2.6 s with no cut. Both include the wait for the phone to close it.
+
 **What that gives a thief.** Only records that the relay had applied before it lost touch. It is given no history, file or list meanwhile, and leaders judge whatever it passes on.
 
 **Proof** that some such time must remain. Let a relay hear nothing from its peers for a time T. In one run they are only slow. In the other they have confirmed a revocation, as they must with a minority cut off (P2).
