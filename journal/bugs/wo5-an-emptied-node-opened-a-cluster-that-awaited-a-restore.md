@@ -8,7 +8,7 @@ Found by: the independent test of the operator's tools, after the fixes that fol
 
 **Cause.** The wait was a file on each node, and in no log. A node without it enrolled a device, and one account opened every other node.
 
-**Fix.** Each shard's leader logs the wait, as a restore's first step with no backup's hash, so no format changes. Asking peers was rejected, as the wait would end once the last node with the file was down or emptied.
+**Fix.** Each shard's leader logs the wait, as a restore's first step with a fixed word for the backup's hash, so no format changes. Asking peers was rejected, as the wait would end once the last node with the file was down or emptied.
 
 **Cost.** Deleting the file no longer ends the wait, as that looks just like an emptied disk. The cluster is empty, so the operator founds it again instead.
 

@@ -156,8 +156,8 @@ impl Sequencer {
         }
         for shard in 0..self.state.layout.shards() {
             if self.leadership(shard).is_ok() && !self.state.restoration(shard).is_awaited() {
-                let (number, stage) = (shard.into(), restore_step::Stage::Begin.into());
-                let step = RestoreStep { shard: number, stage, ..RestoreStep::default() };
+                let (stage, backup) = (restore_step::Stage::Begin.into(), Restoration::AWAITED.into());
+                let step = RestoreStep { shard: shard.into(), stage, backup, ..RestoreStep::default() };
                 self.propose(shard, Action::Restore(step.encode_to_vec().into()));
             }
         }

@@ -25,7 +25,7 @@ const GENERATION_MS: u64 = 4 * 60 * 1000;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Restoration {
-    /// The hash of the backup, once a restore has begun. It is empty while one is only awaited.
+    /// The hash of the backup, once a restore has begun. While one is only awaited, it is [`Self::AWAITED`].
     backup: Option<Bytes>,
     pub(super) began_ms: u64,
     /// The numbers of the pages that have been applied, until it is finished.
@@ -46,13 +46,16 @@ pub(crate) struct Restoration {
 }
 
 impl Restoration {
+    /// In the place of a hash, it makes a first step say only that a restore is awaited.
+    pub(crate) const AWAITED: &[u8] = b"awaited";
+
     /// Whether there has been a restore, and it began after this time.
     pub(crate) fn follows(&self, time_ms: u64) -> bool {
         time_ms < self.began_ms
     }
 
     pub(crate) fn has_begun(&self) -> bool {
-        self.backup.as_ref().is_some_and(|it| !it.is_empty())
+        self.backup.as_ref().is_some_and(|it| *it != Self::AWAITED)
     }
 
     /// Whether the log says that the cluster was founded for a restore.
@@ -135,7 +138,7 @@ impl StateMachine {
     fn needs(&self, step: &RestoreStep) -> Result<bool, Denial> {
         let Restoration { backup, pages, is_finished, .. } = &self.restoration;
         let is_empty = self.shard.directory.is_empty() && self.shard.groups.is_empty();
-        match (backup.as_ref().filter(|it| !it.is_empty()), step.stage()) {
+        match (backup.as_ref().filter(|it| **it != Restoration::AWAITED), step.stage()) {
             (Some(other), _) if *other != step.backup => {
                 Err(Reason::Invalid.because("the cluster is not empty: it has another backup"))
             }
@@ -157,7 +160,7 @@ impl StateMachine {
         let restoration = &mut self.restoration;
         match step.stage() {
             Stage::Check => {}
-            Stage::Begin if step.backup.is_empty() => restoration.backup = Some(step.backup),
+            Stage::Begin if step.backup == Restoration::AWAITED => restoration.backup = Some(step.backup),
             Stage::Begin => {
                 (restoration.backup, restoration.began_ms) = (Some(step.backup), time_ms)
             }
